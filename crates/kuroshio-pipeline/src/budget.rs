@@ -15,6 +15,7 @@ use kuroshio_scheduler::BulkRate;
 use serde::{Deserialize, Serialize};
 
 use crate::ResultLimit;
+use crate::expansion_budget::ExpansionBudget;
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
@@ -50,7 +51,8 @@ pub struct NodeBudget {
     disk_state: AtomicU8,
     available_disk_bytes: AtomicU64,
     results: Arc<ByteBudget>,
-    expansions: Arc<ByteBudget>,
+    /// By whether a shard spans regions.
+    expansions: [Arc<ExpansionBudget>; 2],
     large_apply_lock: Mutex<Option<u64>>,
     bulk_rate: Arc<BulkRate>,
     log_stall_us: AtomicU64,
@@ -74,7 +76,7 @@ impl NodeBudget {
             available_disk_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
-            expansions: ByteBudget::new("the expanded bundles of the leader's node", max_in_flight_bytes / 2),
+            expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
             large_apply_lock: Mutex::default(),
             log_stall_us: AtomicU64::new(0),
         })
@@ -86,8 +88,9 @@ impl NodeBudget {
     }
 
     /// Returns the budget of the bundles that need far more memory than their size. They count as in flight too.
-    pub(crate) fn get_expansion_budget(&self) -> &Arc<ByteBudget> {
-        &self.expansions
+    /// Shards that span regions have their own, because a slow link can keep it full for minutes.
+    pub(crate) fn get_expansion_budget(&self, spans_regions: bool) -> &Arc<ExpansionBudget> {
+        &self.expansions[usize::from(spans_regions)]
     }
 
     /// Blocks until no other replica of the node applies an unusually large entry. An apply holds several copies of it.

@@ -9,6 +9,7 @@ use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
+use crate::expansion_budget::ExpansionBudget;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
 use crate::gate::{Gate, Waiter};
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     /// Shared by the tasks of one call of `advance_stages`, so it lies between the applied and the committed state.
     pub snapshot: Option<Arc<dyn StoreSnapshot>>,
     pub budget: BudgetShare,
+    pub expansion_budget: Arc<ExpansionBudget>,
     pub gate: Gate,
     pub writer: Writer,
     /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.

@@ -21,6 +21,7 @@ mod context;
 mod coverage;
 mod database;
 mod evaluator;
+mod expansion_budget;
 mod export;
 mod feed;
 mod feed_retention;

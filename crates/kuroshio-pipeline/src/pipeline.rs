@@ -76,6 +76,7 @@ impl Pipeline {
             requested_round: 0,
             store,
             snapshot: None,
+            expansion_budget: budget.get_expansion_budget(false).clone(),
             budget: BudgetShare::new(budget),
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
@@ -109,6 +110,12 @@ impl Pipeline {
     /// Makes every entry start with `prefix`, so that the host need not copy it to add a header of its own.
     pub fn with_entry_prefix(mut self, prefix: &[u8]) -> Self {
         self.context.writer.prepend_header(prefix);
+        self
+    }
+
+    /// States whether the shard's entries are replicated to other regions.
+    pub fn with_remote_replicas(mut self, spans_regions: bool) -> Self {
+        self.context.expansion_budget = self.context.budget.node.get_expansion_budget(spans_regions).clone();
         self
     }
 
@@ -377,10 +384,7 @@ impl Pipeline {
     }
 
     fn run_timers(&mut self) {
-        let budget = self.context.budget.node.get_expansion_budget();
-        if !self.context.databases_awaiting_memory.is_empty()
-            && budget.get_reserved_bytes() < budget.get_max_bytes()
-        {
+        if !self.context.databases_awaiting_memory.is_empty() && !self.context.expansion_budget.is_full() {
             for id in std::mem::take(&mut self.context.databases_awaiting_memory) {
                 self.wake_database(id);
             }

@@ -217,8 +217,11 @@ impl Leader {
         if self.pipeline.is_none() && context.store.applied.index >= self.first_index {
             let (store, budget) = (context.store.handle.clone(), context.budget.clone());
             let config = context.config.pipeline.clone();
+            let region = context.config.node.get_region();
+            let spans_regions = context.membership.target.iter().any(|node| node.get_region() != region);
             self.pipeline = Some(
                 Pipeline::new(context.config.shard, self.term, store, budget, config, context.clock.now)
+                    .with_remote_replicas(spans_regions)
                     .with_entry_prefix(&Entry::from_data(self.term, &[]).0),
             );
             self.heartbeat_us = context.clock.time_us;

@@ -106,11 +106,11 @@ impl Database {
         while operation_count < TURN_OPERATION_COUNT {
             let is_resolvable = self.unapplied_bytes < context.config.max_unapplied_bytes
                 && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0)
-                && !self.is_fetch_memory_full(context)
-                && self.reserve_awaited_bytes(context);
+                && !self.is_fetch_memory_full(context);
+            self.expansion.ticket.take_if(|_| !is_resolvable);
             if !self.range_fetches.is_empty() {
                 operation_count += RANGE_ROW_OPERATION_COUNT * (1 + self.insert_range_fetch(context));
-            } else if is_resolvable {
+            } else if is_resolvable && self.reserve_awaited_bytes(context) {
                 self.resolve_first_batch(&mut operation_count, context)?;
             } else if !self.start_batch(&mut operation_count, context)? {
                 return Ok(false);

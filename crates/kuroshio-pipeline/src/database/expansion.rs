@@ -4,12 +4,13 @@
 //! that is known, so it cannot be refused. Its database waits instead, until the node's expansion budget has room. A bundle
 //! reserves once, and the apply of its batch releases that, so no holder waits for another.
 
-use kuroshio_budget::{Reservation, compute_free_bytes};
+use kuroshio_budget::Reservation;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 
 use super::Database;
 use crate::UNRESERVED_RESULT_BYTES;
 use crate::context::Context;
+use crate::expansion_budget::QueueTicket;
 
 /// The expansion that needs no reservation unless memory is short. It covers any pop, and 10,000 short keys.
 const MAX_UNRESERVED_BYTES: usize = 3 << 20;
@@ -20,6 +21,8 @@ pub(super) const MAX_RANGE_WRITE_BYTES: usize = 2 * MAX_RANGE_KEY_COUNT as usize
 pub(super) struct ExpansionState {
     /// The size for which the next bundle waits, or 0.
     awaited_bytes: usize,
+    /// Held only while the bundle waits for nothing else, because later tickets wait for it.
+    pub ticket: Option<QueueTicket>,
     /// The part of `reservation` that belongs to the next bundle.
     next_bundle_bytes: usize,
     /// The part that belongs to evaluated bundles whose batch is not written yet.
@@ -71,19 +74,14 @@ impl Database {
         if state.awaited_bytes == 0 {
             return true;
         }
-        let budget = context.budget.node.get_expansion_budget();
-        if compute_free_bytes(budget.get_max_bytes(), budget.get_reserved_bytes(), state.get_reserved_bytes())
-            == 0
-        {
+        let budget = &context.expansion_budget;
+        let reservation = state.reservation.get_or_insert_with(|| budget.bytes.create_reservation(None));
+        state.ticket = budget.reserve_bytes(reservation, state.awaited_bytes, state.ticket.take()).err();
+        if state.ticket.is_some() {
             context.databases_awaiting_memory.insert(self.id);
             return false;
         }
-        // One bundle may exceed the whole budget.
         state.next_bundle_bytes = std::mem::take(&mut state.awaited_bytes);
-        state
-            .reservation
-            .get_or_insert_with(|| budget.create_reservation(None))
-            .force_bytes(state.next_bundle_bytes);
         true
     }
 

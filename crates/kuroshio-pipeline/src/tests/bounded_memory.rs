@@ -4,7 +4,7 @@ use kuroshio_proto::*;
 
 use super::host::Host;
 use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, get_unknown_reason, start_host};
-use crate::PipelineConfig;
+use crate::{NodeBudget, PipelineConfig};
 
 const VALUE_BYTES: usize = 60_000;
 const CHECK_COUNT: u32 = 80;
@@ -20,6 +20,24 @@ fn build_failing_commit(id: RequestId) -> Operation {
     let checks =
         (0..CHECK_COUNT).map(|index| Check::Versionstamp { key: key!["queue", index], expected: None });
     Operation::new_commit(id, Bundle { checks: checks.collect(), mutations: Vec::new() })
+}
+
+/// Writes 10,000 keys of 2 KB with TTLs.
+fn write_long_keys(host: &mut Host, database: DatabaseId) {
+    let suffix = "x".repeat(2000);
+    for first_index in (0..10_000_u32).step_by(400) {
+        let build_set = |index| Mutation::Set {
+            key: key!["row", index, &*suffix],
+            value: Value::Int(1),
+            expiry: Some(Expiry::AfterMs(1 << 30)),
+        };
+        host.send_mutations(database, (first_index..first_index + 400).map(build_set).collect());
+        host.run_until_idle();
+    }
+}
+
+fn build_deletion() -> Mutation {
+    Mutation::DeleteRange { range: KeyRange::from_prefix(&key!["row"]) }
 }
 
 fn build_read(ranges: Vec<RangeRead>) -> Operation {
@@ -92,28 +110,18 @@ fn evaluation_of_large_outcomes_waits_for_the_apply_of_earlier_ones() {
     assert!(in_flight_bytes < 32 << 20, "in_flight_bytes is {in_flight_bytes}");
     host.run_until_idle();
     assert_eq!(host.replies.values().filter(|reply| reply.is_ok()).count(), 20);
-    assert_eq!(host.budget.get_expansion_budget().get_reserved_bytes(), 0);
+    assert_eq!(host.budget.get_expansion_budget(false).bytes.get_reserved_bytes(), 0);
 }
 
 #[test]
 fn large_range_deletions_of_two_databases_take_turns() {
     let mut host = start_filled_host(0);
-    let suffix = "x".repeat(2000);
     for database in [DATABASE, OTHER_DATABASE] {
-        for first_index in (0..10_000_u32).step_by(400) {
-            let build_set = |index| Mutation::Set {
-                key: key!["row", index, &*suffix],
-                value: Value::Int(1),
-                expiry: Some(Expiry::AfterMs(1 << 30)),
-            };
-            host.send_mutations(database, (first_index..first_index + 400).map(build_set).collect());
-            host.run_until_idle();
-        }
+        write_long_keys(&mut host, database);
     }
     host.change_epoch(0);
-    let deletion = Mutation::DeleteRange { range: KeyRange::from_prefix(&key!["row"]) };
     let tokens =
-        [DATABASE, OTHER_DATABASE].map(|database| host.send_mutations(database, vec![deletion.clone()]));
+        [DATABASE, OTHER_DATABASE].map(|database| host.send_mutations(database, vec![build_deletion()]));
     host.run_evaluation();
     assert_eq!(host.proposed.len(), 1);
     assert!(host.proposed[0].len() < 21 << 20, "the entry has {} bytes", host.proposed[0].len());
@@ -124,7 +132,60 @@ fn large_range_deletions_of_two_databases_take_turns() {
         assert!(matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_)))));
     }
     assert_eq!(host.replica.list_records(kuroshio_storage::Table::Requests).len(), 0);
-    assert_eq!(host.budget.get_expansion_budget().get_reserved_bytes(), 0);
+    assert_eq!(host.budget.get_expansion_budget(false).bytes.get_reserved_bytes(), 0);
+}
+
+/// Returns the leaders of two shards on one node.
+fn start_colocated_hosts(is_first_remote: bool) -> [Host; 2] {
+    let budget = NodeBudget::new(0);
+    [is_first_remote, false].map(|spans_regions| {
+        let mut host = start_filled_host(CHECK_COUNT);
+        host.budget = budget.clone();
+        host.change_epoch(0);
+        host.pipeline = host.pipeline.with_remote_replicas(spans_regions);
+        host
+    })
+}
+
+fn evaluate_failing_commits(host: &mut Host, commit_count: usize) {
+    for _ in 0..commit_count {
+        let id = host.generate_id();
+        host.send_request(DATABASE, build_failing_commit(id));
+    }
+    host.run_evaluation();
+}
+
+#[test]
+fn large_bundle_of_a_local_shard_does_not_wait_for_replication_between_regions() {
+    let [mut remote_host, mut local_host] = start_colocated_hosts(true);
+    write_long_keys(&mut remote_host, DATABASE);
+    remote_host.send_mutations(DATABASE, vec![build_deletion()]);
+    remote_host.run_evaluation();
+    assert_eq!(remote_host.proposed.len(), 1);
+    evaluate_failing_commits(&mut local_host, 1);
+    assert_eq!(local_host.proposed.len(), 1);
+}
+
+#[test]
+fn shard_with_further_large_bundles_does_not_overtake_a_waiting_shard() {
+    let [mut busy_host, mut waiting_host] = start_colocated_hosts(false);
+    for database in [DATABASE, OTHER_DATABASE] {
+        write_long_keys(&mut busy_host, database);
+    }
+    busy_host.send_mutations(DATABASE, vec![build_deletion()]);
+    busy_host.run_evaluation();
+    evaluate_failing_commits(&mut waiting_host, 1);
+    assert_eq!(waiting_host.proposed.len(), 0);
+    busy_host.send_mutations(OTHER_DATABASE, vec![build_deletion()]);
+    busy_host.run_evaluation();
+    busy_host.commit_entry().unwrap();
+    busy_host.write_entries(1);
+    busy_host.report_applied_entries();
+    busy_host.run_evaluation();
+    waiting_host.run_evaluation();
+    assert_eq!((busy_host.proposed.len(), waiting_host.proposed.len()), (0, 1));
+    busy_host.run_evaluation();
+    assert_eq!(busy_host.proposed.len(), 1);
 }
 
 #[test]
