@@ -4,9 +4,10 @@ Found by model-run tests of the pipeline. One pop over 8 million tombstones caus
 
 **Cause.** The leader took any job of 1 s for a stall, and its successor repeated the scan.
 
-**Fix.** The first 30 s of a scan are no delay. A run of tombstones is still passed in one job: a RocksDB iterator that stops at its
-skip limit has no valid key from which to continue.
+**Fix.** In its first 30 s, a scan's delay counts from its last progress. A run of tombstones is still passed in one job: a RocksDB iterator that
+stops at its skip limit has no valid key from which to continue. So the node reports the CPU time of the scan's thread (`scan_monitor.rs`).
 
-**Cost.** A leader on which only scans hang is replaced after 31 s instead of 1 s. Point reads, fsyncs and applies keep their timeout.
+**Failed attempt.** Exempting the first 30 s of every scan kept a leader whose scans or lookups of request ids hung for 31 s.
 
-**Test.** `slow_scan_is_no_stall_but_a_hung_one_is`.
+**Tests.** `slow_scan_is_no_stall_but_an_endless_one_is`, `scan_without_progress_is_a_stall_after_one_second_even_after_a_slow_one` and
+`running_and_queued_scans_progress_until_the_running_one_blocks`.

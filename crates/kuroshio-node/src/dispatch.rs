@@ -86,8 +86,18 @@ impl Node {
                 let node = self.share_node();
                 let is_counted = self.ticker.handle_job_start(job.get_kind());
                 let (kind, flow, prefetch) = (job.get_kind(), job.get_flow(), job.get_prefetch());
+                // The range reads of followers use the same threads as the scans of leaders.
+                let is_scan = job.is_scan() || (kind == JobKind::Read && prefetch.is_none());
+                let scan = is_scan.then(|| self.scan_monitor.register_scan());
+                if let Some(scan) = scan.clone() {
+                    job.set_progress_probe(move || scan.read_progress());
+                }
                 let work = move || {
-                    node.send_shard_input(&handle, ShardInput::JobFinished(node.activity.run_job(job)));
+                    let result = match scan {
+                        Some(scan) => scan.run_scan(|| node.activity.run_job(job)),
+                        None => node.activity.run_job(job),
+                    };
+                    node.send_shard_input(&handle, ShardInput::JobFinished(result));
                     if is_counted {
                         node.ticker.handle_job_end();
                     }

@@ -31,6 +31,7 @@ mod memory;
 mod metrics;
 mod metrics_latency;
 mod node;
+mod scan_monitor;
 mod scheduling;
 mod server;
 mod shard_task;

@@ -30,6 +30,7 @@ use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::job_pool::JobPool;
 use crate::memory::MemoryShares;
+use crate::scan_monitor::ScanMonitor;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
 use crate::status_survey::StatusSurvey;
@@ -66,6 +67,7 @@ pub(crate) struct Node {
     pub peer_contact_s: AtomicU64,
     pub credentials: Arc<Credentials>,
     pub activity: Activity,
+    pub scan_monitor: Arc<ScanMonitor>,
     /// The latest measurement.
     pub disk: Mutex<DiskReport>,
     pub survey: StatusSurvey,
@@ -156,6 +158,7 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             credentials,
             activity: Activity::default(),
+            scan_monitor: Arc::default(),
             disk: Mutex::default(),
             survey: StatusSurvey::default(),
             watermark_errors: Mutex::default(),

@@ -1,7 +1,7 @@
 //! The blocking work that a replica hands to its host.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use kuroshio_pipeline::{Applier, PipelineJobResult};
@@ -38,11 +38,15 @@ pub enum JobKind {
 
 pub(crate) type Work = Box<dyn FnOnce() -> Result<Completion, StorageError> + Send>;
 
+/// Receives the argument of [`Job::set_progress_probe`].
+pub(crate) type ProbeSlot = Arc<OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>>;
+
 /// Work that may block. Jobs may run on any threads and in any order, and each must run once.
 pub struct Job {
     pub(crate) kind: JobKind,
     pub(crate) flow: Option<Flow>,
     pub(crate) prefetch: Option<Arc<Prefetch>>,
+    pub(crate) probe: Option<ProbeSlot>,
     pub(crate) instance: u64,
     pub(crate) work: Work,
 }
@@ -61,6 +65,18 @@ impl Job {
     /// Returns the lookups after which the job is short. The host may perform any part of them beforehand.
     pub fn get_prefetch(&self) -> Option<Arc<Prefetch>> {
         self.prefetch.clone()
+    }
+
+    /// Returns whether the job is a scan of a leader, which can take seconds on a healthy node.
+    pub fn is_scan(&self) -> bool {
+        self.probe.is_some()
+    }
+
+    /// Gives a scan a function whose result changes while it progresses. Without one, it is a stall as early as any job.
+    pub fn set_progress_probe(&self, probe: impl Fn() -> u64 + Send + Sync + 'static) {
+        if let Some(slot) = &self.probe {
+            _ = slot.set(Box::new(probe));
+        }
     }
 
     /// Performs the work. The host passes the result to `Replica::handle_job_result`.

@@ -12,6 +12,7 @@ mod heartbeats;
 mod quorum_clock;
 mod reconfiguration;
 mod replication;
+mod running_job;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,12 +24,13 @@ use kuroshio_storage::{LogReader, StorageError};
 use self::quorum_clock::QuorumClock;
 use self::reconfiguration::Reconfiguration;
 use self::replication::Peer;
+use self::running_job::RunningJob;
 use self::transfer::Transfer;
 pub(crate) use self::transfer::{StallHistory, StepDownReason};
 use crate::ReplicaOutput;
 use crate::context::Context;
 use crate::entry_log::{Entry, EntryLog};
-use crate::job::{Completion, JobKind};
+use crate::job::{Completion, JobKind, ProbeSlot};
 use crate::membership::{Address, ReplicaId};
 
 /// The time after which a new read barrier starts a round although the previous round is unconfirmed.
@@ -49,8 +51,8 @@ pub(crate) struct Leader {
     unapplied_indexes: VecDeque<u64>,
     /// The result of `is_quorum_lagging` at the last heartbeat.
     was_quorum_lagging: bool,
-    /// The start times of the pipeline's running jobs, each with whether it is a scan, by their number.
-    running_jobs: BTreeMap<u64, (u64, bool)>,
+    /// The pipeline's running jobs, by their number.
+    running_jobs: BTreeMap<u64, RunningJob>,
     job_count: u64,
     /// The number and the start time of the last heartbeat round, and the time of the next.
     round: u64,
@@ -206,8 +208,10 @@ impl Leader {
         result: PipelineJobResult,
     ) -> Result<(), StorageError> {
         let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.term == term) else { return Ok(()) };
-        if let Some((start_us, _)) = self.running_jobs.remove(&job_number) {
-            stalls.job_durations.record_duration(context.clock.age_us, context.clock.time_us - start_us);
+        if let Some(job) = self.running_jobs.remove(&job_number) {
+            stalls
+                .job_durations
+                .record_duration(context.clock.age_us, job.get_max_delay_us(context.clock.time_us));
         }
         pipeline.handle_job_result(context.clock.now, result)
     }
@@ -259,8 +263,10 @@ impl Leader {
         while let Some(job) = pipeline.poll_job() {
             self.job_count += 1;
             let job_number = self.job_count;
-            self.running_jobs.insert(job_number, (time_us, job.is_scan()));
-            context.outbox.start_flow_job(JobKind::Evaluate, job.get_flow(), job.get_prefetch(), move || {
+            let (flow, prefetch, probe) =
+                (job.get_flow(), job.get_prefetch(), job.is_scan().then(ProbeSlot::default));
+            self.running_jobs.insert(job_number, RunningJob::new(time_us, probe.clone()));
+            context.outbox.start_flow_job(JobKind::Evaluate, flow, prefetch, probe, move || {
                 Ok(Completion::Evaluated { term, job_number, result: job.perform_work() })
             });
         }

@@ -7,7 +7,7 @@ use kuroshio_proto::{
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
-use crate::job::{Completion, Job, JobKind};
+use crate::job::{Completion, Job, JobKind, ProbeSlot};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, Header, OutgoingMessage, SnapshotMessage};
 
@@ -139,7 +139,7 @@ impl Outbox {
         kind: JobKind,
         work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) {
-        self.start_flow_job(kind, None, None, work);
+        self.start_flow_job(kind, None, None, None, work);
     }
 
     pub fn start_flow_job(
@@ -147,12 +147,14 @@ impl Outbox {
         kind: JobKind,
         flow: Option<Flow>,
         prefetch: Option<Arc<Prefetch>>,
+        probe: Option<ProbeSlot>,
         work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) {
         self.outputs.push(ReplicaOutput::RunJob(Job {
             kind,
             flow,
             prefetch,
+            probe,
             instance: self.instance,
             work: Box::new(work),
         }));

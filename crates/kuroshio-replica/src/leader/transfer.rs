@@ -16,8 +16,6 @@ const STALL_BACKOFF_RESET_US: u64 = 60_000_000;
 const STORAGE_STALL_FACTOR: u64 = 4;
 /// A slow job is a stall only if it has taken this multiple of the leader's longest recent job, fsync or apply.
 const JOB_STALL_FACTOR: u64 = 2;
-/// The time of a scan that is no delay. Its duration depends on the data, so another leader would only repeat it.
-const SCAN_ALLOWANCE_US: u64 = 30_000_000;
 
 pub(super) struct Transfer {
     target: Address,
@@ -72,14 +70,6 @@ impl Leader {
         }
     }
 
-    /// Returns the longest delay of a running job.
-    fn get_job_delay_us(&self, time_us: u64) -> u64 {
-        let mut jobs = self.running_jobs.values();
-        let get_age_us = |job: Option<&(u64, bool)>| job.map_or(0, |(start_us, _)| time_us - start_us);
-        let scan_delay_us = get_age_us(jobs.clone().next()).saturating_sub(SCAN_ALLOWANCE_US);
-        scan_delay_us.max(get_age_us(jobs.find(|(_, is_scan)| !is_scan)))
-    }
-
     /// Begins a transfer if the leader has stalled or `should_transfer`, or returns why it must step down without one.
     #[must_use]
     pub fn check_health(
@@ -100,7 +90,8 @@ impl Leader {
         if self.transfer.is_some() {
             return None;
         }
-        let job_delay_us = self.get_job_delay_us(time_us);
+        let job_delay_us =
+            self.running_jobs.values_mut().map(|job| job.measure_delay_us(time_us)).fold(0, u64::max);
         let storage_delay_us = context.get_storage_delay_us();
         if context.clock.age_us - stalls.last_stall_us > STALL_BACKOFF_RESET_US {
             stalls.exponent = 0;

@@ -214,7 +214,7 @@ impl Replica {
         let keys = reads.iter().flat_map(|queued| queued.read.get_point_keys());
         let prefetch = flow.and_then(|flow| build_prefetch(shard, &view, flow.database, keys));
         let view = prefetch.clone().map_or(view, |prefetch| prefetch);
-        self.context.outbox.start_flow_job(JobKind::Read, flow, prefetch, move || {
+        self.context.outbox.start_flow_job(JobKind::Read, flow, prefetch, None, move || {
             let mut results = Vec::with_capacity(reads.len());
             for mut read in reads {
                 let result = read.read_slice(shard, &*view)?;

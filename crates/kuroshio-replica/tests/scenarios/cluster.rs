@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,6 +55,8 @@ pub struct Node {
     pub budget: Arc<NodeBudget>,
     pub fsync_us: u64,
     pub job_durations_us: BTreeMap<JobKind, u64>,
+    /// Whether scans report progress while they run.
+    pub are_scans_progressing: bool,
     pub paused_until_us: u64,
     pub clock_offset_ms: i64,
     /// The rate of each connection from this node. There is one per receiver and priority.
@@ -158,6 +161,7 @@ impl Cluster {
             process: None,
             fsync_us: 8 * MS,
             job_durations_us: BTreeMap::new(),
+            are_scans_progressing: false,
             paused_until_us: 0,
             budget: NodeBudget::new(256 << 20),
             clock_offset_ms: 0,
@@ -411,6 +415,8 @@ impl Cluster {
             }
             NodeOutput::RunJob(handle, job) => {
                 let duration_us = node.job_durations_us.get(&job.get_kind()).copied().unwrap_or(200);
+                let (progress_count, increment) = (AtomicU64::new(0), node.are_scans_progressing.into());
+                job.set_progress_probe(move || progress_count.fetch_add(increment, Ordering::Relaxed));
                 self.schedule_event(duration_us, index, Event::RunJob(handle, job));
             }
             NodeOutput::OpenShard(opening) => {

@@ -16,19 +16,37 @@ fn build_counts(range_count: usize, consistency: Consistency) -> Operation {
 }
 
 #[test]
-fn slow_scan_is_no_stall_but_a_hung_one_is() {
+fn slow_scan_is_no_stall_but_an_endless_one_is() {
     for (duration_us, expected_stall_count) in [(5 * SECOND, 0), (60 * SECOND, 1)] {
         let mut cluster = Cluster::start(3, |_| {});
         cluster.commit_once();
         cluster.is_checking_history = false;
         cluster.nodes[0].store.set_not_cached_probability(1.0);
         cluster.nodes[0].job_durations_us.insert(JobKind::Evaluate, duration_us);
+        cluster.nodes[0].are_scans_progressing = true;
         let mutations = vec![Mutation::Pop { prefix: key!["queue"], count: 1, min_count: 0, into: None }];
         let id = RequestId::from_time(cluster.get_now(0).wall_ms, &Default::default());
         cluster.send_request(0, &Operation::new_commit(id, Bundle { checks: Vec::new(), mutations }));
         cluster.send_request(0, &build_counts(1, Consistency::Strong));
         cluster.run_for(35 * SECOND);
         assert_eq!(cluster.get_metrics(0).stall_count, expected_stall_count);
+    }
+}
+
+#[test]
+fn scan_without_progress_is_a_stall_after_one_second_even_after_a_slow_one() {
+    for operation in [build_counts(1, Consistency::Strong), Operation::Lookup("order".parse().unwrap())] {
+        let mut cluster = Cluster::start(3, |_| {});
+        cluster.commit_once();
+        cluster.is_checking_history = false;
+        cluster.nodes[0].store.set_not_cached_probability(1.0);
+        cluster.nodes[0].job_durations_us.insert(JobKind::Evaluate, 5 * SECOND);
+        for (is_progressing, duration_us) in [(true, 6 * SECOND), (false, 1200 * MS)] {
+            cluster.nodes[0].are_scans_progressing = is_progressing;
+            cluster.send_request(0, &operation);
+            cluster.run_for(duration_us);
+            assert_eq!(cluster.get_metrics(0).stall_count, u64::from(!is_progressing));
+        }
     }
 }
 
