@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use kuroshio_budget::ByteBudget;
 use kuroshio_catalog::{Catalog, CatalogClient, build_step_request};
 use kuroshio_proto::{
     MoveAssignment, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId, Unknown,
@@ -56,6 +57,8 @@ pub struct MoveDriver {
     pub(crate) config: MoveConfig,
     catalog: Option<Arc<Catalog>>,
     bulk_rate: Arc<BulkRate>,
+    /// The memory of the unacknowledged chunks of all transfers.
+    pub(crate) chunk_budget: Arc<ByteBudget>,
     /// The time up to which `max_snapshot_bytes_per_s` is used.
     reserved_until_us: AtomicU64,
     transfer_count: AtomicUsize,
@@ -90,6 +93,7 @@ impl MoveDriver {
         cluster: Arc<dyn ClusterClient>,
         catalog: Option<Arc<Catalog>>,
         bulk_rate: Arc<BulkRate>,
+        chunk_budget: Arc<ByteBudget>,
         config: MoveConfig,
     ) -> Self {
         let (reserved_until_us, transfer_count, metrics) = Default::default();
@@ -98,6 +102,7 @@ impl MoveDriver {
             config,
             catalog,
             bulk_rate,
+            chunk_budget,
             reserved_until_us,
             transfer_count,
             metrics,

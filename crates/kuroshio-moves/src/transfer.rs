@@ -4,6 +4,8 @@
 //! its minimum. Once the log is current, small chunks follow it every few milliseconds. The source is sealed
 //! when the target acknowledges them within about one round trip, so only the last few batches cross the network
 //! while commits pause.
+//!
+//! The chunks of all transfers share a budget. A transfer may always have one ordinary chunk, so a stalled target stops no other move.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use kuroshio_budget::Reservation;
 use kuroshio_catalog::build_step_request;
 use kuroshio_proto::{
     MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, Unknown,
@@ -32,6 +35,10 @@ const TAIL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The target's lag beyond the minimum latency that permits the seal. It grows by this much with each
 /// measurement, so that a move also ends on a slow network.
 const SEAL_LAG_STEP_US: u64 = 20_000;
+
+/// A chunk holds whole records, and that of a range deletion can have 20 MB. A chunk above this size waits while the budget is full.
+const MAX_ORDINARY_CHUNK_BYTES: usize = 3 << 20;
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The target's answer to a chunk.
 struct Acknowledgment {
@@ -95,11 +102,11 @@ impl<'a> Transfer<'a> {
             while self.unacknowledged_bytes >= self.window_bytes << u32::from(is_sealed) {
                 self.wait_for_acknowledgment().await?;
             }
-            let chunk = self.read_chunk(cursor).await?;
+            let (chunk, reservation) = self.read_reserved_chunk(cursor, is_sealed).await?;
             let is_current = chunk.is_current;
             cursor = chunk.end.clone();
             if chunk.start < chunk.end {
-                self.send_chunk(chunk).await?;
+                self.send_chunk(chunk, reservation).await?;
             }
             if is_current && cursor != MoveCursor::End {
                 if self.is_target_close(&cursor) {
@@ -114,6 +121,41 @@ impl<'a> Transfer<'a> {
             self.wait_for_acknowledgment().await?;
         }
         Ok(())
+    }
+
+    /// Returns the chunk at `start` with its part of the budget. While commits pause, only the window limits the chunks.
+    async fn read_reserved_chunk(
+        &mut self,
+        start: MoveCursor,
+        is_sealed: bool,
+    ) -> Result<(MoveChunk, Reservation), RequestError> {
+        let (budget, chunk_bytes) = (&self.driver.chunk_budget, self.driver.config.chunk_bytes as usize);
+        let mut reservation = budget.create_reservation(Some(self.assignment.route.database.0));
+        while reservation.add_bytes(chunk_bytes).is_err()
+            && !is_sealed
+            && !self.unacknowledged_chunks.is_empty()
+        {
+            self.wait_for_acknowledgment().await?;
+        }
+        let chunk = self.read_chunk(start.clone()).await?;
+        let size_bytes = chunk.writes.len();
+        drop(reservation.take_all());
+        let is_budget_full = || budget.get_reserved_bytes() >= budget.get_max_bytes();
+        if size_bytes <= MAX_ORDINARY_CHUNK_BYTES || chunk.is_sealed || !is_budget_full() {
+            reservation.force_bytes(size_bytes);
+            return Ok((chunk, reservation));
+        }
+        drop(chunk);
+        while is_budget_full() {
+            self.sleep_for(BUDGET_POLL_INTERVAL).await?;
+            // A wait for other moves does not count toward `stall_timeout`.
+            if self.unacknowledged_chunks.is_empty() {
+                let progress_us = *self.progress_us + BUDGET_POLL_INTERVAL.as_micros() as u64;
+                *self.progress_us = progress_us.min(self.driver.read_time_us());
+            }
+        }
+        reservation.force_bytes(size_bytes);
+        Ok((self.read_chunk(start).await?, reservation))
     }
 
     async fn read_chunk(&mut self, start: MoveCursor) -> Result<MoveChunk, RequestError> {
@@ -137,7 +179,7 @@ impl<'a> Transfer<'a> {
         status.chunk.ok_or_else(|| build_interruption(format!("the source is {:?}", status.residence)))
     }
 
-    async fn send_chunk(&mut self, chunk: MoveChunk) -> Result<(), RequestError> {
+    async fn send_chunk(&mut self, chunk: MoveChunk, reservation: Reservation) -> Result<(), RequestError> {
         let (driver, end, payload_bytes) = (self.driver, chunk.end.clone(), chunk.writes.len());
         // The log is not throttled, because it must be transferred faster than it grows.
         if matches!(chunk.start, MoveCursor::Snapshot(_)) {
@@ -145,6 +187,8 @@ impl<'a> Transfer<'a> {
         }
         let step = MoveStep::WriteChunk(Box::new(chunk));
         let mut request = build_step_request(self.target, self.assignment.generation, step);
+        // The router may retain the request after this transfer has failed.
+        request.operation = reservation.attach_to(request.operation);
         if self.lag_probe_count == 0 && payload_bytes > TAIL_CHUNK_BYTES as usize {
             request.wait_ms = BULK_WAIT_MS;
         }
@@ -233,3 +277,6 @@ impl<'a> Transfer<'a> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -176,7 +176,13 @@ impl Node {
             move_config.max_snapshot_bytes_per_s = u64::from(rate.get()) << 20;
         }
         node.move_driver.get_or_init(|| {
-            MoveDriver::new(node.clone(), catalog, node.budget.get_bulk_rate().clone(), move_config)
+            MoveDriver::new(
+                node.clone(),
+                catalog,
+                node.budget.get_bulk_rate().clone(),
+                node.budget.get_move_budget().clone(),
+                move_config,
+            )
         });
         Ok((node, recovered_shards))
     }

@@ -53,6 +53,7 @@ pub struct NodeBudget {
     results: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ExpansionBudget>; 2],
+    move_chunks: Arc<ByteBudget>,
     large_apply_lock: Mutex<Option<u64>>,
     bulk_rate: Arc<BulkRate>,
     log_stall_us: AtomicU64,
@@ -77,6 +78,7 @@ impl NodeBudget {
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
             expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
+            move_chunks: ByteBudget::new("the unacknowledged chunks of moves", max_in_flight_bytes / 4),
             large_apply_lock: Mutex::default(),
             log_stall_us: AtomicU64::new(0),
         })
@@ -91,6 +93,11 @@ impl NodeBudget {
     /// Shards that span regions have their own, because a slow link can keep it full for minutes.
     pub(crate) fn get_expansion_budget(&self, spans_regions: bool) -> &Arc<ExpansionBudget> {
         &self.expansions[usize::from(spans_regions)]
+    }
+
+    /// Returns the budget of the chunks that the node's moves have read, until they are acknowledged. They count as in flight.
+    pub fn get_move_budget(&self) -> &Arc<ByteBudget> {
+        &self.move_chunks
     }
 
     /// Blocks until no other replica of the node applies an unusually large entry. An apply holds several copies of it.
@@ -201,7 +208,10 @@ impl BudgetShare {
 
     /// Returns whether a database may grow to `database_bytes` in flight.
     pub fn can_admit(&self, database_bytes: usize) -> bool {
-        let node_bytes = self.in_flight.get_node_bytes(&self.node.in_flight_bytes);
+        // One oversized chunk for a stalled target must not refuse all databases.
+        let chunk_bytes =
+            self.node.move_chunks.get_reserved_bytes().min(self.node.move_chunks.get_max_bytes());
+        let node_bytes = self.in_flight.get_node_bytes(&self.node.in_flight_bytes) + chunk_bytes;
         compute_free_bytes(self.node.max_in_flight_bytes, node_bytes, database_bytes) > 0
     }
 

@@ -166,6 +166,7 @@ impl Process {
                 client,
                 catalog.clone(),
                 budget.get_bulk_rate().clone(),
+                budget.get_move_budget().clone(),
                 config.moves.clone(),
             )),
             budget,
