@@ -35,6 +35,14 @@ impl<'a> BundleWrites<'a> {
         Some(self.batch_writes[self.find_index(key)?].1.as_ref())
     }
 
+    /// Prepares for `write_count` more writes. Each growth of the index hashes all keys again.
+    pub fn reserve_writes(&mut self, write_count: usize) {
+        if write_count > MAX_UNINDEXED_WRITE_COUNT {
+            self.indexes.get_or_insert_default().reserve(write_count + MAX_UNINDEXED_WRITE_COUNT);
+            self.index_writes();
+        }
+    }
+
     pub fn insert_row(&mut self, key: &Key, row: Option<Row>) {
         if let Some(index) = self.find_index(key) {
             self.batch_writes[index].1 = row;
@@ -42,11 +50,15 @@ impl<'a> BundleWrites<'a> {
         }
         self.batch_writes.last().into_iter().for_each(prefetch_later_element);
         self.batch_writes.push((key.clone(), row));
-        if self.get_writes().len() > MAX_UNINDEXED_WRITE_COUNT {
-            let indexes = self.indexes.get_or_insert_default();
-            let unindexed = self.first_index + indexes.len()..self.batch_writes.len();
-            indexes.extend(unindexed.map(|index| (self.batch_writes[index].0.clone(), index)));
+        if self.indexes.is_some() || self.get_writes().len() > MAX_UNINDEXED_WRITE_COUNT {
+            self.index_writes();
         }
+    }
+
+    fn index_writes(&mut self) {
+        let indexes = self.indexes.get_or_insert_default();
+        let unindexed = self.first_index + indexes.len()..self.batch_writes.len();
+        indexes.extend(unindexed.map(|index| (self.batch_writes[index].0.clone(), index)));
     }
 
     /// Removes the writes from the batch.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
+use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_POP_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
     Rejection, RejectionReason, Value, Versionstamp,
@@ -407,7 +407,19 @@ impl<S: RowSource> Transaction<'_, S> {
     fn clear_range(&mut self, rows: &[(Key, Row)], range: KeyRange) -> Result<(), Abort> {
         self.count_range_keys(rows.len())?;
         self.cleared_ranges.add_range(range);
-        rows.iter().try_for_each(|(key, _)| self.write_row(key, None))
+        // A large deletion is evaluated again after each round of fetches, and its writes would be discarded.
+        if !self.missing.is_empty() && rows.len() > MAX_POP_COUNT as usize {
+            return Ok(());
+        }
+        self.writes.reserve_writes(rows.len());
+        for (key, row) in rows {
+            self.size_change_bytes -= row.get_quota_bytes(key) as i64;
+            if let Some(keys) = &mut self.live_written_keys {
+                keys.remove(key);
+            }
+            self.writes.insert_row(key, None);
+        }
+        Ok(())
     }
 
     /// All `rows` are already removed, so one may take the former key of another.

@@ -6,6 +6,7 @@
 //! cursor follows the list, so its order is deterministic.
 
 mod index_table;
+mod inline_key;
 
 use std::hash::BuildHasher;
 use std::ops::Index;
@@ -15,15 +16,14 @@ use kuroshio_proto::prefetch_memory;
 use smallvec::{SmallVec, smallvec};
 
 use self::index_table::{Bucket, IndexTable};
+pub(crate) use self::inline_key::InlineKey;
+use self::inline_key::MAX_COPIED_KEY_BYTES;
 
 /// The capacity of a table with 16,384 buckets.
 const MAX_SEGMENT_ENTRY_COUNT: usize = 10_240;
 /// Bounds the directory to 2^16 elements. Segments of this depth grow without splitting.
 const MAX_DEPTH: u32 = 16;
 const CHUNK_ENTRY_COUNT: usize = 4096;
-
-/// A short key is stored in its entry, which saves a cache miss per lookup.
-pub(crate) type InlineKey = SmallVec<[u8; 32]>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct KeyHash(u32);
@@ -76,6 +76,13 @@ impl<V> KeyMap<V> {
 
     pub fn get_value_mut(&mut self, key: &[u8]) -> Option<&mut V> {
         Some(&mut self.get_entry_mut(self.find_index(self.hash_key(key), key)?).1)
+    }
+
+    /// Returns a reference to the map's own copy of `key`, if it has one and `key` is long.
+    pub fn share_key(&self, key: &[u8]) -> Option<InlineKey> {
+        let index =
+            (key.len() > MAX_COPIED_KEY_BYTES).then(|| self.find_index(self.hash_key(key), key))??;
+        Some(self.get_entry(index).0.clone())
     }
 
     /// Returns the value of `key`, and whether this call inserted it.

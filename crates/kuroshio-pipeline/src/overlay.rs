@@ -213,6 +213,8 @@ impl Overlay {
         max_small_row_count: usize,
     ) -> Option<u64> {
         let is_large_database = self.slots.get_entry_count() > max_small_row_count;
+        // One range deletion writes up to 20 MB of keys within a turn.
+        let shared_key = self.slots.share_key(key);
         let slot = get_or_insert_slot(&mut self.slots, &mut self.slot_bytes, key, sequence);
         let is_cached =
             !is_large_database || slot.is_value_read || self.coverage.get_range_end(key).is_some();
@@ -237,16 +239,12 @@ impl Overlay {
         if previous.sequence < batch_sequence {
             self.undo_log.back().into_iter().for_each(prefetch_later_element);
             undo_position = self.first_undo_position + self.undo_log.len() as u64;
-            self.undo_log.push_back(UndoRecord {
-                key: InlineKey::from_slice(key),
-                sequence,
-                previous,
-                written_row,
-            });
+            let key = shared_key.unwrap_or_else(|| InlineKey::from_slice(key));
             if let Some(written_keys) = &mut self.written_keys {
-                written_keys.insert(Key::copy_from_slice(key), deletion_sequence);
+                written_keys.insert(key.to_key(), deletion_sequence);
                 self.unused_index_write_count += 1;
             }
+            self.undo_log.push_back(UndoRecord { key, sequence, previous, written_row });
         } else {
             self.undo_log[(undo_position - self.first_undo_position) as usize].written_row = written_row;
             if let Some(indexed_sequence) = self.written_keys.as_mut().and_then(|keys| keys.get_mut(key)) {
@@ -414,7 +412,7 @@ impl Overlay {
         let end_index = self.indexed_undo_position.saturating_sub(self.first_undo_position) as usize;
         let key_count = end_index.min(max_key_count);
         let records = self.undo_log.range(end_index - key_count..end_index);
-        written_keys.extend(records.map(|record| (Key::copy_from_slice(&record.key), None)));
+        written_keys.extend(records.map(|record| (record.key.to_key(), None)));
         self.indexed_undo_position -= key_count as u64;
         key_count
     }
@@ -446,4 +444,20 @@ fn get_or_insert_slot<'a>(
 
 fn get_loaded_bytes(row: Option<&Row>) -> usize {
     row.and_then(Row::get_value).map_or(0, |value| value.get_size_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_of_a_long_key_does_not_copy_it() {
+        let (mut overlay, key) = (Overlay::default(), Key::copy_from_slice(&[7; 2000]));
+        overlay.pin_key(&key, false, 1);
+        overlay.index_written_keys(1);
+        overlay.write_row(&key, None, 1, 1, 0);
+        let slot_key = overlay.slots.share_key(&key).unwrap();
+        let indexed_key = overlay.written_keys.unwrap().pop_first().unwrap().0;
+        assert_eq!([overlay.undo_log[0].key.as_ptr(), indexed_key.as_ptr()], [slot_key.as_ptr(); 2]);
+    }
 }

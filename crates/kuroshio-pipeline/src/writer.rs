@@ -19,6 +19,9 @@ use crate::resolved_batch::{EncodedWrites, ResolvedBatch};
 /// The bytes whose copying costs as much as the encoding of a small bundle.
 const BYTES_PER_BUNDLE: usize = 4096;
 
+/// A job encodes a larger entry even on a node with one event loop, whose heartbeats would otherwise wait for it.
+const MAX_INLINE_ENTRY_BYTES: usize = 3 << 20;
+
 struct DraftBatch {
     database: DatabaseId,
     predecessor: DatabasePosition,
@@ -159,7 +162,8 @@ impl Writer {
         (self.first_unpolled_number..).zip(&mut self.unpolled_entries).find_map(|(number, entry)| match entry
         {
             UnpolledEntry::Draft(draft)
-                if draft.bundle_count + draft.size_bytes / BYTES_PER_BUNDLE >= min_bundle_count =>
+                if draft.bundle_count + draft.size_bytes / BYTES_PER_BUNDLE >= min_bundle_count
+                    || draft.size_bytes > MAX_INLINE_ENTRY_BYTES =>
             {
                 let draft = std::mem::take(draft);
                 *entry = UnpolledEntry::Encoding;

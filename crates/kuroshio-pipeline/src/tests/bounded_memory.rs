@@ -135,6 +135,15 @@ fn large_range_deletions_of_two_databases_take_turns() {
     assert_eq!(host.budget.get_expansion_budget(false).bytes.get_reserved_bytes(), 0);
 }
 
+#[test]
+fn job_encodes_a_large_deletion_on_a_node_with_one_event_loop() {
+    let config = PipelineConfig { parallel_bundle_count: usize::MAX, ..PipelineConfig::default() };
+    let mut host = start_host(config, DatabaseSettings::default());
+    write_long_keys(&mut host, DATABASE);
+    host.execute_mutations(vec![build_deletion()]).unwrap();
+    assert_eq!(host.pipeline.get_metrics().parallel_batch_count, 1);
+}
+
 /// Returns the leaders of two shards on one node.
 fn start_colocated_hosts(is_first_remote: bool) -> [Host; 2] {
     let budget = NodeBudget::new(0);
