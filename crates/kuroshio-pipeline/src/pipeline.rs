@@ -310,6 +310,11 @@ impl Pipeline {
         (self.context.gate.into_addresses(), self.databases)
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_stamped_sequence(&self, database: DatabaseId) -> u64 {
+        self.databases.get(&database).map_or(0, |database| database.get_stamped_sequence())
+    }
+
     /// Returns the counters and gauges of this epoch.
     pub fn get_metrics(&self) -> PipelineMetrics {
         let retentions_ms =

@@ -55,14 +55,18 @@ impl ProgressMeter {
 }
 
 impl Database {
+    /// Returns the last sequence number that the sequencer has issued.
+    pub fn get_stamped_sequence(&self) -> u64 {
+        self.unresolved_batches.back().map_or(&self.evaluated.header, |batch| &batch.header).sequence
+    }
+
     /// See the module documentation.
     pub fn has_bundle_capacity(&self, context: &Context) -> bool {
         let (now_us, progress) = (context.now.monotonic_us, &self.progress);
         let unstamped_count =
             self.arrivals.len() + progress.lookup_count + self.sequencer.count_queued_inputs();
-        let stamped_sequence = self.unresolved_batches.back().map_or(0, |batch| batch.header.sequence);
-        let unevaluated_count =
-            unstamped_count as u64 + stamped_sequence.saturating_sub(self.evaluated.header.sequence);
+        let unevaluated_count = unstamped_count as u64
+            + self.get_stamped_sequence().saturating_sub(self.evaluated.header.sequence);
         unevaluated_count < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(now_us).iter().sum::<u64>()
             && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
             && (progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= progress.log_stall_us)

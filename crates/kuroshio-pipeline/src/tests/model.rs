@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng};
 use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
 use super::oracle::{State, compute_size_bytes, defer_deadlines, execute_within_quota};
+use super::scenarios::get_unknown_reason;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
@@ -46,10 +47,11 @@ struct Model {
     tokens: Vec<RangeToken>,
     sent_commits: Vec<(RequestId, Bundle)>,
     revision: u64,
-    /// The first and the latest reading of the clock in the current epoch. It can be behind the commit time after an epoch change.
-    epoch_times_ms: (u64, u64),
-    /// The highest reading of the clock in earlier epochs.
-    max_wall_ms: u64,
+    /// The clock at which the current epoch had first stamped all bundles up to each sequence number. It can be behind the commit
+    /// time after an epoch change.
+    stamp_times_ms: BTreeMap<u64, u64>,
+    /// The ids of the records of UUIDv7s that are in the store, by their key suffix.
+    stored_ids: BTreeSet<(Vec<u8>, RequestId)>,
 }
 
 /// A request without a reply, and what was committed when it was sent.
@@ -59,15 +61,18 @@ struct Pending {
     step: u64,
     sequence: u64,
     time_ms: u64,
-    /// Whether a different commit or a cancellation with the same request id had no reply.
-    can_join_other_operation: bool,
 }
 
-fn get_sequenced_id(operation: &Operation) -> Option<&RequestId> {
-    match operation {
-        Operation::Commit { request_id, .. } | Operation::Cancel(request_id) => Some(request_id),
-        _ => None,
-    }
+/// Returns whether `pending` is a commit that had joined another bundle with its id, which one of `replies` refuses.
+fn has_joined_refused_bundle(pending: &Pending, replies: &[(Pending, OperationResult)]) -> bool {
+    let Operation::Commit { request_id: id, .. } = &pending.operation else { return false };
+    replies.iter().any(|(other, result)| {
+        other.database == pending.database
+            && other.step <= pending.step
+            && other.operation != pending.operation
+            && matches!(&other.operation, Operation::Commit { request_id, .. } if request_id == id)
+            && get_unknown_reason(result) == Some(UnknownReason::RateLimited)
+    })
 }
 
 struct Simulation {
@@ -263,17 +268,15 @@ impl Simulation {
     fn send_request(&mut self, database: DatabaseId, operation: Operation) {
         let token = self.host.send_request(database, operation.clone());
         let (sequence, time_ms) = (self.models[&database].descriptor.header.sequence, self.host.now.wall_ms);
-        let can_join_other_operation = get_sequenced_id(&operation).is_some_and(|id| {
-            let mut others = self.pending.values().map(|pending| &pending.operation);
-            others.any(|other| get_sequenced_id(other) == Some(id) && *other != operation)
-        });
-        let pending =
-            Pending { database, operation, step: self.step, sequence, time_ms, can_join_other_operation };
-        self.pending.insert(token, pending);
+        self.pending.insert(token, Pending { database, operation, step: self.step, sequence, time_ms });
     }
 
     fn advance_pipeline(&mut self) {
         self.host.advance_pipeline();
+        for (&database, model) in &mut self.models {
+            let sequence = self.host.pipeline.get_stamped_sequence(database);
+            model.stamp_times_ms.entry(sequence).or_insert(self.host.now.wall_ms);
+        }
         for &barrier in &self.host.barriers {
             self.barrier_steps.entry(barrier).or_insert(self.step);
         }
@@ -315,12 +318,9 @@ impl Simulation {
         for index in 0..surviving_count {
             self.replay_entry(&self.host.proposed[index].clone());
         }
-        for model in self.models.values_mut() {
-            model.max_wall_ms = model.max_wall_ms.max(self.host.now.wall_ms);
-        }
         // The next leader's quorum time may be lower.
         self.host.now.wall_ms -= self.generator.choose_value(&[0, 0, 1500]);
-        self.models.values_mut().for_each(|model| model.epoch_times_ms.0 = self.host.now.wall_ms);
+        self.models.values_mut().for_each(|model| model.stamp_times_ms.clear());
         let tokens = self.host.change_epoch(surviving_count);
         assert_eq!(tokens, self.pending.keys().copied().collect::<Vec<_>>());
         self.barrier_steps.clear();
@@ -334,8 +334,7 @@ impl Simulation {
         for batch in decode_entry(entry).unwrap().1 {
             let batch = batch.unwrap();
             let model = self.models.get_mut(&batch.database).unwrap();
-            model.epoch_times_ms.1 = self.host.now.wall_ms;
-            model.replay_batch(&batch, self.host.term, self.step);
+            model.replay_batch(&batch, self.host.term, self.step, self.host.now.wall_ms);
         }
     }
 
@@ -362,13 +361,17 @@ impl Simulation {
 
     fn check_replies(&mut self) {
         self.host.collect_replies();
-        for (token, result) in std::mem::take(&mut self.host.replies) {
-            let pending = self.pending.remove(&token).expect("each request has one reply");
+        let replies: Vec<_> = (std::mem::take(&mut self.host.replies).into_iter())
+            .map(|(token, result)| (self.pending.remove(&token).expect("each request has one reply"), result))
+            .collect();
+        for (pending, result) in &replies {
             let model = self.models.get_mut(&pending.database).unwrap();
-            if model.check_reply(&pending, &result, self.host.now.wall_ms) {
+            if get_unknown_reason(result) == Some(UnknownReason::Unavailable) {
+                assert!(has_joined_refused_bundle(pending, &replies), "unexpected reply {result:?}");
+            } else if model.check_reply(pending, result, self.host.now.wall_ms) {
                 assert!(self.confirmed_step > pending.step, "{result:?} was sent without a read barrier");
             }
-            let path = match &result {
+            let path = match result {
                 Ok(Response::Outcome(Outcome::NotCommitted(rejection))) => format!("{:?}", rejection.reason),
                 Ok(response) => format!("{response:?}").split('(').next().unwrap().to_owned(),
                 Err(RequestError::Unknown(unknown)) => format!("{:?}", unknown.reason),
@@ -380,7 +383,7 @@ impl Simulation {
 }
 
 impl Model {
-    fn replay_batch(&mut self, batch: &BatchRecord<'_>, term: u64, step: u64) {
+    fn replay_batch(&mut self, batch: &BatchRecord<'_>, term: u64, step: u64, wall_ms: u64) {
         let descriptor = Descriptor::decode_record(batch.descriptor).unwrap();
         let (old, new) = (self.descriptor.header.clone(), &descriptor.header);
         assert!(
@@ -400,7 +403,15 @@ impl Model {
                 (Section::PermanentRequests, id, Some(record)) => {
                     add_owner(str::from_utf8(id).unwrap().parse().unwrap(), codec::decode(record).unwrap());
                 }
-                (Section::TimedRequests, _, Some(value)) => {
+                (Section::RequestTrim, start, Some(end)) => {
+                    for (_, id) in
+                        self.stored_ids.extract_if(.., |(suffix, _)| (start..end).contains(&&suffix[..]))
+                    {
+                        let record = self.records.get(&id);
+                        assert!(record.is_none_or(|record| record.2 <= wall_ms), "{id} was trimmed early");
+                    }
+                }
+                (Section::TimedRequests, suffix, Some(value)) => {
                     let mut remainder = codec::decode_prefix::<u64>(value).unwrap().1;
                     while !remainder.is_empty() {
                         let (uuid, record): (&[u8], _);
@@ -410,6 +421,7 @@ impl Model {
                             let is_deleted = self.deleted_records.iter().any(|deleted| deleted.1 == id);
                             assert!(is_deleted, "the outcome of {id} is purged before a deletion");
                         } else {
+                            self.stored_ids.insert((suffix.to_vec(), id.clone()));
                             add_owner(id, record);
                         }
                     }
@@ -439,7 +451,8 @@ impl Model {
                         !self.expired_ids.contains(&id) && !new.is_behind_horizon(&id),
                         "{id} had expired"
                     );
-                    let changes = self.replay_request(&id, hash, &outcome, &deadlines_ms, versionstamp);
+                    let changes = self.replay_request(&id, hash, &outcome, versionstamp);
+                    assert!(changes.iter().flat_map(|change| change.expires_at_ms).eq(deadlines_ms));
                     if let RequestId::Permanent(text) = id {
                         self.permanent_record_bytes += (32 + text.len() + outcome_bytes) as u64;
                     }
@@ -483,35 +496,16 @@ impl Model {
         id: &RequestId,
         hash: Option<BundleHash>,
         outcome: &Outcome,
-        deadlines_ms: &[u64],
         versionstamp: Versionstamp,
     ) -> Vec<Change> {
         let settings = &self.descriptor.header.settings;
         let mut bundles = self.sent_commits.iter().filter(|sent| sent.0 == *id).map(|sent| &sent.1);
         let bundle = hash.map(|hash| bundles.find(|bundle| bundle.compute_hash() == hash).unwrap());
         let max_size_bytes = settings.max_size_bytes.saturating_sub(self.permanent_record_bytes);
-        // The entry does not show at which reading of the clock it was stamped. Only those next to a deadline differ.
-        let ((first_ms, last_ms), time_ms) = (self.epoch_times_ms, self.state.time_ms);
-        let wall_times_ms =
-            bundle.into_iter().flat_map(Bundle::iter_expiries).filter_map(|expiry| match expiry {
-                Expiry::AtMs(deadline_ms) if (first_ms + 1..=last_ms.min(time_ms)).contains(&deadline_ms) => {
-                    Some(deadline_ms - 1)
-                }
-                _ => None,
-            });
-        let execute_at = |wall_ms| {
-            let (mut state, bundle) =
-                (self.state.clone(), bundle.map(|bundle| defer_deadlines(bundle, wall_ms, time_ms)));
-            (execute_within_quota(&mut state, bundle.as_ref(), versionstamp, max_size_bytes), state)
-        };
-        // A commit time that advances equals the clock.
-        let mut alternatives =
-            wall_times_ms.filter(|_| time_ms == self.descriptor.header.time_ms).map(execute_at);
-        let alternative = alternatives.find(|((expected, changes), _)| {
-            expected == outcome && changes.iter().flat_map(|change| &change.expires_at_ms).eq(deadlines_ms)
-        });
-        let ((expected, changes), state) = alternative.unwrap_or_else(|| execute_at(last_ms));
-        self.state = state;
+        let (_, &wall_ms) = self.stamp_times_ms.range(versionstamp.sequence..).next().unwrap();
+        let bundle = bundle.map(|bundle| defer_deadlines(bundle, wall_ms, self.state.time_ms));
+        let (expected, changes) =
+            execute_within_quota(&mut self.state, bundle.as_ref(), versionstamp, max_size_bytes);
         assert_eq!(*outcome, expected, "{bundle:?}");
         let trim_time_ms = id
             .get_time_ms()
@@ -603,11 +597,6 @@ impl Model {
                 (UnknownReason::Overloaded, _) | (UnknownReason::RateLimited, Operation::Commit { .. }) => {
                     false
                 }
-                (UnknownReason::Unavailable, Operation::Commit { .. })
-                    if pending.can_join_other_operation =>
-                {
-                    false
-                }
                 (UnknownReason::RequestIdConflict, _) if is_conflict => false,
                 (UnknownReason::DatabaseNotFound, _)
                     if !header.is_active() || self.inactive_step >= pending.step =>
@@ -620,12 +609,8 @@ impl Model {
                 }
                 (UnknownReason::RequestIdExpired, _) if self.is_deleted_uuid(id.unwrap()) => false,
                 (UnknownReason::RequestIdExpired, _) if header.is_behind_horizon(id.unwrap()) => {
-                    // Epoch changes move the clock back, so its highest reading bounds the time of the trimming.
-                    let latest_time_ms = time_ms.max(self.max_wall_ms);
-                    assert!(
-                        record.is_none_or(|record| record.2 <= latest_time_ms),
-                        "the record was trimmed early"
-                    );
+                    let is_stored = self.stored_ids.iter().any(|(_, stored_id)| Some(stored_id) == id);
+                    assert!(!is_stored, "{id:?} has expired although its record is not trimmed");
                     self.expired_ids.insert(id.unwrap().clone());
                     false
                 }
