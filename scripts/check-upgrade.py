@@ -75,6 +75,7 @@ def main() -> None:
         time.sleep(1)
 
         interrupted_count, data_directory = 0, cluster.cluster_path.parent
+        needs_migration = not any(data_directory.rglob("*.history"))
         for config_path in data_directory.glob("nodes/*/node.toml"):
             log, delay_s = "", 0.05
             while "serving clients" not in log:
@@ -86,8 +87,10 @@ def main() -> None:
                     node.process.kill()
                 log = node.log_path.read_text()
                 assert "corrupt" not in log, log
-                interrupted_count += "moving the history" in log and "serving clients" not in log
-        assert interrupted_count > 0, "interrupted_count is 0, expected a kill during a migration"
+                interrupted_count += (
+                    "moving the history" in log or not needs_migration
+                ) and "serving clients" not in log
+        assert interrupted_count > 0, "interrupted_count is 0, expected a kill during a start and its migration"
 
         cluster.cluster_path.unlink()
         command = [arguments.new_program, "dev", "--data-dir", data_directory, *flags]
@@ -97,9 +100,7 @@ def main() -> None:
             assert hash_databases(cluster) == digests
             assert not list(data_directory.rglob("corrupt-*"))
         event_count = sum(count for count, _ in digests.values())
-        print(
-            f"{event_count} events and {len(outcomes)} outcomes are equal after {interrupted_count} killed migrations"
-        )
+        print(f"{event_count} events and {len(outcomes)} outcomes are equal after {interrupted_count} killed starts")
 
 
 if __name__ == "__main__":
