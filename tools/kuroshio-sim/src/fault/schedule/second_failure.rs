@@ -41,7 +41,8 @@ impl Simulation {
         });
         self.schedule_fault(delay + OVERRIDE_DELAY, move |simulation| {
             let voters = simulation.environment.auditor.get_shard(shard).voters.clone();
-            voters.into_iter().find_map(|node| simulation.inject_forced_recovery(shard, node));
+            let mut candidates = std::iter::once(simulation.choose_voter(shard)).chain(voters);
+            candidates.find_map(|node| simulation.inject_forced_recovery(shard, node));
         });
     }
 
