@@ -38,6 +38,7 @@ mod shard_task;
 mod shutdown;
 mod status;
 mod status_survey;
+mod stop_file;
 mod store;
 mod tick;
 mod watchdog;

@@ -169,7 +169,11 @@ impl Leader {
 
     pub fn advance_reconfiguration(&mut self, context: &mut Context) {
         self.reconcile_membership(context);
-        if self.pipeline.is_none() || self.transfer.is_some() || context.history.pending.is_some() {
+        if self.pipeline.is_none()
+            || self.transfer.is_some()
+            || context.history.pending.is_some()
+            || self.has_shard_stopped(context)
+        {
             return;
         }
         if let Some(mut membership) = self.plan_change(context) {

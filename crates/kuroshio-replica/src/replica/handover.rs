@@ -14,6 +14,8 @@ use crate::Replica;
 pub(super) struct Handover {
     /// Whether the last heartbeat from another leader permitted the stop.
     pub is_permitted: bool,
+    /// The last term whose leader permitted the stop of all voters.
+    shard_stop_term: Option<u64>,
     /// The term when the handover began, and the last heartbeat round that this replica had sent in it.
     term: u64,
     round: u64,
@@ -50,9 +52,23 @@ impl Replica {
     pub fn begin_handover(&mut self, now: Now) {
         self.context.update_time(now);
         let round = self.role.as_leader().map_or(0, |leader| leader.get_round());
-        self.handover.get_or_insert(Handover { is_permitted: false, term: self.context.raft.term, round });
+        let term = self.context.raft.term;
+        self.handover.get_or_insert(Handover { is_permitted: false, shard_stop_term: None, term, round });
         self.handle_heartbeat_request();
         self.request_heartbeat();
+    }
+
+    pub(super) fn record_shard_stop(&mut self) {
+        if let Some(handover) = &mut self.handover {
+            handover.shard_stop_term = Some(self.context.raft.term);
+        }
+    }
+
+    /// Returns whether the leader of the current term has permitted the stop of all voters.
+    pub(super) fn has_shard_stopped(&self) -> bool {
+        self.handover
+            .as_ref()
+            .is_some_and(|handover| handover.shard_stop_term == Some(self.context.raft.term))
     }
 
     /// Returns whether waiting longer would not help this replica to recover after its stop.
@@ -72,6 +88,10 @@ impl Replica {
                 .membership
                 .has_quorum(|voter| self.context.outages.get_failure(voter.node).is_none());
         let is_member = self.context.membership.find_member(self.context.raft.id).is_some();
-        is_permitted || !can_remove_member || !is_member || self.role.is_recovering()
+        is_permitted
+            || self.has_shard_stopped()
+            || !can_remove_member
+            || !is_member
+            || self.role.is_recovering()
     }
 }
