@@ -136,10 +136,14 @@ pub(crate) struct ChannelState {
     pub retry_delay: Duration,
 }
 
+const MAX_FORMER_PROCESS_COUNT: usize = 64;
+
 pub(crate) struct PeerState {
     pub address: Option<String>,
     /// The process of the latest TCP connection.
     pub process_id: Option<u64>,
+    /// The latest processes before that one, newest first.
+    pub former_process_ids: Vec<u64>,
     pub is_warm: bool,
     pub is_removed: bool,
     /// Whether the handler has been told of the current outage.
@@ -204,6 +208,7 @@ impl PeerState {
         Self {
             address,
             process_id: None,
+            former_process_ids: Vec::new(),
             is_warm: false,
             is_removed: false,
             is_disconnect_reported: false,
@@ -255,7 +260,9 @@ impl PeerState {
 
     /// Makes the connections to every other process close themselves.
     pub fn set_process_id(&mut self, process_id: u64) {
-        if self.process_id.replace(process_id) != Some(process_id) {
+        if self.process_id != Some(process_id) {
+            self.former_process_ids.splice(..0, self.process_id.replace(process_id));
+            self.former_process_ids.truncate(MAX_FORMER_PROCESS_COUNT);
             self.signal_connections();
         }
     }

@@ -145,7 +145,8 @@ async fn open_stream(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-/// Returns whether `process_id` is not the latest known one of `peer`, and another process answers at its address.
+/// Returns whether `process_id` is not the latest known one of `peer`, and another process answers at its address. If
+/// none answers, a process that has had a successor counts as replaced, and an unknown one as a restart.
 async fn is_process_replaced(context: &Context, peer: &Peer, process_id: u64) -> bool {
     let address = {
         let state = peer.state.lock();
@@ -156,7 +157,10 @@ async fn is_process_replaced(context: &Context, peer: &Peer, process_id: u64) ->
         let addresses = context.resolver.resolve_host(&address).await?;
         open_stream(context, peer.node, PROBE_CHANNEL_BYTE, &addresses[..]).await
     };
-    matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok((_, answering_id))) if answering_id != process_id)
+    match timeout(PROBE_TIMEOUT, probe).await {
+        Ok(Ok((_, answering_id))) => answering_id != process_id,
+        _ => peer.state.lock().former_process_ids.contains(&process_id),
+    }
 }
 
 /// An accepted connection that has not authenticated yet.

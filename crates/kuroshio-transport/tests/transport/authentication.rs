@@ -110,6 +110,22 @@ async fn of_two_processes_of_a_node_only_the_one_at_its_address_is_accepted() {
 }
 
 #[tokio::test]
+async fn earlier_process_of_a_node_is_refused_while_its_successor_is_unreachable() {
+    let authority = ClusterAuthority::generate().unwrap();
+    let [local, replaced, successor] =
+        [LOCAL, SAME_REGION, SAME_REGION].map(|node| TestNode::start(build_config(&authority, node)));
+    for node in [&replaced, &successor] {
+        local.add_peer(node);
+        node.add_peer(&local);
+        node.deliver_text(&local, "first").await;
+    }
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    local.transport.set_peer_address(SAME_REGION, silent_listener.local_addr().unwrap().to_string());
+    replaced.transport.keep_link_warm(LOCAL);
+    wait_until("the process learns of its replacement", async || *replaced.recorder.is_replaced.lock()).await;
+}
+
+#[tokio::test]
 async fn uses_rotated_credentials_for_new_connections() {
     for peer in PEERS {
         let (local, remote) = start_pair(peer, |_| {});
