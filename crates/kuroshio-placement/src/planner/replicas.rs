@@ -252,9 +252,11 @@ impl Planner<'_> {
     /// otherwise defer the promotion of that voter's replacement until the failed member returns.
     fn retain_departing_voter(&mut self, shard: &ShardRecord, status: &ShardStatus) -> bool {
         let failed_member = shard.members.iter().copied().find(|&node| self.has_failed(status, node));
-        let departing_voter = iter_departing_voters(shard, status).next();
+        let mut members = list_other_members(shard, failed_member);
+        let departing_voter = iter_departing_voters(shard, status)
+            .min_by_key(|&node| self.compute_domain_cost(shard, node, &members));
         let Some(voter) = failed_member.and(departing_voter) else { return false };
-        let members = [list_other_members(shard, failed_member), vec![voter]].concat();
+        members.push(voter);
         self.replace_members(shard, status, members, Some(voter));
         true
     }

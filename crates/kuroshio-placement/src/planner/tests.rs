@@ -1,6 +1,7 @@
 //! Runs the planner against a model of a cluster, in which every operation takes one round.
 
 mod disk_space;
+mod drains;
 
 use std::sync::Arc;
 use std::time::Duration;
