@@ -30,6 +30,9 @@ impl ReplicaReport {
             term: status.term,
             leader: status.leader.map(|node| topology.get_node_name(node)),
             voters: list_names(&status.voters),
+            learners: list_names(&Vec::from_iter(
+                status.members.iter().copied().filter(|node| !status.voters.contains(node)),
+            )),
             is_ready: status.is_ready,
             waiting_for: list_names(&status.waiting_for),
             lacks_commits: status.lacks_commits,

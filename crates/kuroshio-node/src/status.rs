@@ -84,6 +84,8 @@ pub struct ReplicaReport {
     pub leader: Option<String>,
     /// The names of the voters' nodes.
     pub voters: Vec<String>,
+    /// The names of the learners' nodes.
+    pub learners: Vec<String>,
     /// Whether the replica has caught up with a leader, and is a voter unless its promotion waits for another node.
     pub is_ready: bool,
     /// The names of the nodes whose answer the restart rule still requires.

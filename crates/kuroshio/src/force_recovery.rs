@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use kuroshio_client::ClusterFile;
-use kuroshio_node::{LOSS_ACCEPTANCE_LIFETIME, NodeAnswer, ReplicaReport};
+use kuroshio_node::{NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
 
 use crate::admin_client::{AdminClient, block_on};
@@ -71,9 +71,11 @@ fn lists_voter(answers: &[NodeAnswer], replica: &ReplicaReport, name: &String) -
 fn may_accept_loss(answers: &[NodeAnswer], shard: &str, name: &String, survivor: &String) -> Option<bool> {
     let replica = find_replica(answers, name, shard)?;
     let knows_survivor = lists_voter(answers, replica, survivor);
-    // With a waiver alone, one of more than two voters only regains its vote.
+    // With a waiver alone, one of more than two voters only regains its vote. So does one of two that has
+    // `survivor` as a learner, because it asks that learner and finds the newer log.
+    let cannot_continue_alone = replica.voters.len() > 2 || replica.learners.contains(survivor);
     (knows_survivor
-        || (replica.voters.len() > 2 && lists_voter(answers, find_replica(answers, survivor, shard)?, name)))
+        || (cannot_continue_alone && lists_voter(answers, find_replica(answers, survivor, shard)?, name)))
     .then_some(knows_survivor)
 }
 
@@ -137,14 +139,24 @@ impl Diagnosis {
     }
 }
 
+/// Returns, by the name of a node, the shards in which it waits but must get no override.
+fn list_former_members(answers: &[NodeAnswer], absent: &[String]) -> BTreeMap<String, Vec<String>> {
+    let Diagnosis { mut waiting_shards, survivors, .. } = Diagnosis::new(answers, absent);
+    waiting_shards.retain(|name, shards| {
+        shards.retain(|shard| may_accept_loss(answers, shard, name, &survivors[shard]).is_none());
+        !shards.is_empty()
+    });
+    waiting_shards
+}
+
 /// Sends the override to the waiting nodes until their shards have leaders. A replica may begin to wait, or name a further
-/// absent node, only after the first override.
+/// absent node, only after the first override. Returns the last answers.
 async fn resume_shards(
     arguments: &ForceRecoveryArguments,
     cluster: &ClusterFile,
     client: &AdminClient<'_>,
     mut answers: Vec<NodeAnswer>,
-) -> Result<()> {
+) -> Result<Vec<NodeAnswer>> {
     let mut overrides: BTreeMap<&String, (Vec<String>, Option<Instant>)> = BTreeMap::new();
     let (mut leaderless_shards, mut resumed_shards) = (BTreeSet::new(), BTreeSet::new());
     let mut progress_time = Instant::now();
@@ -180,7 +192,7 @@ async fn resume_shards(
             }
         }
         if leaderless_shards.is_empty() {
-            return Ok(());
+            return Ok(answers);
         }
         ensure!(
             progress_time.elapsed() < ELECTION_TIMEOUT,
@@ -234,13 +246,20 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
          only it and {absent_names} had acknowledged. If none does, add --confirm-current-disks"
     );
     let result = resume_shards(arguments, &cluster, &client, answers).await;
-    if result.is_err() && arguments.accept_data_loss {
+    if result.is_err() {
         // The operator may start a node as soon as the command has failed.
-        tokio::time::sleep(LOSS_ACCEPTANCE_LIFETIME).await;
+        tokio::time::sleep(OVERRIDE_LIFETIME).await;
     }
-    result?;
-    for name in waiting_shards.keys() {
+    let former_members = list_former_members(&result?, &arguments.absent);
+    for name in waiting_shards.keys().filter(|&name| !former_members.contains_key(name)) {
         print_message!("Node {name} no longer waits for {absent_names}.");
+    }
+    for (name, shards) in former_members {
+        print_message!(
+            "Shards {} have resumed without node {name}, which has an outdated membership. If it does not become \
+             ready, erase it like an absent node.",
+            shards.join(", ")
+        );
     }
     Ok(())
 }
@@ -274,6 +293,22 @@ mod tests {
     fn restarted_learner_is_not_the_survivor() {
         let answers = [1, 2].map(|index| build_answer(index, &["n0", "n1"]));
         assert_eq!(Diagnosis::new(&answers, &["n0".into()]).survivors[SHARD], "n1");
+    }
+
+    #[test]
+    fn one_of_two_voters_gets_a_waiver_only_if_the_survivor_is_its_learner() {
+        let mut answers = [build_answer(1, &["n0", "n1"]), build_answer(2, &["n0", "n1", "n2"])];
+        assert_eq!(may_accept_loss(&answers, SHARD, &"n1".into(), &"n2".into()), None);
+        answers[0].status.as_mut().unwrap().replicas[0].learners = vec!["n2".into()];
+        assert_eq!(may_accept_loss(&answers, SHARD, &"n1".into(), &"n2".into()), Some(false));
+    }
+
+    #[test]
+    fn waiting_node_that_the_leader_does_not_list_is_a_former_member() {
+        let mut answers = [build_answer(1, &["n0", "n1"]), build_answer(2, &["n2"])];
+        answers[0].status.as_mut().unwrap().replicas[0].waiting_for = vec!["n0".into()];
+        answers[1].status.as_mut().unwrap().replicas[0].role = "leader".into();
+        assert_eq!(list_former_members(&answers, &["n0".into()]), [("n1".into(), vec![SHARD.into()])].into());
     }
 
     #[test]

@@ -35,8 +35,8 @@ use crate::role::RoleState;
 /// A nonce that is forgotten only costs one more election.
 const REMEMBERED_NONCE_COUNT: usize = 64;
 
-/// The time for which an acceptance of data loss waits for its round. A command that has failed must not act later.
-pub const LOSS_ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(7);
+/// The time for which an override waits for its round. A command that has failed must not act later.
+pub const OVERRIDE_LIFETIME: Duration = Duration::from_secs(7);
 
 struct Answer {
     identity: Identity,
@@ -81,8 +81,8 @@ pub(super) struct Recovery {
     leaderless_round_count: u32,
     /// The nodes whose answer the operator has waived.
     waived_nodes: BTreeSet<NodeId>,
-    /// Set from an acceptance of data loss until a round is complete.
-    loss_acceptance_end_us: Option<u64>,
+    /// Set from an override until a round is complete.
+    override_end_us: Option<u64>,
     answered_nonces: VecDeque<u64>,
     /// The time of the last new nonce.
     answered_us: Option<u64>,
@@ -101,6 +101,7 @@ impl Replica {
         if self.recovery.round.is_some() {
             tracing::warn!(shard = %self.context.config.shard, ?absent, "the operator waived answers to Recover");
             self.recovery.waived_nodes.extend(absent);
+            self.recovery.override_end_us = Some(now.monotonic_us + OVERRIDE_LIFETIME.as_micros() as u64);
         }
     }
 
@@ -118,14 +119,12 @@ impl Replica {
         self.force_recovery(now, absent);
         if let Some(round) = &mut self.recovery.round {
             round.accepts_data_loss = is_waiting;
-            self.recovery.loss_acceptance_end_us =
-                Some(now.monotonic_us + LOSS_ACCEPTANCE_LIFETIME.as_micros() as u64);
         }
     }
 
-    fn expire_loss_acceptance(&mut self) {
+    fn expire_override(&mut self) {
         let now_us = self.context.clock.now.monotonic_us;
-        if self.recovery.loss_acceptance_end_us.take_if(|end_us| now_us >= *end_us).is_some() {
+        if self.recovery.override_end_us.take_if(|end_us| now_us >= *end_us).is_some() {
             self.recovery.waived_nodes.clear();
             self.recovery.round.iter_mut().for_each(|round| round.accepts_data_loss = false);
             if self.get_leader().is_none() {
@@ -284,7 +283,7 @@ impl Replica {
     }
 
     pub(super) fn advance_recovery(&mut self) {
-        self.expire_loss_acceptance();
+        self.expire_override();
         let (timing, time_us) = (self.context.config.timing, self.context.clock.time_us);
         if !self.role.is_recovering() {
             let idle_us = self.get_leaderless_us().min(time_us - self.recovery.completed_us);
@@ -358,7 +357,7 @@ impl Replica {
             self.process_raft_changes();
         }
         self.recovery.minimum_position = minimum_position;
-        self.recovery.loss_acceptance_end_us = None;
+        self.recovery.override_end_us = None;
         if self.role.is_recovering() {
             self.role.enter_role(RoleState::new_follower());
         }

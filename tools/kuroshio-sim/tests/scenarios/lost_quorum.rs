@@ -99,6 +99,57 @@ fn acceptance_of_data_loss_expires_unless_it_takes_effect() {
 }
 
 #[test]
+fn waiver_expires_unless_it_takes_effect() {
+    let mut scenario = start_with_dead_learner();
+    scenario.simulation.cut_power(A);
+    assert_unavailable(&mut scenario);
+    scenario.simulation.force_recovery(scenario.shard, B, vec![A]);
+    assert_unavailable(&mut scenario);
+    scenario.simulation.start_node(C);
+    assert_unavailable(&mut scenario);
+    scenario.simulation.start_node(A);
+    assert_resumed(scenario, &[]);
+}
+
+#[test]
+fn waiver_lets_one_of_two_voters_elect_the_learner_whose_promotion_it_lacks() {
+    let mut scenario = start_with_two_voters();
+    scenario.simulation.start_node(C);
+    scenario.wait_for_status(B, |status| status.members.contains(&C));
+    scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);
+    scenario.commit_increments(5);
+    [A, B].into_iter().for_each(|node| scenario.simulation.cut_power(node));
+    scenario.simulation.start_node(B);
+    assert_unavailable(&mut scenario);
+    assert_eq!(scenario.get_status(B).waiting_for, [A]);
+    scenario.simulation.force_recovery(scenario.shard, B, vec![A]);
+    assert_eq!(scenario.read_gold(), 10);
+    scenario.finish();
+}
+
+/// Returns a shard of five with 5 commits that has removed a dead voter, and then lost the disks of two others.
+fn lose_half_of_four_voters() -> Scenario {
+    let mut scenario = Scenario::start(|setup| setup.founders = vec![A, B, C, GATEWAY, SPARE]);
+    scenario.simulation.kill_node(C);
+    scenario.simulation.run_for(2 * SECOND);
+    scenario.simulation.disrupt_links(&[A], &[GATEWAY], LinkFault::Drop);
+    scenario.commit_increments(5);
+    [A, B].into_iter().for_each(|node| scenario.simulation.erase_disk(node));
+    scenario.simulation.end_faults();
+    scenario
+}
+
+#[test]
+fn half_of_four_voters_resumes_with_every_commit_after_the_override() {
+    let mut scenario = lose_half_of_four_voters();
+    assert_unavailable(&mut scenario);
+    for node in [GATEWAY, SPARE] {
+        scenario.simulation.accept_data_loss(scenario.shard, node, Vec::new());
+    }
+    assert_resumed(scenario, &[]);
+}
+
+#[test]
 fn survivor_does_not_wait_for_a_lost_member_whose_removal_it_has_synced() {
     let mut scenario = Scenario::start(|_| {});
     scenario.commit_increments(5);
