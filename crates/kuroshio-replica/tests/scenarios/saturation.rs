@@ -152,3 +152,13 @@ fn slow_apply_on_all_nodes_causes_no_transfer() {
     cluster.commit_many(1_000);
     assert_eq!(get_term(&cluster), term);
 }
+
+/// A known issue: the raised election timeout also delays the replacement of a leader that has lost power.
+#[test]
+#[should_panic(expected = "expected less than 1 s")]
+fn silent_leader_is_replaced_within_a_second_after_saturation() {
+    let mut cluster = Cluster::start(3, |config| config.timing.quiescent_interval_us = 0);
+    (0..5).for_each(|_| pause_leader(&mut cluster, 600 * MS));
+    let failover_us = measure_failover_us(&mut cluster);
+    assert!(failover_us < SECOND, "failover_us is {failover_us}, expected less than 1 s");
+}

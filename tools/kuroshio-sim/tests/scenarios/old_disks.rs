@@ -178,6 +178,43 @@ fn two_voters_with_an_empty_and_an_old_disk_wait_if_either_has_its_watermarks() 
     }
 }
 
+/// A known issue: no running node has any evidence of the last 5 commits.
+#[test]
+#[should_panic(expected = "committed prefix:")]
+fn new_machine_beside_an_image_of_a_whole_machine_loses_commits() {
+    let (mut scenario, image) = stop_with_two_voters();
+    scenario.simulation.erase_disk(A);
+    scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+    scenario.finish();
+}
+
+#[test]
+fn five_voters_keep_a_commit_of_which_two_of_three_copies_are_lost() {
+    let scopes = [None, Some(RollbackScope::Directory), Some(RollbackScope::Log)];
+    for scopes in scopes.into_iter().flat_map(|first| scopes.map(|second| [first, second])) {
+        for [intact, damaged @ ..] in [[A, B, SPARE], [B, A, SPARE]] {
+            let mut scenario = Scenario::start(|setup| setup.founders = vec![A, B, C, GATEWAY, SPARE]);
+            let images = damaged.map(|node| scenario.simulation.take_disk_image(node));
+            scenario.simulation.partition_nodes(&[C, GATEWAY], LinkFault::Drop);
+            scenario.commit_increments(5);
+            scenario.simulation.cut_power(intact);
+            for ((node, image), scope) in damaged.into_iter().zip(images).zip(scopes) {
+                match scope {
+                    Some(scope) => scenario.simulation.roll_back_disk(node, image, scope),
+                    None => scenario.simulation.erase_disk(node),
+                }
+            }
+            scenario.simulation.heal_network();
+            start_nodes(&mut scenario.simulation, &damaged);
+            assert_no_leader(&mut scenario.simulation, scenario.shard);
+            scenario.simulation.start_node(intact);
+            scenario.simulation.wait_until_settled();
+            assert_eq!(scenario.read_gold(), 5);
+            scenario.finish();
+        }
+    }
+}
+
 #[test]
 fn override_does_not_resume_from_an_old_data_disk() {
     let (mut scenario, image) = stop_with_two_voters();
