@@ -23,6 +23,8 @@ pub(crate) struct Follower {
     leader_commit_index: Option<u64>,
     /// Whether this leader has deferred the promotion of this replica.
     pub is_promotion_deferred: bool,
+    /// Whether this leader has had no reply for so long that it may remove this replica before the next one arrives.
+    pub is_removal_imminent: bool,
 }
 
 impl Follower {
@@ -93,6 +95,11 @@ impl Follower {
     pub fn record_heartbeat(&mut self, context: &mut Context, heartbeat: &Heartbeat) {
         self.leader_commit_index = self.leader_commit_index.max(heartbeat.leader_commit_index);
         self.is_promotion_deferred |= heartbeat.is_promotion_deferred;
+        // A silence includes the preceding quiescence.
+        let timing = context.config.timing;
+        let max_silence_us = (timing.silent_member_timeout_us / 2).max(2 * timing.quiescent_interval_us);
+        self.is_removal_imminent = (heartbeat.silences_us.iter())
+            .any(|&(node, silence_us)| node == context.config.node && silence_us >= max_silence_us);
         // Readiness would permit the loss of another voter just when only two remain.
         if heartbeat.is_removal_pending {
             context.store.catch_up_index = None;

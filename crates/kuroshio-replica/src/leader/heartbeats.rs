@@ -59,7 +59,7 @@ impl Leader {
                 is_quiescent,
                 is_voter_stopping: self.is_voter_stopping,
                 permits_stop: peer.stop_round.is_some_and(|round| {
-                    context.membership.learners.contains(&peer.address) || self.permits_stop(context, round)
+                    latest_membership.learners.contains(&peer.address) || self.permits_stop(context, round)
                 }),
                 has_shard_stopped: self.has_shard_stopped(context),
                 is_quorum_lagging,

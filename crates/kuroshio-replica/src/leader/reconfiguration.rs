@@ -295,10 +295,14 @@ impl Leader {
         (is_target_ready || !is_concentrated(&next)).then_some(next)
     }
 
-    /// A learner that is stopping could exit as a voter beside a dead member, for which its next start would wait.
+    /// A learner that is stopping could exit as a voter beside a dead member, for which its next start would wait. Only a
+    /// heartbeat reply tells whether it is.
     fn is_learner_promotable(&self, context: &Context, learner: Address) -> bool {
         self.is_member_healthy(context, learner)
-            && self.peers.get(&learner.id).is_none_or(|peer| peer.stop_round.is_none())
+            && self
+                .peers
+                .get(&learner.id)
+                .is_some_and(|peer| peer.answered_round > 0 && peer.stop_round.is_none())
     }
 
     /// Returns whether `member` would be promoted but for the failure domains.

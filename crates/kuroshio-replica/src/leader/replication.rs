@@ -238,6 +238,8 @@ impl Leader {
         for member in context.membership.iter_members().filter(|member| member.id != context.raft.id) {
             self.peers.entry(member.id).or_insert_with(|| {
                 context.detector.watch_follower(member.node, context.clock.time_us);
+                // The promotion of a learner needs its heartbeat reply.
+                self.heartbeat_us = self.heartbeat_us.min(context.clock.time_us);
                 Peer::new(member, context.clock.time_us)
             });
         }

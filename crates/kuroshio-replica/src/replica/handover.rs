@@ -5,7 +5,8 @@
 //! `log_monitor`), so a member that failed just before the stop is covered too. A leader that is stopping also transfers
 //! the leadership (`transfer`), as does one whose host drops the requests of other nodes.
 //!
-//! A learner may stop once its leader knows of the stop, and therefore does not promote it.
+//! A learner may stop once its leader knows of the stop, and therefore does not promote it. So may a replica that has asked
+//! to join, because the leader may have added it already.
 
 use kuroshio_proto::Now;
 
@@ -80,18 +81,16 @@ impl Replica {
                 if leader.get_term() == handover.term { handover.round } else { 0 },
             )
         });
-        let can_remove_member = (self.context.history.pending.is_some()
+        let can_remove_member = self.context.history.pending.is_some()
             || self.context.raft.raft_log.committed < self.recovery.confirmed_index
-            || self.context.membership.iter_members().count() > 2)
-            && self
-                .context
-                .membership
-                .has_quorum(|voter| self.context.outages.get_failure(voter.node).is_none());
-        let is_member = self.context.membership.find_member(self.context.raft.id).is_some();
-        is_permitted
-            || self.has_shard_stopped()
-            || !can_remove_member
-            || !is_member
-            || self.role.is_recovering()
+            || self.context.membership.iter_members().count() > 2;
+        let has_quorum = self
+            .context
+            .membership
+            .has_quorum(|voter| self.context.outages.get_failure(voter.node).is_none());
+        let may_be_promoted = !self.context.is_voter();
+        let should_wait =
+            self.identity.first_version.is_some() && has_quorum && (can_remove_member || may_be_promoted);
+        is_permitted || self.has_shard_stopped() || !should_wait || self.role.is_recovering()
     }
 }

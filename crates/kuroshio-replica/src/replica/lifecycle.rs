@@ -55,12 +55,8 @@ impl Replica {
         let first_version = membership.version + 1;
         self.adopt_membership(membership);
         self.drop_retired_identity();
-        // A new learner can be promoted before its first heartbeat, in which it would report its stop.
-        if is_invitation
-            && self.handover.is_none()
-            && first_version == self.context.history.committed.version + 1
-        {
-            if self.identity.first_version.is_none() {
+        if is_invitation && first_version == self.context.history.committed.version + 1 {
+            if self.identity.first_version.is_none() && self.handover.is_none() {
                 self.context.metrics.admission_count += 1;
                 self.replace_identity(Some(first_version));
             }

@@ -171,6 +171,8 @@ impl Replica {
         let has_recent_leader = self.get_leaderless_us() < 2 * self.context.detector.timeout_us;
         let is_admitted = self.context.is_voter()
             || matches!(&self.role, RoleState::Follower(follower) if follower.is_promotion_deferred);
+        let is_removal_imminent =
+            matches!(&self.role, RoleState::Follower(follower) if follower.is_removal_imminent);
         let leader = self.role.as_leader();
         let unhealthy_peers = self
             .iter_peers()
@@ -186,7 +188,7 @@ impl Replica {
             members: self.context.list_member_nodes(),
             voters: list_nodes(&self.context.membership.voters),
             previous_voters: list_nodes(&self.context.membership.previous_voters),
-            is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader,
+            is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader && !is_removal_imminent,
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
             lacks_commits: self.lacks_commits(),

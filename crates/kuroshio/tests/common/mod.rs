@@ -211,6 +211,8 @@ impl TestCluster {
         let url = format!("{}/healthz", self.get_node(name).url);
         let has_ended = async || lock_file.try_lock().is_ok() && self.http.get(&url).send().await.is_err();
         wait_until(&format!("{name} has ended"), has_ended).await;
+        // A child that another test is spawning shares the descriptor until its `exec`, and would keep the lock.
+        lock_file.unlock().unwrap();
     }
 
     pub async fn kill_node(&self, name: &str) {

@@ -1,5 +1,7 @@
 //! Graceful stops of a whole shard, and of a node that is joining one.
 
+use std::time::Duration;
+
 use kuroshio_proto::NodeId;
 use kuroshio_sim::{LinkFault, RollbackScope};
 
@@ -112,4 +114,31 @@ fn stop_record_has_no_effect_once_its_node_has_run_on_another_machine() {
     scenario.simulation.replace_stop_records(B, stop_records);
     scenario.simulation.heal_network();
     assert_waits_for_third_voter(scenario);
+}
+
+#[test]
+fn node_that_stops_at_any_step_of_its_promotion_does_not_wait_for_a_silent_member() {
+    for delay_ms in (0..100).step_by(2) {
+        for leader_stall in [Duration::ZERO, 400 * MILLISECOND] {
+            println!("delay_ms {delay_ms}, leader_stall {leader_stall:?}");
+            let mut scenario = Scenario::start(|_| {});
+            scenario.simulation.set_members(scenario.shard, vec![A, C, GATEWAY]);
+            let shard = scenario.shard;
+            scenario.simulation.wait_until("the node accepts an invitation", |simulation| {
+                simulation.get_metrics(shard, GATEWAY).is_some_and(|metrics| metrics.admission_count > 0)
+            });
+            scenario.simulation.pause_node(C, false);
+            scenario.simulation.run_for(delay_ms * MILLISECOND);
+            scenario.simulation.stall_log(A, leader_stall);
+            complete_handovers(&mut scenario, &[GATEWAY]);
+            // The replica runs until the gateway has closed its connections.
+            scenario.simulation.run_for(500 * MILLISECOND);
+            let voters = scenario.get_status(A).voters;
+            assert!(!voters.contains(&GATEWAY) || !voters.contains(&C), "the voters are {voters:?}");
+            scenario.simulation.kill_node(GATEWAY);
+            scenario.simulation.start_node(GATEWAY);
+            scenario.commit_increments(1);
+            scenario.finish();
+        }
+    }
 }

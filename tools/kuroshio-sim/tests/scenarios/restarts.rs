@@ -325,3 +325,17 @@ fn learner_is_promoted_only_after_its_graceful_restart() {
     scenario.wait_for_status(A, |status| status.voters.contains(&GATEWAY));
     scenario.finish();
 }
+
+#[test]
+fn voter_whose_replies_are_delayed_is_not_ready_just_before_its_removal() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(1);
+    scenario.simulation.disrupt_links(&[C], &[A], LinkFault::Hold);
+    scenario.simulation.run_for(9 * SECOND);
+    let status = scenario.get_status(C);
+    assert_eq!((status.is_ready, status.voters), (false, vec![A, B, C]));
+    scenario.simulation.heal_network();
+    scenario.simulation.run_for(200 * MILLISECOND);
+    assert!(scenario.get_status(C).is_ready);
+    scenario.finish();
+}
