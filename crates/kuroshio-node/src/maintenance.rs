@@ -43,7 +43,8 @@ fn choose_disk_state(disk: DiskReport, written_bytes: u64) -> DiskState {
     };
     match free_bytes {
         _ if !disk.is_full() => DiskState::Available,
-        _ if free_bytes >= low_bytes => DiskState::AtReserve,
+        _ if free_bytes >= compaction_bytes + fixed_bytes / 2 => DiskState::AtReserve,
+        _ if free_bytes >= low_bytes => DiskState::WithoutCompactionSpace,
         _ if free_bytes >= exhausted_bytes => DiskState::Low,
         _ => DiskState::Exhausted,
     }
@@ -172,7 +173,7 @@ mod tests {
             (3500, 600, AtReserve),
             (3000, 600, Low),
             (2000, 600, Exhausted),
-            (500, 0, AtReserve),
+            (500, 0, WithoutCompactionSpace),
             (500, 70, Exhausted),
             (60, 0, Low),
             (10, 0, Exhausted),

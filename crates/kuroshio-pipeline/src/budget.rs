@@ -29,6 +29,8 @@ pub enum DiskState {
     Available,
     /// Bundles that can grow a database are refused.
     AtReserve,
+    /// Expired keys are not removed, because the compactions that would follow may not fit.
+    WithoutCompactionSpace,
     /// Checks and pops are refused, because their records hold values.
     Low,
     /// All bundles and cancellations are refused. Databases can still be deleted and configured.
@@ -37,7 +39,8 @@ pub enum DiskState {
 
 impl DiskState {
     /// All states, in order.
-    pub const ALL: [Self; 4] = [Self::Available, Self::AtReserve, Self::Low, Self::Exhausted];
+    pub const ALL: [Self; 5] =
+        [Self::Available, Self::AtReserve, Self::WithoutCompactionSpace, Self::Low, Self::Exhausted];
 }
 
 /// The memory and the bulk rate that the shards of one node share.

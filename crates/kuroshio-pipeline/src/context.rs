@@ -17,7 +17,7 @@ use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::overlay::Overlay;
 use crate::writer::Writer;
-use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
+use crate::{DiskState, PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
 
 /// The deadline of a long poll, and its arrival number.
 pub(crate) type PollKey = (u64, u64);
@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub snapshot: Option<Arc<dyn StoreSnapshot>>,
     pub budget: BudgetShare,
     pub expansion_budget: Arc<ExpansionBudget>,
+    /// The state of the fullest disk of the shard at the last call of `advance_stages`.
+    pub disk_state: DiskState,
     pub gate: Gate,
     pub writer: Writer,
     /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.
@@ -62,6 +64,11 @@ pub(crate) struct Context {
 impl Context {
     pub fn get_key_space(&self, database: DatabaseId) -> KeySpace {
         KeySpace { shard: self.shard, database }
+    }
+
+    /// System databases may use the reserve.
+    pub fn get_disk_state(&self, database: DatabaseId) -> DiskState {
+        if database.is_system() { DiskState::Available } else { self.disk_state }
     }
 
     pub fn get_snapshot(&mut self) -> &Arc<dyn StoreSnapshot> {

@@ -14,12 +14,12 @@ use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
 use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
+use crate::{DatabaseLoad, DiskState};
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -58,14 +58,17 @@ fn compute_trim_time_ms(database: DatabaseId, oldest_time_ms: Option<u64>, reten
 }
 
 impl Descriptor {
-    /// Returns the quorum time at which the next maintenance run is due.
-    pub fn get_maintenance_time_ms(&self, database: DatabaseId) -> Option<u64> {
+    /// Returns the quorum time at which the next maintenance run is due. No key is removed before `min_expiry_time_ms`.
+    pub fn get_maintenance_time_ms(&self, database: DatabaseId, min_expiry_time_ms: u64) -> Option<u64> {
         if self.header.is_sealed() {
             return None;
         }
         let trim_time_ms =
             select_earliest(self.get_feed_trim_time_ms(database), self.get_request_trim_time_ms(database));
-        select_earliest(self.get_expiry_time_ms(), trim_time_ms)
+        select_earliest(
+            self.get_expiry_time_ms().map(|time_ms| time_ms.max(min_expiry_time_ms)),
+            trim_time_ms,
+        )
     }
 
     fn get_expiry_time_ms(&self) -> Option<u64> {
@@ -176,10 +179,20 @@ impl MaintenanceScan {
         }
     }
 
+    /// Limits the run to what `disk_state` permits. A removal writes a log entry, a feed event and two tombstones, long
+    /// before a compaction returns any space. At the reserve runs are small, because a started one is always completed.
+    pub fn limit_expiry(&mut self, disk_state: DiskState) {
+        match disk_state {
+            DiskState::Available => {}
+            DiskState::AtReserve => self.max_overdue_key_count = EXPIRY_BUNDLE_KEY_COUNT,
+            _ => self.max_overdue_key_count = 0,
+        }
+    }
+
     pub fn scan_records(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let (database, now_ms) = (view.key_space.database, self.time_ms);
         let is_due = |time_ms: Option<u64>| time_ms.is_some_and(|time_ms| time_ms <= now_ms);
-        if is_due(self.applied.get_expiry_time_ms()) {
+        if self.max_overdue_key_count > 0 && is_due(self.applied.get_expiry_time_ms()) {
             self.scan_deadlines(view)?;
         }
         if is_due(self.applied.get_feed_trim_time_ms(database)) {
@@ -336,7 +349,7 @@ impl ScheduleScan {
             let time_ms = if descriptor.header.is_moving() {
                 Some(0)
             } else {
-                descriptor.get_maintenance_time_ms(database)
+                descriptor.get_maintenance_time_ms(database, 0)
             };
             self.due_times.extend(time_ms.map(|time_ms| (database, time_ms)));
             Ok(Continue(()))

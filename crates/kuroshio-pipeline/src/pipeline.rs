@@ -78,6 +78,7 @@ impl Pipeline {
             snapshot: None,
             expansion_budget: budget.get_expansion_budget(false).clone(),
             budget: BudgetShare::new(budget),
+            disk_state: crate::DiskState::Available,
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
             released_values: Vec::new(),
@@ -178,6 +179,7 @@ impl Pipeline {
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
     pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
+        self.context.disk_state = self.context.budget.get_disk_state();
         self.run_timers();
         for _ in 0..self.ready_databases.len() {
             let id = self.ready_databases.pop_front().expect("the loop is bounded by the length");

@@ -217,8 +217,7 @@ impl Sequencer {
             quorum_time.select_batch_time(self.header.time_ms.max(self.min_time_ms), earliest_deadline_ms);
         let time_ms = time.commit_ms;
         self.advance_horizon(database, quorum_time.estimate_ms);
-        let disk_state =
-            if database.is_system() { DiskState::Available } else { context.budget.get_disk_state() };
+        let disk_state = context.get_disk_state(database);
         let mut batch = SequencedBatch { time, ..SequencedBatch::default() };
         batch.bundles.reserve_exact(self.queue.len().min(config.max_batch_bundle_count));
         let mut cost_bytes = 0;
@@ -472,7 +471,9 @@ fn get_max_disk_state(bundle: Option<&Bundle>) -> DiskState {
     let Some(Bundle { checks, mutations }) = bundle else { return DiskState::Low };
     let states = mutations.iter().map(|mutation| match mutation {
         Mutation::Delete { .. } | Mutation::DeleteRange { .. } if checks.is_empty() => DiskState::Low,
-        Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => DiskState::AtReserve,
+        Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => {
+            DiskState::WithoutCompactionSpace
+        }
         _ => DiskState::Available,
     });
     states.min().unwrap_or(DiskState::Available)

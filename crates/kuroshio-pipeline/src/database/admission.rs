@@ -213,7 +213,9 @@ impl Database {
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::DiskFull(state) => {
                 let accepted = match state {
-                    DiskState::Available | DiskState::AtReserve => "removals and pops",
+                    DiskState::Available | DiskState::AtReserve | DiskState::WithoutCompactionSpace => {
+                        "removals and pops"
+                    }
                     DiskState::Low => "deletes without checks",
                     DiskState::Exhausted => "deletions of databases and changes of settings",
                 };

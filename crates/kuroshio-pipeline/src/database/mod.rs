@@ -26,7 +26,6 @@ use self::expansion::ExpansionState;
 use self::moves::MoveState;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
-use crate::DatabaseLoad;
 use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
@@ -38,11 +37,14 @@ use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
 use crate::requests::RequestTable;
 use crate::sequencer::{Input, Sequencer};
+use crate::{DatabaseLoad, DiskState};
 
 /// The memory of an idle database without rows.
 const DATABASE_OVERHEAD_BYTES: usize = 4096;
 /// Under memory pressure, the time after its last use at which a slice of recent ids is dropped.
 const PRESSURE_SLICE_IDLE_US: u64 = 500_000;
+/// The interval at which a database with overdue keys tests whether their removal is still paused.
+const PAUSED_EXPIRY_INTERVAL_MS: u64 = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LoadState {
@@ -185,12 +187,22 @@ impl Database {
         Ok(has_more_work)
     }
 
+    /// Returns whether expired keys stay in the store, because a disk has no space for their removal.
+    fn is_expiry_paused(&self, context: &Context) -> bool {
+        context.get_disk_state(self.id) >= DiskState::WithoutCompactionSpace
+    }
+
+    fn get_maintenance_time_ms(&self, context: &Context) -> Option<u64> {
+        let retry_time_ms = context.quorum_time.estimate_ms + PAUSED_EXPIRY_INTERVAL_MS;
+        self.applied
+            .get_maintenance_time_ms(self.id, if self.is_expiry_paused(context) { retry_time_ms } else { 0 })
+    }
+
     /// Returns whether a maintenance run can start now.
     fn is_maintenance_due(&self, context: &Context) -> bool {
         self.maintenance_floors.is_none()
             && self
-                .applied
-                .get_maintenance_time_ms(self.id)
+                .get_maintenance_time_ms(context)
                 .is_some_and(|due_ms| due_ms <= context.quorum_time.confirmed_ms)
     }
 
@@ -302,11 +314,12 @@ impl Database {
         }
         let floors = self.evaluated_batches.iter().map(|batch| batch.floors);
         self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_floors));
-        let scan = MaintenanceScan::new(
+        let mut scan = MaintenanceScan::new(
             self.applied.clone(),
             context.quorum_time.confirmed_ms,
             std::mem::take(&mut self.written_deadline_count),
         );
+        scan.limit_expiry(context.get_disk_state(self.id));
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
     }
 
@@ -320,7 +333,7 @@ impl Database {
     /// An active maintenance run schedules the next one when its batch is applied.
     fn schedule_maintenance(&self, context: &mut Context) {
         if self.maintenance_floors.is_none()
-            && let Some(time_ms) = self.applied.get_maintenance_time_ms(self.id)
+            && let Some(time_ms) = self.get_maintenance_time_ms(context)
         {
             context.schedule.schedule_database(self.id, time_ms);
         }

@@ -193,7 +193,8 @@ impl Database {
             if let QueryKind::Read { start_time_ms, .. } = &mut query.kind {
                 *start_time_ms = Some(0);
             }
-            self.sequencer.push_overdue_read(output.overdue_keys, query, context);
+            let keys = if self.is_expiry_paused(context) { Vec::new() } else { output.overdue_keys };
+            self.sequencer.push_overdue_read(keys, query, context);
         }
     }
 

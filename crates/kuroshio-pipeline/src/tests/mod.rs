@@ -7,6 +7,7 @@ mod cold_reads;
 mod configuration;
 mod decoders;
 mod descriptions;
+mod full_disk;
 mod generator;
 pub(crate) mod host;
 mod loads;

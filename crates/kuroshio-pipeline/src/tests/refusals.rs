@@ -95,12 +95,14 @@ fn requests_behind_a_deletion_are_not_refused_before_its_commit() {
 #[test]
 fn pops_with_and_without_into_work_at_the_disk_reserve_until_the_disk_is_low() {
     let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
-    host.fill_queue(2, 10, None);
+    host.fill_queue(4, 10, None);
     for into in [None, Some(key!["match", 1])] {
         host.budget.set_disk_state(crate::DiskState::Low);
         let commit = build_commit(host.generate_id(), build_pop(1, into.clone()));
         assert_eq!(get_unknown_reason(&host.execute_operation(commit)), Some(UnknownReason::DiskFull));
-        host.budget.set_disk_state(crate::DiskState::AtReserve);
-        host.execute_mutations(vec![build_pop(1, into)]).unwrap();
+        for disk_state in [crate::DiskState::AtReserve, crate::DiskState::WithoutCompactionSpace] {
+            host.budget.set_disk_state(disk_state);
+            host.execute_mutations(vec![build_pop(1, into.clone())]).unwrap();
+        }
     }
 }
