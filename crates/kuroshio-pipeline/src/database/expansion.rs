@@ -44,6 +44,10 @@ impl ExpansionState {
         }
     }
 
+    pub fn has_bundle_reservation(&self) -> bool {
+        self.next_bundle_bytes > 0
+    }
+
     pub fn get_reserved_bytes(&self) -> usize {
         self.reservation.as_ref().map_or(0, Reservation::get_size_bytes)
     }
@@ -59,7 +63,7 @@ impl Database {
         context: &mut Context,
     ) -> bool {
         let is_admitted = expansion_bytes <= UNRESERVED_RESULT_BYTES
-            || self.expansion.next_bundle_bytes > 0
+            || self.expansion.has_bundle_reservation()
             || self.id.is_system()
             || (expansion_bytes <= MAX_UNRESERVED_BYTES && !self.is_memory_short(context));
         if !is_admitted {

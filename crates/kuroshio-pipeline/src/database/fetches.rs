@@ -45,7 +45,10 @@ impl Database {
             max_bytes: MIN_ROUND_BYTES,
             read_ahead_bytes: 0,
         };
-        if context.budget.can_admit((self.fetched_bytes + MAX_ROUND_BYTES) * FETCHED_MEMORY_DIVISOR) {
+        // Each round repeats the evaluation, so a bundle that has reserved its memory gets full rounds.
+        if (is_required && self.expansion.has_bundle_reservation())
+            || context.budget.can_admit((self.fetched_bytes + MAX_ROUND_BYTES) * FETCHED_MEMORY_DIVISOR)
+        {
             let range_count = self.overlay.get_covered_range_count() + missing.ranges.len();
             let (min_bytes, max_bytes) = READ_AHEAD_RANGE_BYTES;
             options.read_ahead_bytes =

@@ -24,6 +24,8 @@ use crate::membership::{Address, ReplicaId};
 use crate::message::{Append, Body, Header, InstallState};
 
 const MAX_APPEND_BYTES: u64 = 1 << 20;
+/// The host copies each append on its event loop, so a turn sends only one with a larger entry.
+const MAX_TURN_ENTRY_BYTES: usize = 4 << 20;
 const LOG_READ_BYTES: usize = 4 << 20;
 
 /// What the leader knows of another member, in addition to `raft::Progress`.
@@ -297,6 +299,7 @@ impl Leader {
                 && peer.find_snapshot_index(context).is_none()
             {
                 while let Some(append) = peer.build_append(context, &self.log_reader, last_index) {
+                    let is_large = append.entries.iter().any(|entry| entry.0.len() > MAX_TURN_ENTRY_BYTES);
                     let guard = peer.transit.track_append(context.clock.time_us, &append);
                     context.outbox.send_tracked_message(
                         peer.address,
@@ -304,6 +307,11 @@ impl Leader {
                         &Body::Append(append),
                         guard,
                     );
+                    if is_large {
+                        // The replies to this heartbeat start the next turn.
+                        self.heartbeat_us = context.clock.time_us;
+                        return;
+                    }
                 }
             }
         }
