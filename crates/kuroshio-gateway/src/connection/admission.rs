@@ -13,7 +13,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::Unknown;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
 use super::refusal_pacer::{RefusalPacer, is_refusal};
@@ -124,12 +124,13 @@ impl RequestHandler {
         let protocol = Protocol::from_head(&head);
         let can_have_effect = head.method != Method::GET;
         let routed_request = self.router.clone().call(Request::from_parts(head, body));
-        let (refusal_pacer, max_delay) = (self.refusal_pacer.clone(), self.service.request_timeout);
+        let (refusal_pacer, deadline) =
+            (self.refusal_pacer.clone(), Instant::now() + self.service.request_timeout);
         async move {
             let Ok(response) = routed_request.await;
             if is_refusal(&response) {
                 // Boxed, so that the future of every request stays small.
-                Box::pin(timeout(max_delay, refusal_pacer.wait_for_turn())).await.ok();
+                Box::pin(timeout_at(deadline, refusal_pacer.wait_for_turn())).await.ok();
             }
             let size_bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
             if size_bytes <= MAX_UNRESERVED_REPLY_BYTES

@@ -39,6 +39,27 @@ async fn backlog_of_refusals_is_sent_over_many_passes_of_the_event_loop() {
 }
 
 #[tokio::test]
+async fn replies_are_not_paced_after_the_request_timeout() {
+    const CALL_COUNT: usize = 400;
+    let request_timeout = std::time::Duration::from_millis(200);
+    let limits = kuroshio_gateway::GatewayLimits { request_timeout, ..Default::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    gateway.cluster.state.lock().are_tenants_unavailable = true;
+    gateway.cluster.set_paused(true);
+    let calls = Vec::from_iter((0..CALL_COUNT).map(|_| {
+        let request = gateway.build_request(reqwest::Method::POST, "/v1/databases/game/cancel");
+        tokio::spawn(request.body(r#"{"request_id": "a"}"#).send())
+    }));
+    wait_until("all calls wait", async || gateway.cluster.count_held_results() == CALL_COUNT).await;
+    tokio::time::sleep(request_timeout).await;
+    gateway.cluster.set_paused(false);
+    for _ in 1..CALL_COUNT / 8 {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(calls.iter().filter(|call| call.is_finished()).count(), CALL_COUNT);
+}
+
+#[tokio::test]
 async fn backlog_of_one_database_leaves_memory_to_the_other_databases_of_its_token() {
     let format_line = |name| json!({"database": name, "read": {"keys": [["a"]]}}).to_string() + "\n";
     let read = Bytes::from(r#"{"keys": [["a"]]}"#);
