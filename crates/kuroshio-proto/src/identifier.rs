@@ -86,6 +86,11 @@ impl DatabaseId {
     /// The low bits of a tenant's id, which are consecutive. The others hold the time of its allocation in milliseconds.
     pub const COUNTER_BIT_COUNT: u32 = 21;
 
+    /// Returns the consecutive bits. Unlike whole ids, they map evenly to the counters of a memory share.
+    pub const fn get_counter(self) -> u64 {
+        self.0 % (1 << Self::COUNTER_BIT_COUNT)
+    }
+
     /// Returns whether this is a system database, which no client API may reach.
     pub const fn is_system(self) -> bool {
         self.0 < Self::FIRST_TENANT.0

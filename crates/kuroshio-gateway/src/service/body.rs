@@ -34,7 +34,7 @@ impl Service {
         route: FencedRoute,
         body_bytes: usize,
     ) -> Result<DatabaseCharge, Unknown> {
-        let (partition, is_bulk) = (route.route.database.0, body_bytes >= SMALL_BODY_BYTES);
+        let (partition, is_bulk) = (route.route.database.get_counter(), body_bytes >= SMALL_BODY_BYTES);
         Ok([
             self.create_reservation(session).charge_partition(
                 partition,

@@ -141,9 +141,9 @@ enum Dispatch {
 impl Dispatch {
     fn identify_database(&self, hasher: &impl BuildHasher) -> u64 {
         match self {
-            Self::Routed(request) | Self::SmallRead(request) => request.route.database.0,
+            Self::Routed(request) | Self::SmallRead(request) => request.route.database.get_counter(),
             Self::Read(request) => hasher.hash_one(&request.0),
-            Self::KvCommit(request) => request.0.route.database.0,
+            Self::KvCommit(request) => request.0.route.database.get_counter(),
             Self::Unresolved(request) => hasher.hash_one(&request.database),
             Self::Feed(request) => hasher.hash_one(&request.0),
         }
@@ -516,5 +516,28 @@ impl<C: EncodedCall> Stream for Exchange<C> {
         this.work_count += replies.len();
         this.restart_heartbeat_timer();
         Poll::Ready(Some(Ok(ReplyBatch { replies, local_gateway: this.local_gateway, reservation })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::hash::RandomState;
+
+    use kuroshio_budget::compute_share_index;
+    use kuroshio_proto::{DatabaseId, Route, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn databases_with_different_creation_times_share_no_partition() {
+        let indexes = (0..1000).map(|number| {
+            let time_bits = (number * number) << DatabaseId::COUNTER_BIT_COUNT;
+            let database = DatabaseId(time_bits + DatabaseId::FIRST_TENANT.0 + number);
+            let request =
+                ShardRequest::new(Route { shard: ShardId::CATALOG, database }, &Operation::Describe);
+            compute_share_index(Dispatch::Routed(request).identify_database(&RandomState::new()))
+        });
+        assert_eq!(indexes.collect::<HashSet<_>>().len(), 1000);
     }
 }

@@ -4,7 +4,7 @@
 //! applies to all requests for the silent shards of one region.
 
 use kuroshio_budget::{SHARE_COUNT, compute_free_bytes, compute_share_index};
-use kuroshio_proto::{DatabaseId, RegionId, ShardId, ShardRequest};
+use kuroshio_proto::{RegionId, ShardId, ShardRequest};
 
 use crate::DeterministicMap;
 
@@ -14,8 +14,7 @@ const SILENCE_TIMEOUT_US: u64 = 500_000;
 const SYSTEM_SHARE_DIVISOR: usize = 64;
 
 fn get_share_index(request: &ShardRequest) -> usize {
-    // Only the low bits of the ids are consecutive, which spreads them evenly.
-    compute_share_index(request.route.database.0 % (1 << DatabaseId::COUNTER_BIT_COUNT))
+    compute_share_index(request.route.database.get_counter())
 }
 
 /// The share that a request would exceed.
