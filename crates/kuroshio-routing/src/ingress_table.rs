@@ -118,7 +118,7 @@ impl IngressTable {
 
     /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress, or if it has
     /// left the home region), the current and previous ingresses of the home region, and
-    /// the members of a region-survivable shard. The shard's bypassed ingress comes last.
+    /// the members of a region-survivable shard. The shard's bypassed ingresses come last.
     /// If none is healthy, it returns the candidate at `rotation`.
     pub fn choose_ingress(
         &self,
@@ -139,9 +139,9 @@ impl IngressTable {
         });
         let is_healthy = |node: &NodeId| self.peers.get(node).is_none_or(|peer| !peer.is_suspect);
         let healthy_nodes = || leader.into_iter().chain(candidates()).filter(is_healthy);
-        let bypassed_node = state.bypassed_ingress.map(|(node, _)| node);
-        let healthy_node =
-            healthy_nodes().find(|&node| Some(node) != bypassed_node).or_else(|| healthy_nodes().next());
+        let healthy_node = healthy_nodes()
+            .find(|node| state.bypassed_ingresses.iter().all(|(ingress, _)| ingress != node))
+            .or_else(|| healthy_nodes().next());
         healthy_node.or_else(|| candidates().nth(rotation.checked_rem(candidates().count())?))
     }
 }

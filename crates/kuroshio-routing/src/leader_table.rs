@@ -8,6 +8,8 @@ use crate::router::{FeedOffload, MemberRelay};
 
 /// The duration of queries without a result after which a leader of an earlier term is accepted.
 const TERM_TIMEOUT_US: u64 = 1_000_000;
+/// A longer pause between the queries about a shard ends their series.
+pub(crate) const MAX_QUERY_BACKOFF_US: u64 = 500_000;
 
 #[derive(Default)]
 pub(crate) struct ShardState {
@@ -31,8 +33,8 @@ pub(crate) struct ShardState {
     pub member_relay: Option<MemberRelay>,
     /// The time at which an ingress last returned a successful result that only the leader can give.
     pub last_relayed_result_us: u64,
-    /// The ingress that is chosen last, until it returns such a result, or another does after the given time.
-    pub bypassed_ingress: Option<(NodeId, u64)>,
+    /// The ingresses that are chosen last, each until it returns such a result, or another does after the given time.
+    pub bypassed_ingresses: Vec<(NodeId, u64)>,
 }
 
 impl ShardState {
@@ -42,6 +44,11 @@ impl ShardState {
         self.members.iter().chain(other_nodes).copied().collect()
     }
 
+    /// Returns `first_query_us` if the queries have continued until `now_us`.
+    pub fn get_query_start_us(&self, now_us: u64) -> Option<u64> {
+        self.first_query_us.filter(|_| now_us <= self.next_query_us + MAX_QUERY_BACKOFF_US)
+    }
+
     /// Adopts the view of the replica on `sender` if it is authoritative, and returns whether the leader changed.
     ///
     /// Within a known term only the leader's own word counts: its followers still name it after it has
@@ -49,7 +56,7 @@ impl ShardState {
     /// resumed the shard.
     pub fn merge_view(&mut self, now_us: u64, sender: NodeId, view: &GroupView) -> bool {
         let is_silent = self
-            .first_query_us
+            .get_query_start_us(now_us)
             .is_some_and(|first_us| now_us > first_us.max(self.last_reply_us) + TERM_TIMEOUT_US);
         let is_authoritative =
             view.term > self.term || ((view.term == self.term || is_silent) && view.leader == Some(sender));
@@ -78,6 +85,8 @@ mod tests {
         assert!(state.merge_view(2 * TERM_TIMEOUT_US, NodeId(1), &build_view(9, 1)));
         assert!(!state.merge_view(2 * TERM_TIMEOUT_US, NodeId(2), &build_view(5, 2)));
         state.first_query_us = Some(0);
+        assert!(!state.merge_view(2 * TERM_TIMEOUT_US, NodeId(2), &build_view(5, 2)), "the router was idle");
+        state.next_query_us = 2 * TERM_TIMEOUT_US;
         assert!(!state.merge_view(2 * TERM_TIMEOUT_US, NodeId(3), &build_view(5, 2)));
         assert!(state.merge_view(2 * TERM_TIMEOUT_US, NodeId(2), &build_view(5, 2)));
     }

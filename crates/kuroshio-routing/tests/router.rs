@@ -226,6 +226,22 @@ fn silent_ingress_is_avoided_until_it_answers_a_ping() {
 }
 
 #[test]
+fn request_reaches_the_third_ingress_if_two_send_messages_but_no_results() {
+    let mut network = Network::new(RouterConfig::default());
+    network.elect_leader(2, Some(MEMBERS[2]));
+    network.silent_nodes.extend(&MEMBERS[..2]);
+    for caller in 0..100 {
+        for &ingress in &MEMBERS[..2] {
+            let (now, message) = (network.now, encode_reply(u64::MAX, &ShardReply::NotLeader(None)));
+            deliver_message(network.get_router(GATEWAY), now, ingress, message);
+        }
+        network.submit_request(GATEWAY, caller, false);
+        network.run_for_ms(50);
+    }
+    assert!(network.get_completion_ms(0) < TIMEOUT_US / 1000);
+}
+
+#[test]
 fn node_that_may_not_know_of_a_removal_serves_no_peer() {
     let mut network = Network::new(RouterConfig::default());
     network.get_router(MEMBERS[0]).set_knows_removed_nodes(false);

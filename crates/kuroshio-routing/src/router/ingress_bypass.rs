@@ -18,7 +18,13 @@ impl<C> Router<C> {
             if request.wait_ms > 0 { deadline_us <= now_us } else { send_count >= MIN_SEND_COUNT };
         let state = self.shards.entry(request.route.shard).or_default();
         if is_overdue && state.last_relayed_result_us + RESULT_TIMEOUT_US <= now_us {
-            state.bypassed_ingress = Some((ingress, now_us + BYPASS_DURATION_US));
+            let ingresses = &mut state.bypassed_ingresses;
+            ingresses.retain(|&(other, _)| other != ingress);
+            // One ingress remains, so that an outage of the shard does not connect every gateway to its members.
+            if ingresses.len() + 1 >= self.config.ingress_count.max(2) {
+                ingresses.remove(0);
+            }
+            ingresses.push((ingress, now_us + BYPASS_DURATION_US));
         }
     }
 }

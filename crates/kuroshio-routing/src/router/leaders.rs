@@ -3,12 +3,12 @@
 use kuroshio_proto::{NodeId, Now, ShardId};
 
 use super::{QUERY_INTERVAL_US, Router, RouterOutput, Target};
+use crate::leader_table::MAX_QUERY_BACKOFF_US;
 use crate::message::{GroupView, Header};
 
 /// The time that an ordinary failover takes. After it queries back off, because those of all gateways together can
 /// saturate the members, and so prevent the election for which they wait.
 const QUERY_BACKOFF_DELAY_US: u64 = 500_000;
-pub(super) const MAX_QUERY_BACKOFF_US: u64 = 500_000;
 
 impl<C> Router<C> {
     /// Sets the nodes with a replica of `shard`. The first is presumed to lead until a replica says otherwise.
@@ -46,9 +46,8 @@ impl<C> Router<C> {
         if now_us < state.next_query_us {
             return;
         }
-        state.first_query_us.take_if(|first_us| {
-            *first_us < state.last_reply_us || state.next_query_us + MAX_QUERY_BACKOFF_US < now_us
-        });
+        state.first_query_us =
+            state.get_query_start_us(now_us).filter(|&first_us| first_us >= state.last_reply_us);
         let outage_us = now_us - *state.first_query_us.get_or_insert(now_us);
         let backoff_us = (outage_us.saturating_sub(QUERY_BACKOFF_DELAY_US) / 4).min(MAX_QUERY_BACKOFF_US);
         let min_rtt_us = state.members.iter().map(|&member| self.ingresses.get_rtt_us(member)).min();

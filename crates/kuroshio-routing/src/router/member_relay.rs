@@ -3,7 +3,6 @@
 
 use kuroshio_proto::{NodeId, ShardId};
 
-use super::leaders::MAX_QUERY_BACKOFF_US;
 use super::{Router, Target};
 use crate::message::GroupView;
 
@@ -53,10 +52,9 @@ impl<C> Router<C> {
         let last_message_us = self.ingresses.get_peer(leader).last_message_us;
         let should_relay = match previous {
             Some(relay) => relay.member == member || relay.confirmed_us + MEMBER_TIMEOUT_US <= now_us,
-            None => state.first_query_us.is_some_and(|first_us| {
-                first_us.max(last_message_us) + LEADER_TIMEOUT_US <= now_us
-                    && now_us <= state.next_query_us + MAX_QUERY_BACKOFF_US
-            }),
+            None => state
+                .get_query_start_us(now_us)
+                .is_some_and(|first_us| first_us.max(last_message_us) + LEADER_TIMEOUT_US <= now_us),
         };
         if !should_relay {
             return;

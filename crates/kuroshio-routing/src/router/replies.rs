@@ -59,7 +59,7 @@ impl<C> Router<C> {
             self.memory.record_answer(request);
             if matches!(target, Target::Ingress(_)) && !request.allows_follower {
                 state.last_relayed_result_us = now_us;
-                state.bypassed_ingress.take_if(|(ingress, end_us)| *ingress == sender || *end_us <= now_us);
+                state.bypassed_ingresses.retain(|&(ingress, end_us)| ingress != sender && now_us < end_us);
             }
         }
         let known_leader = state.leader;
