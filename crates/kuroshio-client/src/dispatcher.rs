@@ -7,7 +7,8 @@
 //! - after a refusal that names credits, when the [`Throttle`] of its database releases it.
 //!
 //! A copy of a bulk call would share the link with the transfer that delays it. Its attempt timeout therefore restarts
-//! while its stream is busy with transfers, and no gateway has two unanswered attempts of it.
+//! while its stream is busy with transfers, unless another gateway has a [`CopyAllowance`]. No gateway has two unanswered
+//! attempts of it.
 //!
 //! Every call ends by its deadline. Timers are entries in per-millisecond buckets, and are never removed: an
 //! entry counts only if its call still exists and still names that bucket.
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 
 use crate::ClientConfig;
 use crate::affinity::Affinity;
+use crate::copy_allowance::CopyAllowance;
 use crate::feed_affinity::{FeedAffinity, PollGuard};
 use crate::retry::{RetryBudget, UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 use crate::throttle::{Throttle, ThrottleKey};
@@ -120,22 +122,25 @@ struct Call {
 
 #[derive(Default)]
 struct BulkState {
-    /// The gateways that owe a reply to an attempt.
-    open_indexes: Vec<usize>,
+    /// The gateways that owe a reply to an attempt, with the time at which it was sent.
+    open_attempts: Vec<(usize, u64)>,
     /// The part of [`Gateway::transfer_ms`] that precedes the latest attempt, or its latest timer.
     counted_transfer_ms: u64,
-    /// The latest attempt times out at this time despite transfers, because only its gateway may be slow.
-    max_timer_ms: u64,
+    /// The same for [`Gateway::total_input_bytes`].
+    counted_input_bytes: u64,
+    attempt_start_ms: u64,
 }
 
 impl Call {
     fn has_open_bulk_attempt(&self, index: usize) -> bool {
-        self.bulk_state.as_ref().is_some_and(|bulk| bulk.open_indexes.contains(&index))
+        self.bulk_state
+            .as_ref()
+            .is_some_and(|bulk| bulk.open_attempts.iter().any(|&(open_index, _)| open_index == index))
     }
 
     fn close_attempt(&mut self, index: usize) {
         if let Some(bulk) = &mut self.bulk_state {
-            bulk.open_indexes.retain(|&open_index| open_index != index);
+            bulk.open_attempts.retain(|&(open_index, _)| open_index != index);
         }
     }
 
@@ -163,6 +168,8 @@ struct Gateway {
     unanswered_count: usize,
     /// The input since the latest complete batch.
     input_bytes: usize,
+    total_input_bytes: u64,
+    copy_allowance: CopyAllowance,
     /// The total time for which a message of either direction had arrived only in part.
     transfer_ms: u64,
     /// The later of the latest part of a batch from the gateway and the time at which `unanswered_count` left zero.
@@ -323,7 +330,8 @@ impl Dispatcher {
         let gateway = &mut self.gateways[index?];
         if let Some(bulk) = &mut call.bulk_state {
             bulk.counted_transfer_ms = gateway.transfer_ms;
-            bulk.max_timer_ms = now_ms + (call.deadline_ms - call.start_ms) / 3 * 2;
+            bulk.counted_input_bytes = gateway.total_input_bytes;
+            bulk.attempt_start_ms = now_ms;
         }
         if call.has_open_bulk_attempt(index?) {
             call.state = CallState::Sent(index?);
@@ -385,7 +393,7 @@ impl Dispatcher {
                 call.state = CallState::Sent(index);
                 call.attempt_count += 1;
                 if let Some(bulk) = &mut call.bulk_state {
-                    bulk.open_indexes.push(index);
+                    bulk.open_attempts.push((index, now_ms));
                 }
                 deadline_ms = deadline_ms.max(call.deadline_ms);
                 requests.push(call.request.clone());
@@ -450,6 +458,7 @@ impl Dispatcher {
             gateway.transfer_ms += now_ms.saturating_sub(gateway.silence_start_ms);
         }
         gateway.input_bytes += size_bytes;
+        gateway.total_input_bytes += size_bytes as u64;
         if gateway.input_bytes > MAX_CONTROL_INPUT_BYTES {
             gateway.silence_start_ms = now_ms;
         }
@@ -468,7 +477,7 @@ impl Dispatcher {
         }
         let gateway = &mut self.gateways[index];
         gateway.is_silent = false;
-        gateway.input_bytes = 0;
+        let batch_bytes = std::mem::take(&mut gateway.input_bytes);
         gateway.transfer_ms += u64::from(upload_ms);
         gateway.silence_start_ms = now_ms;
         gateway.unanswered_count = gateway.unanswered_count.saturating_sub(replies.len());
@@ -477,6 +486,7 @@ impl Dispatcher {
             if let Some(refusal) = get_refusal(&reply) {
                 self.handle_refusal(now_ms, index, &reply, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
+                self.record_bulk_answer(now_ms, index, &call, batch_bytes);
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
                 self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);
                 if call.throttle_key.class == RequestClass::Feed {
@@ -494,6 +504,21 @@ impl Dispatcher {
             }
         }
         completions
+    }
+
+    /// Measures the speed of gateway `index`, which has answered `call` in a batch of `batch_bytes`.
+    fn record_bulk_answer(&mut self, now_ms: u64, index: usize, call: &Call, batch_bytes: usize) {
+        let Some(bulk) = &call.bulk_state else { return };
+        if let Some((_, sent_ms)) = bulk.open_attempts.iter().find(|(open_index, _)| *open_index == index) {
+            let (size_bytes, timeout_ms) =
+                (call.request.len() + batch_bytes, convert_to_ms(self.config.attempt_timeout));
+            self.gateways[index].copy_allowance.record_answer(
+                now_ms,
+                size_bytes,
+                now_ms.saturating_sub(*sent_ms),
+                timeout_ms,
+            );
+        }
     }
 
     fn handle_refusal(&mut self, now_ms: u64, index: usize, reply: &StreamReply, refusal: Unknown) {
@@ -642,13 +667,19 @@ impl Dispatcher {
         };
         if call.state == CallState::Sent(index) {
             if let Some(bulk) = &mut call.bulk_state {
-                let transfer_ms = self.gateways[index].transfer_ms;
+                let Gateway { transfer_ms, total_input_bytes, .. } = self.gateways[index];
+                let input_bytes =
+                    total_input_bytes - std::mem::replace(&mut bulk.counted_input_bytes, total_input_bytes);
                 let recent_transfer_ms =
                     transfer_ms - std::mem::replace(&mut bulk.counted_transfer_ms, transfer_ms);
                 let timeout_ms = convert_to_ms(self.config.attempt_timeout);
-                let extended_timer_ms = bulk.max_timer_ms.min(now_ms + timeout_ms);
+                // Only this gateway may be slow, although no call has shown that.
+                let max_timer_ms = bulk.attempt_start_ms + (call.deadline_ms - call.start_ms) / 3 * 2;
+                let extended_timer_ms = max_timer_ms.min(now_ms + timeout_ms);
                 if recent_transfer_ms > timeout_ms / BUSY_LINK_DIVISOR && extended_timer_ms > now_ms {
-                    return set_timer(&mut self.timers, tag, call, extended_timer_ms);
+                    set_timer(&mut self.timers, tag, call, extended_timer_ms);
+                    self.gateways[index].copy_allowance = CopyAllowance::default();
+                    return self.copy_to_faster_gateway(now_ms, tag, input_bytes);
                 }
             }
             if call.throttle_key.class == RequestClass::Feed {
@@ -667,6 +698,19 @@ impl Dispatcher {
             call.has_taken_token = true;
         }
         self.assign_call(now_ms, tag, index + 1);
+    }
+
+    /// Copies the call `tag`, whose gateway has delivered `input_bytes` since its previous timeout, if an allowance covers it.
+    fn copy_to_faster_gateway(&mut self, now_ms: u64, tag: u64, input_bytes: u64) {
+        let call = &self.calls[&tag];
+        let index = self.gateways.iter_mut().enumerate().position(|(index, gateway)| {
+            gateway.is_responsive()
+                && !call.has_open_bulk_attempt(index)
+                && gateway.copy_allowance.take_copy(now_ms, call.request.len(), input_bytes)
+        });
+        if let Some(index) = index {
+            self.assign_call(now_ms, tag, index);
+        }
     }
 
     /// Returns whether `call`, whose timer has expired, should be assigned to the next gateway.

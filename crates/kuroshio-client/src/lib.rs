@@ -28,6 +28,7 @@ mod client;
 mod cluster_file;
 mod config;
 mod connection;
+mod copy_allowance;
 mod database;
 mod dispatcher;
 mod feed_affinity;

@@ -1,8 +1,8 @@
 /**
  * The attempts of one call. Each sends the same body, and so the same request id. An attempt that times out stays
- * open, so a slow reply still completes the call. One whose transfer makes progress does not time out, because a copy
- * would share its link. A call has its own timer, because in an edge runtime a shared one would end with the incoming
- * request that started it.
+ * open, so a slow reply still completes the call. One whose transfer makes progress is copied only to a gateway that is
+ * known to be faster, because the copy may share its link. A call has its own timer, because in an edge runtime a
+ * shared one would end with the incoming request that started it.
  */
 
 import type { ResolvedConfig } from "./config.js";
@@ -49,6 +49,8 @@ export interface Carrier {
   readonly hasNewConnection: boolean;
   /** Returns the latest time at which the transfer of the request or of a reply was seen to continue. */
   getProgressTimeMs(): number;
+  /** Returns a gateway whose allowance pays for a copy of `call`, which has been in transfer for too long. */
+  chooseFasterGateway(call: Call): Gateway | undefined;
   /** Returns whether it has received nothing, although other requests to its URL have since its start. */
   isOvertaken(): boolean;
   /** Records that one of its attempts has timed out. */
@@ -83,7 +85,7 @@ export class Call {
   deadlineMs: number;
   /** Set by its first wait for a credit. Later attempts use the batch route, whose replies carry credits. */
   throttleStartMs: number | undefined;
-  /** The gateway that granted the credit for the queued attempt. */
+  /** The gateway that granted the credit or the allowance for the queued attempt. */
   creditGateway: Gateway | undefined;
   /** The links of the `CallList`. */
   previous: Call | undefined;
@@ -246,7 +248,10 @@ export class Call {
       [this.deadlineMs, isDeadline] = [progressTimeMs + totalTimeoutMs, false];
     }
     const delayMs = retryTimeMs - performance.now();
-    if (!isDeadline && delayMs > 0) return this.#setTimer(delayMs);
+    if (!isDeadline && delayMs > 0) {
+      const gateway = this.carriers.at(-1)!.chooseFasterGateway(this);
+      return gateway ? this.queueAttempt(gateway) : this.#setTimer(delayMs);
+    }
     if (this.state === "sent") this.carriers.at(-1)!.suspectGateway();
     if (!isDeadline) return this.#retryCall(false);
     const message = `no reply within ${totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;

@@ -1,6 +1,7 @@
 /** One HTTP request to a gateway: a lone call on its own route, or several calls on the batch route. */
 
 import type { Call, Carrier } from "./call.js";
+import { CopyAllowance } from "./copy-allowance.js";
 import { redactToken, RequestError } from "./errors.js";
 import type { Gateway, GatewayPool } from "./gateways.js";
 import type { Exchange, HttpRequest, HttpResponse, StartExchange } from "./http.js";
@@ -46,11 +47,15 @@ export class HttpCarrier implements Carrier {
   #unansweredCount: number;
   #waitingCount: number;
   #incompleteLine = "";
-  #hasInput = false;
   #silenceTimer: ReturnType<typeof setInterval> | undefined;
   readonly #initialReceiptCount: number;
+  /** The part of `gateway.inputLength` that precedes the request. */
+  readonly #initialInputLength: number;
+  /** The length of the request and of the response so far. */
+  #transferLength: number;
   /** The arrival of the latest part of an incomplete reply. */
   #downloadTimeMs = -Infinity;
+  #firstInputMs: number | undefined;
   /** Set from the start of a large request until its response begins. */
   #upload: { length: number; endTimeMs: number; probeTimer: ReturnType<typeof setInterval> } | undefined;
 
@@ -68,12 +73,13 @@ export class HttpCarrier implements Carrier {
     this.hasNewConnection = gateway.isUnresponsive;
     this.#initialReceiptCount = gateway.receiptCount;
     const request = this.#isBatch ? this.#prepareBatch(calls) : calls[0]!.request;
+    [this.#initialInputLength, this.#transferLength] = [gateway.inputLength, request.body?.length ?? 0];
     if (request.body && request.body.length >= MIN_UPLOAD_LENGTH) this.#startUpload(request.body.length);
     this.#exchange = context.startExchange(
       gateway,
       request,
       this.#isBatch ? (text) => this.#handleChunk(text) : undefined,
-      () => this.#recordInput(true),
+      (length) => this.#recordInput(length, true),
     );
     this.#exchange.response.then(
       (response) => this.#handleResponse(response),
@@ -90,8 +96,18 @@ export class HttpCarrier implements Carrier {
     return Math.min(this.gateway.readyTimeMs, this.#upload.endTimeMs - this.#context.attemptTimeoutMs);
   }
 
+  chooseFasterGateway(call: Call): Gateway | undefined {
+    const [{ pool, attemptTimeoutMs }, triedGateways] = [this.#context, call.listTriedGateways()];
+    this.gateway.copyAllowance = new CopyAllowance();
+    const inputMs = Math.max(performance.now() - (this.#firstInputMs ?? this.startMs), 1);
+    const inputLength = ((this.gateway.inputLength - this.#initialInputLength) * attemptTimeoutMs) / inputMs;
+    return pool.gateways
+      .filter((gateway) => !gateway.isSuspected && !triedGateways.includes(gateway))
+      .find(({ copyAllowance }) => copyAllowance.takeCopy(call.request.body?.length ?? 0, inputLength));
+  }
+
   isOvertaken(): boolean {
-    return !this.#hasInput && this.gateway.receiptCount !== this.#initialReceiptCount;
+    return this.#firstInputMs === undefined && this.gateway.receiptCount !== this.#initialReceiptCount;
   }
 
   suspectGateway(): void {
@@ -130,10 +146,12 @@ export class HttpCarrier implements Carrier {
     this.#upload = undefined;
   }
 
-  #recordInput(isIncompleteReply: boolean): void {
+  #recordInput(length: number, isIncompleteReply: boolean): void {
     const { gateway, startMs } = this;
     gateway.receiptCount++;
-    this.#hasInput = true;
+    gateway.inputLength += length;
+    this.#transferLength += length;
+    this.#firstInputMs ??= performance.now();
     if (this.#upload)
       gateway.lastUpload = { startMs, lengthPerMs: this.#upload.length / (performance.now() - startMs) };
     this.#finishUpload();
@@ -153,7 +171,7 @@ export class HttpCarrier implements Carrier {
   }
 
   #handleChunk(text: string): void {
-    this.#recordInput(!text.endsWith("\n"));
+    this.#recordInput(text.length, !text.endsWith("\n"));
     clearInterval(this.#silenceTimer);
     const lines = text.split("\n");
     lines[0] = this.#incompleteLine + lines[0];
@@ -175,8 +193,10 @@ export class HttpCarrier implements Carrier {
   }
 
   #handleResponse(response: HttpResponse): void {
-    const [{ gateway }, { token }] = [this, this.#context];
-    this.#recordInput(false);
+    const [{ gateway }, { token, attemptTimeoutMs }] = [this, this.#context];
+    this.#recordInput(0, false);
+    if (response.statusCode === 200)
+      gateway.copyAllowance.recordAnswer(this.#transferLength, performance.now() - this.startMs, attemptTimeoutMs);
     gateway.nodeId = response.gatewayId ?? gateway.nodeId;
     if (this.#waitingCount === 0) return;
     const result = this.#isBatch

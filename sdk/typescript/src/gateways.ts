@@ -10,6 +10,7 @@
  * hot database is still spread.
  */
 
+import { CopyAllowance } from "./copy-allowance.js";
 import type { StartExchange } from "./http.js";
 
 const PROBE_INTERVAL_MS = 1000;
@@ -32,6 +33,9 @@ export class Gateway {
   lastUpload = { startMs: -Infinity, lengthPerMs: 0 };
   /** Increases whenever something arrives from it. */
   receiptCount = 0;
+  /** The total length of its successful responses. */
+  inputLength = 0;
+  copyAllowance = new CopyAllowance();
   /** The calls that it got by preference in the current window. */
   preferredCallCount = 0;
 

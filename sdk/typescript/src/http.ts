@@ -38,7 +38,7 @@ export type StartExchange = (
   gateway: { url: string; isUnresponsive: boolean },
   request: HttpRequest,
   handleChunk?: ChunkHandler,
-  handleProgress?: () => void,
+  handleProgress?: (length: number) => void,
 ) => Exchange;
 
 /** The used part of `node:http` and `node:https`. */
@@ -91,12 +91,12 @@ function parseHead(
 function createBodyHandler(
   response: HttpResponse,
   handleChunk?: ChunkHandler,
-  handleProgress?: () => void,
+  handleProgress?: (length: number) => void,
 ): ChunkHandler {
   if (response.isStreamed) return handleChunk!;
   return (text) => {
     response.text += text;
-    if (response.statusCode === 200) handleProgress?.();
+    if (response.statusCode === 200) handleProgress?.(text.length);
   };
 }
 

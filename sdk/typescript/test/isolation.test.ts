@@ -141,3 +141,26 @@ testInVirtualTime("an upload is repeated once later ones have shown that the lin
 testInVirtualTime("a call continues after three silent attempts while their URL serves others", async () => {
   assert.ok((await measureBehindBalancer(1, 3)) < 12_000);
 });
+
+testInVirtualTime("a transfer leaves a slow gateway for one that has carried as much quickly", async () => {
+  const readResult = JSON.stringify({ ...STAMP, entries: [], ranges: [{ entries: [], count: 0, cursor: null }] });
+  const pull = async (controller: ReadableStreamDefaultController<Uint8Array>) => {
+    await sleepFor(100);
+    controller.enqueue(new TextEncoder().encode(" ".repeat(1000)));
+  };
+  const bundle = new BundleBuilder();
+  for (let index = 0; index < 10; index++) bundle.setValue([index], "x".repeat(50_000));
+  for (const isUpload of [false, true]) {
+    let fastIndex: number | undefined;
+    const client = createClient((index) => {
+      if (index === (fastIndex ??= index)) return new Response(isUpload ? COMMIT : readResult.padEnd(500_000));
+      return isUpload ? new Promise(() => undefined) : new Response(new ReadableStream({ pull }));
+    });
+    const database = client.getDatabase("game");
+    while (client.getMetrics().retryCount < 2) {
+      const startMs = performance.now();
+      await (isUpload ? database.commit(bundle) : database.read({ ranges: [{ prefix: ["a"] }] }));
+      assert.ok(performance.now() - startMs < 2500, `a call took ${performance.now() - startMs} ms`);
+    }
+  }
+});

@@ -100,3 +100,33 @@ fn polls_avoid_a_gateway_that_sent_only_heartbeats() {
     fixture.advance_time(2100..2200, receive_heartbeat);
     assert_eq!(fixture.attempt_indexes[2], fixture.attempt_indexes[1]);
 }
+
+/// Returns the gateways of the attempts of three slow calls until their attempt timeout. Before them, another gateway has
+/// answered a call with `reply_bytes` in `duration_ms`.
+fn list_attempts_after_answer(reply_bytes: usize, duration_ms: u64) -> Vec<usize> {
+    let mut fixture = Fixture::new();
+    fixture.dispatcher.next_gateway = 0;
+    fixture.start_call(0, RequestClass::Read, BULK_OPTIONS);
+    fixture.advance_time(0..100, receive_reply_part);
+    fixture.dispatcher.record_input(duration_ms, 0, reply_bytes);
+    let answer = ReplyBatch { replies: vec![StreamReply::default()], ..ReplyBatch::default() };
+    fixture.dispatcher.handle_replies(duration_ms, fixture.attempt_indexes.remove(0), answer);
+    (0..3).for_each(|_| fixture.start_call(2000, RequestClass::Read, BULK_OPTIONS));
+    fixture.advance_time(2000..4100, receive_reply_part);
+    let bulk_states = (1..=3).map(|tag| fixture.dispatcher.calls[&tag].bulk_state.as_ref().unwrap());
+    bulk_states.flat_map(|bulk| &bulk.open_attempts).map(|&(index, _)| index).collect()
+}
+
+#[test]
+fn transfer_leaves_a_slow_gateway_for_one_that_has_carried_as_much_quickly() {
+    assert_eq!(list_attempts_after_answer(1 << 20, 100), [1, 0, 1, 0, 1, 0]);
+    assert_eq!(list_attempts_after_answer(20_000, 1), [1, 0, 1, 1]);
+    assert_eq!(list_attempts_after_answer(1 << 20, 1500), [1, 1, 1]);
+}
+
+/// An open bug: see `journal/bug-large-call-stays-on-slow-gateway.md`.
+#[test]
+#[should_panic(expected = "no call left the slow gateway")]
+fn first_transfer_leaves_a_slow_gateway_after_the_attempt_timeout() {
+    assert!(list_attempts_after_answer(100, 1).len() > 3, "no call left the slow gateway");
+}
