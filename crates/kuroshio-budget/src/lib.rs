@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{Unknown, UnknownReason};
+use kuroshio_proto::{Shortage, Unknown, UnknownReason};
 
 pub use self::partition::PartitionCharge;
 
@@ -231,7 +231,7 @@ impl Reservation {
             let message = format!(
                 "{name} hold {total} of {max_bytes} bytes, and {size_bytes} more exceed the requester's share"
             );
-            Unknown::new(UnknownReason::Overloaded, message)
+            Unknown::new(UnknownReason::Overloaded, message).mark_shortage(Shortage::Buffers)
         })?;
         self.record_growth(size_bytes);
         Ok(())

@@ -6,7 +6,8 @@
 //!
 //! The backlog of a burst or a failover shrinks, and that of callers with a fixed concurrency is constant. Those complete
 //! whole, in order. While the backlog grows steeply, the newest call goes first, so that the released calls are fast. An overload
-//! starts when it has grown for `overload_timeout`, and needs as long to drain. Calls that get no credit quickly are then refused.
+//! starts when it has grown for `overload_timeout`, and needs as long to drain, or when all replies of that time were refusals.
+//! Calls that get no credit quickly are then refused.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,8 +20,8 @@ const UNLIMITED_CREDIT_COUNT: u32 = 8;
 const PROBE_INTERVAL_MS: u64 = 10;
 /// The time without a reply that names credits after which the throttle ends.
 const EXPIRY_MS: u64 = 1000;
-/// The interval at which the growth of the backlog is tested. Only an answer ends one, so a stall of any length counts once,
-/// also if it fills a memory share and causes refusals.
+/// The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall of any length counts once.
+/// The refusals that a stall causes name no credits, and do not reach the throttle.
 const GROWTH_INTERVAL_MS: u64 = 100;
 /// The backlog has grown if it exceeds its maximum by more than one call for this many answers.
 const ANSWERS_PER_EXCESS_CALL: i64 = 32;
@@ -57,6 +58,8 @@ pub(crate) struct Throttle {
     peak_answer_count: i64,
     /// The duration of the intervals with growth, minus that of the others. It is at most `overload_timeout_ms`.
     growth_ms: u64,
+    /// The duration of the consecutive intervals without an answer.
+    refusal_ms: u64,
     /// Whether the previous interval had steep growth.
     was_growth_steep: bool,
     /// An overload lasts until `growth_ms` is 0.
@@ -105,7 +108,7 @@ impl Throttle {
         }
         self.excess_count -= i64::from(is_answer);
         self.interval_answer_count += i64::from(is_answer);
-        if is_answer && now_ms >= self.interval_start_ms + GROWTH_INTERVAL_MS {
+        if now_ms >= self.interval_start_ms + GROWTH_INTERVAL_MS {
             self.finish_interval(now_ms);
         }
     }
@@ -123,10 +126,13 @@ impl Throttle {
         let has_backlog = !self.waiting_calls.is_empty();
         self.max_excess_count =
             if has_backlog { self.max_excess_count.max(self.excess_count) } else { self.excess_count };
-        if has_backlog && has_grown {
+        self.refusal_ms = if answer_count == 0 { self.refusal_ms + GROWTH_INTERVAL_MS } else { 0 };
+        if self.refusal_ms >= self.overload_timeout_ms.max(1) {
+            (self.growth_ms, self.is_overloaded) = (self.overload_timeout_ms, true);
+        } else if has_backlog && has_grown {
             self.growth_ms = self.overload_timeout_ms.min(self.growth_ms + GROWTH_INTERVAL_MS);
             let drain_ms =
-                self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS / self.peak_answer_count as u64;
+                self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS / self.peak_answer_count.max(1) as u64;
             self.is_overloaded |= self.growth_ms.min(drain_ms) == self.overload_timeout_ms;
         } else {
             self.growth_ms = self.growth_ms.saturating_sub(GROWTH_INTERVAL_MS);
@@ -265,16 +271,16 @@ mod tests {
     }
 
     #[test]
-    fn stall_in_which_a_node_refuses_the_probes_causes_no_refusal() {
-        for calls_per_ms in [0, 8] {
+    fn calls_end_after_the_timeout_if_all_replies_are_refusals() {
+        for (answer_interval_ms, expected_wait_ms) in [(500, None), (5000, Some(&(OVERLOAD_TIMEOUT_MS + 1)))]
+        {
             let mut model = Model::new();
             model.run_load(1, 1000 * CAPACITY_PER_MS, 0);
             for _ in 0..300 {
-                model.run_load(PROBE_INTERVAL_MS, calls_per_ms, 0);
-                model.throttle.record_reply(model.now_ms, 0, Some(0), false);
+                model.run_load(PROBE_INTERVAL_MS, 0, 0);
+                model.throttle.record_reply(model.now_ms, 0, Some(0), model.now_ms % answer_interval_ms == 1);
             }
-            model.run_load(20_000, calls_per_ms, CAPACITY_PER_MS);
-            assert_eq!(model.sent_waits_ms.len(), model.start_times_ms.len());
+            assert_eq!(model.refused_waits_ms.last(), expected_wait_ms);
         }
     }
 

@@ -62,6 +62,11 @@ impl ShardLoop {
         &self.replica
     }
 
+    /// Records the time that the latest turn took.
+    pub fn record_turn_duration(&mut self, duration_us: u64) {
+        self.replica.record_turn_duration(duration_us);
+    }
+
     /// Returns the monotonic time of the next turn, if no input arrives before.
     pub fn get_next_deadline_us(&self) -> u64 {
         self.next_deadline_us

@@ -37,7 +37,7 @@ impl From<RequestError> for v1::Error {
             RequestError::Invalid(InvalidRequest { message, is_too_large }) => {
                 Self { message, kind: Some(Kind::Invalid(v1::InvalidRequest { is_too_large })) }
             }
-            RequestError::Unknown(Unknown { reason, message, oldest_sequence }) => {
+            RequestError::Unknown(Unknown { reason, message, oldest_sequence, .. }) => {
                 let retryable = reason.is_retryable();
                 let reason = v1::UnknownReason::from(reason).into();
                 Self {
@@ -58,7 +58,7 @@ impl From<v1::Error> for RequestError {
             }
             Some(Kind::Unknown(unknown)) => {
                 let reason = unknown.reason().convert_to_model().unwrap_or(UnknownReason::Unavailable);
-                Unknown { reason, message, oldest_sequence: unknown.oldest_sequence }.into()
+                Unknown { oldest_sequence: unknown.oldest_sequence, ..Unknown::new(reason, message) }.into()
             }
             None => Unknown::new(UnknownReason::Unavailable, message).into(),
         }

@@ -75,6 +75,7 @@ async fn run_turns(
                 core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
             })
         })?;
+        shard_loop.record_turn_duration(node.clock.read_now().monotonic_us.saturating_sub(now.monotonic_us));
         if node.config.worker_thread_count.get() >= MIN_DEDICATED_LOOP_COUNT
             && meter.choose_mode(now.monotonic_us) != mode
         {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{
     ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
-    RequestId, ShardReply, Unknown, UnknownReason, codec,
+    RequestId, ShardReply, Shortage, Unknown, UnknownReason, codec,
 };
 
 /// The right to send one reply.
@@ -160,6 +160,12 @@ pub(crate) fn encode_result(result: &OperationResult) -> Bytes {
 
 pub(crate) fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {
     encode_result(&Err(Unknown::new(reason, message).into()))
+}
+
+pub(crate) fn encode_full_queue(message: String) -> Bytes {
+    encode_result(&Err(Unknown::new(UnknownReason::Overloaded, message)
+        .mark_shortage(Shortage::Queue)
+        .into()))
 }
 
 pub(crate) fn encode_database_not_found() -> Bytes {

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 use crate::evaluator::Work;
 use crate::format::request_record::{RequestRecord, decode_outcome};
-use crate::gate::{Gate, Waiter, encode_unknown};
+use crate::gate::{Gate, Waiter, encode_full_queue, encode_unknown};
 use crate::id_hash::localize_hash;
 
 /// The copies of one request that wait at the same time.
@@ -80,7 +80,7 @@ impl Request {
         } else {
             let message =
                 format!("request_id {} has {MAX_WAITER_COUNT} waiting copies, the maximum", self.id);
-            gate.send_reply(waiter, encode_unknown(UnknownReason::Overloaded, message));
+            gate.send_reply(waiter, encode_full_queue(message));
         }
     }
 

@@ -71,6 +71,15 @@ impl UnknownReason {
     }
 }
 
+/// The memory for whose lack a node refused a request. A burst or a stall exhausts it too, so it proves no overload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortage {
+    /// That of waiting requests. The gateway holds the request instead.
+    Queue,
+    /// That of results and other buffers.
+    Buffers,
+}
+
 /// A request without a final answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
@@ -81,19 +90,26 @@ pub struct Unknown {
     pub message: String,
     /// With `FeedTrimmed`, the sequence number of the oldest retained event.
     pub oldest_sequence: Option<u64>,
+    /// For the router of the gateway. No client receives it.
+    pub shortage: Option<Shortage>,
 }
 
 impl Unknown {
     /// Combines a `reason` with its `message`.
     pub fn new(reason: UnknownReason, message: impl Into<String>) -> Self {
-        Self { reason, message: message.into(), oldest_sequence: None }
+        Self { reason, message: message.into(), oldest_sequence: None, shortage: None }
+    }
+
+    /// Attributes this refusal to `shortage`.
+    pub fn mark_shortage(self, shortage: Shortage) -> Self {
+        Self { shortage: Some(shortage), ..self }
     }
 
     /// Returns the error for a call that may have an effect because of `cause`. A reason that
     /// [excludes one](UnknownReason::excludes_effect) becomes `Unavailable`.
     pub fn mark_possible_effect(self, cause: &str) -> Self {
         match self.reason.excludes_effect() {
-            true => Self::new(UnknownReason::Unavailable, format!("{cause}: {self}")),
+            true => Self { reason: UnknownReason::Unavailable, message: format!("{cause}: {self}"), ..self },
             false => self,
         }
     }

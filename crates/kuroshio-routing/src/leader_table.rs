@@ -4,7 +4,7 @@ use kuroshio_proto::{NodeId, ShardId};
 
 use crate::DeterministicMap;
 use crate::message::GroupView;
-use crate::router::{FeedOffload, MemberRelay};
+use crate::router::{DeferredBacklog, FeedOffload, MemberRelay};
 
 /// The duration of queries without a result after which a leader of an earlier term is accepted.
 const TERM_TIMEOUT_US: u64 = 1_000_000;
@@ -29,6 +29,7 @@ pub(crate) struct ShardState {
     pub next_query_us: u64,
     /// The time of the first `QueryGroup` since the leader last answered or changed.
     pub first_query_us: Option<u64>,
+    pub deferred_backlog: DeferredBacklog,
     pub feed_offload: FeedOffload,
     pub member_relay: Option<MemberRelay>,
     /// The time at which an ingress last returned a successful result that only the leader can give.

@@ -39,9 +39,11 @@ struct Model {
     latency_ms: u64,
     /// Takes the place of `queue` in the model of a leader.
     fair_queue: Option<FairQueue<Flow, ReplyAddress>>,
-    /// The requests that `fair_queue` refused.
+    /// The requests that `fair_queue` or `queue_limit` refused.
     leader_refusal_count: u64,
     queue: VecDeque<ReplyAddress>,
+    /// The length of `queue` from which requests get this error.
+    queue_limit: Option<(usize, Unknown)>,
     replies: VecDeque<(u64, ReplyAddress, Verdict)>,
     completions: Vec<Completion>,
 }
@@ -69,6 +71,7 @@ impl Model {
             fair_queue: None,
             leader_refusal_count: 0,
             queue: VecDeque::new(),
+            queue_limit: None,
             replies: VecDeque::new(),
             completions: Vec::new(),
         };
@@ -144,7 +147,14 @@ impl Model {
                             Terms { cost_us: 100, size_bytes: 0, deadline_us: u64::MAX, is_refusable: true };
                         queue.push_item(self.time_ms * 1000, request.get_flow(), address, terms);
                     }
-                    None => self.queue.push_back(address),
+                    None => match &self.queue_limit {
+                        Some((max_length, refusal)) if self.queue.len() >= *max_length => {
+                            self.leader_refusal_count += 1;
+                            let reply = ShardReply::from_result(&Err(refusal.clone().into()));
+                            self.router.handle_local_reply(self.get_now(), address.token, reply);
+                        }
+                        _ => self.queue.push_back(address),
+                    },
                 },
                 RouterOutput::LeaderQuery(_) => {}
                 RouterOutput::Result(call, result, credit_count) => {
@@ -413,4 +423,106 @@ fn onset_of_an_overload_is_short_and_later_refusals_are_immediate() {
             "credit_ms {credit_ms}, refusal_ms {refusal_ms}, wait_ms {wait_ms} with latency_ms {latency_ms}"
         );
     }
+}
+
+fn build_queue_limit(max_length: usize, reason: UnknownReason) -> Option<(usize, Unknown)> {
+    Some((max_length, Unknown::new(reason, "from the model").mark_shortage(Shortage::Queue)))
+}
+
+#[test]
+fn backlog_beyond_the_memory_of_the_leader_waits_at_the_gateway() {
+    // A new leader answers `Unavailable`. With a `max_length` of 0, other gateways have filled its queue.
+    for reason in [UnknownReason::Unavailable, UnknownReason::Overloaded] {
+        for (heavy_database_count, max_length) in [(1, 1000), (1, 0), (1000, 1000)] {
+            let queue_limit = build_queue_limit(max_length, reason);
+            let mut model =
+                Model { heavy_database_count, queue_limit, service_per_ms: 0, ..Model::new(1, 10) };
+            model.run_load(3000, 3);
+            (model.service_per_ms, model.queue_limit) =
+                (CAPACITY_PER_MS, build_queue_limit(1000, UnknownReason::Overloaded));
+            model.run_load(5000, 3);
+            model.run_load(1, 500 * CAPACITY_PER_MS);
+            (0..3000).for_each(|_| model.advance_server());
+            let end_ms = model.time_ms;
+            let counts = (model.count_refusals(&(0..end_ms)), model.router.get_metrics().pending_count);
+            assert!(
+                counts == (0, 0) && (1..100_000).contains(&model.leader_refusal_count),
+                "counts {counts:?}, leader_refusal_count {} with {reason:?}, heavy_database_count {heavy_database_count}, max_length {max_length}",
+                model.leader_refusal_count
+            );
+        }
+    }
+}
+
+#[test]
+fn overload_that_fills_the_memory_of_the_leader_is_refused() {
+    for heavy_database_count in [1, 1000] {
+        let queue_limit = build_queue_limit(200, UnknownReason::Overloaded);
+        let mut model = Model { heavy_database_count, queue_limit, ..Model::new(1, 10) };
+        let onset_ms = model.run_load(1000, 3 * CAPACITY_PER_MS);
+        let overload_ms = model.run_load(2000, 3 * CAPACITY_PER_MS);
+        model.completions.retain(|completion| completion.call.database != LIGHT_DATABASE);
+        let (delay_ms, goodput_percent) =
+            (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
+        assert!(
+            model.count_refusals(&onset_ms) > 0 && goodput_percent >= 95 && delay_ms < 500,
+            "goodput_percent {goodput_percent}, delay_ms {delay_ms} with heavy_database_count {heavy_database_count}"
+        );
+    }
+}
+
+#[test]
+fn refusal_for_a_lack_of_buffers_names_no_credits_during_a_stall() {
+    for (shortage, expected_count) in [(Some(Shortage::Buffers), None), (None, Some(0))] {
+        let mut model = Model::new(1, 10);
+        model.run_load(501, 0);
+        model.service_per_ms = 0;
+        model.run_load(1, 1);
+        let refusal = Unknown { shortage, ..Unknown::new(UnknownReason::Overloaded, "from the test") };
+        let reply = ShardReply::from_result(&Err(refusal.into()));
+        model.router.handle_local_reply(model.get_now(), model.queue.back().unwrap().token, reply);
+        let [RouterOutput::Result(_, _, credit_count)] = model.router.take_outputs()[..] else {
+            panic!("expected one result")
+        };
+        assert_eq!(credit_count, expected_count);
+    }
+}
+
+#[test]
+fn stall_ends_an_overload() {
+    let mut model = Model::new(1, 10);
+    let overload_ms = model.run_load(2000, 2 * CAPACITY_PER_MS);
+    model.service_per_ms = 0;
+    model.run_load(400, 5);
+    let stall_ms = model.run_load(2000, 5);
+    assert!(model.count_refusals(&overload_ms) > 0);
+    assert_eq!(model.count_refusals(&stall_ms), 0);
+}
+
+/// Returns the refusals of `caller_count` callers that start evenly within `start_ms`.
+fn count_refusals_of_gradual_start(caller_count: u64, start_ms: u64) -> usize {
+    let mut model = Model::new(1, 10);
+    model.advance_server();
+    model.fair_queue = Some(FairQueue::default());
+    (1..=start_ms).for_each(|time_ms| model.run_callers(1, caller_count * time_ms / start_ms));
+    model.run_callers(300, caller_count);
+    model.count_refusals(&(0..model.time_ms))
+}
+
+#[test]
+fn callers_that_start_gradually_are_not_refused_while_their_waits_are_short() {
+    let refusal_counts = [500, 700, 1000, 2000]
+        .map(|start_ms| count_refusals_of_gradual_start(200 * CAPACITY_PER_MS, start_ms));
+    assert_eq!(refusal_counts, [0; 4]);
+}
+
+/// An open bug: see `journal/bug-gradual-start-refused.md`.
+#[test]
+#[should_panic(expected = "bounded callers were refused")]
+fn callers_that_start_gradually_are_not_refused_despite_long_waits() {
+    assert_eq!(
+        count_refusals_of_gradual_start(1000 * CAPACITY_PER_MS, 700),
+        0,
+        "bounded callers were refused"
+    );
 }

@@ -12,6 +12,11 @@ const GROWTH_INTERVAL_COUNT: u32 = 3;
 const GROWTH_INTERVAL_US: u64 = 150_000;
 /// Such a wait replaces the last of those intervals, because the gateways' windows may have taken over the growth.
 const MAX_ONSET_DELAY_US: u64 = 500_000;
+/// A queue that sees the whole backlog starts no overload at a shorter wait. Callers with a bounded concurrency that start
+/// gradually cause growth too.
+pub const MIN_ONSET_DELAY_US: u64 = 250_000;
+/// The time without a result, beyond twice the recent intervals between results, that is a stall.
+const STALL_MARGIN_US: u64 = 300_000;
 
 /// A period in which requests are served late.
 #[derive(Default)]
@@ -29,6 +34,8 @@ struct Episode {
 #[derive(Default)]
 pub struct OverloadDetector {
     episode: Option<Episode>,
+    /// Growth alone starts no overload while the delay is lower.
+    pub(crate) min_onset_delay_us: u64,
 }
 
 impl OverloadDetector {
@@ -49,11 +56,14 @@ impl OverloadDetector {
         episode.peak_count = episode.peak_count.max(backlog_count);
         if now_us >= episode.interval_start_us + GROWTH_INTERVAL_US {
             episode.interval_start_us = now_us;
-            if std::mem::take(&mut episode.has_overflowed)
-                || has_grown(episode.peak_count, episode.reference_count)
-            {
+            let is_onset_early =
+                episode.growth_count == GROWTH_INTERVAL_COUNT - 1 && delay_us < self.min_onset_delay_us;
+            let has_grown = has_grown(episode.peak_count, episode.reference_count);
+            let has_overflowed = std::mem::take(&mut episode.has_overflowed);
+            if has_overflowed || has_grown {
                 episode.reference_count = episode.peak_count;
-                episode.growth_count = episode.growth_count.saturating_add(1);
+                episode.growth_count =
+                    episode.growth_count.saturating_add(u32::from(has_overflowed || !is_onset_early));
             }
         }
     }
@@ -69,7 +79,7 @@ impl OverloadDetector {
     }
 
     /// Starts an overload at once.
-    pub(crate) fn record_overload(&mut self, now_us: u64) {
+    pub fn record_overload(&mut self, now_us: u64) {
         self.episode = Some(Episode {
             last_sample_us: now_us,
             growth_count: GROWTH_INTERVAL_COUNT,
@@ -123,5 +133,31 @@ impl GrowthTracker {
     /// Returns whether the backlog has exceeded its maximum by an eighth within the last interval.
     pub fn is_growing(&self, now_us: u64) -> bool {
         now_us < self.growth_end_us
+    }
+}
+
+/// Distinguishes a server that has stopped from one whose results are always far apart.
+#[derive(Default)]
+pub struct StallDetector {
+    wait_start_us: u64,
+    /// The longest recent wait for a result. It decays by a quarter of the elapsed time.
+    peak_wait_us: u64,
+}
+
+impl StallDetector {
+    /// Records that the server gets a request while it has no other.
+    pub fn start_wait(&mut self, now_us: u64) {
+        self.wait_start_us = now_us;
+    }
+
+    /// Records that the server has returned a result.
+    pub fn record_progress(&mut self, now_us: u64) {
+        let wait_us = now_us.saturating_sub(std::mem::replace(&mut self.wait_start_us, now_us));
+        self.peak_wait_us = wait_us.max(self.peak_wait_us.saturating_sub(wait_us / 4));
+    }
+
+    /// Returns whether a result is overdue, provided that the server has a request.
+    pub fn is_stalled(&self, now_us: u64) -> bool {
+        now_us > self.wait_start_us + 2 * self.peak_wait_us + STALL_MARGIN_US
     }
 }

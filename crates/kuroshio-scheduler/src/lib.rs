@@ -10,12 +10,14 @@ mod bulk_rate;
 mod detector;
 mod queue;
 mod refusal_queue;
+mod turn_budget;
 mod window;
 
 pub use bulk_rate::BulkRate;
-pub use detector::{GrowthTracker, OverloadDetector, TARGET_DELAY_US};
+pub use detector::{GrowthTracker, MIN_ONSET_DELAY_US, OverloadDetector, StallDetector, TARGET_DELAY_US};
 pub use queue::{FairQueue, Terms, Verdict};
 pub use refusal_queue::RefusalQueue;
+pub use turn_budget::TurnBudget;
 pub use window::{Permit, RequestWindow, ResultKind, WindowPolicy};
 
 /// The time without a sign of an overload after which it has ended.

@@ -9,7 +9,7 @@ use std::hash::Hash;
 
 use kuroshio_budget::compute_free_bytes;
 
-use crate::{DeterministicMap, OverloadDetector, TARGET_DELAY_US};
+use crate::{DeterministicMap, MIN_ONSET_DELAY_US, OverloadDetector, TARGET_DELAY_US};
 
 /// The cost that a flow spends in one turn.
 const QUANTUM_US: i64 = 20;
@@ -175,6 +175,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// grow when the same items merely wait here instead.
     pub fn set_external_count(&mut self, external_count: usize) {
         self.external_count = Some(external_count);
+        self.detector.min_onset_delay_us = MIN_ONSET_DELAY_US;
     }
 
     /// Adds a measured cost to the flow of `key`, if it still has items.

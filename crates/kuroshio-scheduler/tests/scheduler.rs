@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kuroshio_scheduler::{
-    FairQueue, RequestWindow, ResultKind, TARGET_DELAY_US, Terms, Verdict, WindowPolicy,
+    FairQueue, RequestWindow, ResultKind, TARGET_DELAY_US, Terms, TurnBudget, Verdict, WindowPolicy,
 };
 
 const HEAVY: u32 = 0;
@@ -216,4 +216,17 @@ fn backlog_that_only_deadlines_bound_counts_as_growing() {
         server.run_load(1, 0);
     }
     assert!(server.find_max_delay_ms(&(600..1000), HEAVY) <= TARGET_DELAY_US / 1000 + 1);
+}
+
+#[test]
+fn turn_budget_follows_the_speed_of_the_core() {
+    let mut budget = TurnBudget::default();
+    budget.record_duration(0);
+    let costs_us = [1, 1, 1, 1, 1, 1, 1, 1000, 1000, 100_000, 1, 1].map(|slowdown| {
+        let cost_us = (0..).map_while(|_| (!budget.is_spent()).then(|| budget.charge_cost(1))).count() as u64;
+        budget.finish_turn();
+        budget.record_duration(cost_us * slowdown);
+        cost_us
+    });
+    assert_eq!(costs_us, [32, 64, 128, 256, 512, 1000, 1000, 1000, 100, 100, 32, 64]);
 }

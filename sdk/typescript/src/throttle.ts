@@ -4,7 +4,8 @@
  * A refusal costs the cluster a large part of a commit, so the excess of an overloaded database waits in the client.
  * Each credit releases one call, and a timer releases probes. A backlog that shrinks or is constant completes whole, in
  * order. While it grows steeply, the newest call goes first. An overload starts when it has grown for
- * `overloadTimeoutMs`, and needs as long to drain. Calls that get no credit quickly then fail.
+ * `overloadTimeoutMs`, and needs as long to drain, or when all replies of that time were refusals. Calls that get no
+ * credit quickly then fail.
  */
 
 import type { Call } from "./call.js";
@@ -16,7 +17,7 @@ const UNLIMITED_CREDIT_COUNT = 8;
 const PROBE_INTERVAL_MS = 10;
 /** The probes without a reply that names credits after which the throttle ends, and releases all calls. */
 const MAX_PROBE_COUNT = 100;
-/** The interval at which the growth of the backlog is tested. Only an answer ends one, so a stall counts once. */
+/** The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall counts once. */
 const GROWTH_INTERVAL_MS = 100;
 /** The backlog has grown if it exceeds its maximum by more than one call for this many answers. */
 const ANSWERS_PER_EXCESS_CALL = 32;
@@ -42,6 +43,8 @@ export class Throttle {
   #peakAnswerCount = 0;
   /** The duration of the intervals with growth, minus that of the others. It is at most `overloadTimeoutMs`. */
   #growthMs = 0;
+  /** The duration of the consecutive intervals without an answer. Refusals due to a stall do not reach the throttle. */
+  #refusalMs = 0;
   /** Whether the previous interval had steep growth. */
   #wasGrowthSteep = false;
   /** An overload lasts until `#growthMs` is 0. */
@@ -80,7 +83,7 @@ export class Throttle {
     this.#excessCount -= Number(isAnswer);
     this.#intervalAnswerCount += Number(isAnswer);
     const nowMs = performance.now();
-    if (isAnswer && nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
+    if (nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
     this.#serveCalls(nowMs);
   }
 
@@ -103,7 +106,10 @@ export class Throttle {
     const hasGrown = this.#excessCount > this.#maxExcessCount + answerCount / ANSWERS_PER_EXCESS_CALL;
     const hasBacklog = this.#findOldestCall() !== undefined;
     this.#maxExcessCount = hasBacklog ? Math.max(this.#maxExcessCount, this.#excessCount) : this.#excessCount;
-    if (hasBacklog && hasGrown) {
+    this.#refusalMs = answerCount === 0 ? this.#refusalMs + GROWTH_INTERVAL_MS : 0;
+    if (answerCount === 0 && this.#refusalMs >= this.overloadTimeoutMs) {
+      [this.#growthMs, this.#isOverloaded] = [this.overloadTimeoutMs, true];
+    } else if (hasBacklog && hasGrown) {
       this.#growthMs = Math.min(this.#growthMs + GROWTH_INTERVAL_MS, this.overloadTimeoutMs);
       const drainMs = ((this.#calls.length - this.#headIndex) * GROWTH_INTERVAL_MS) / this.#peakAnswerCount;
       this.#isOverloaded ||= Math.min(this.#growthMs, drainMs) === this.overloadTimeoutMs;

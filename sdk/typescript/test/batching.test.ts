@@ -173,19 +173,16 @@ for (const [senderName, sender] of [
     await waitUntil("the abandoned batch is closed", () => requests[0]!.response.destroyed);
   });
 
-  test(`${senderName}: calls wait in the client while their database answers none`, async (context) => {
-    // This many probes take more than twice the overload timeout.
-    const REFUSAL_COUNT = 150;
-    const handleRequest = (request: ReceivedRequest, index: number) =>
-      request.path.includes("other") || index >= REFUSAL_COUNT ? answerRequest(request) : refuseBatch(request);
-    const timeouts = { totalTimeoutMs: 600_000 };
-    const { requests, client, expectCommits } = await startGateways(context, 1, handleRequest, timeouts);
-    const commits = expectCommits(200);
+  test(`${senderName}: the excess of an overloaded database waits in the client, and then fails`, async (context) => {
+    const { requests, client, startCommits } = await startGateways(context, 1, (request) =>
+      request.path.includes("other") ? answerRequest(request) : refuseBatch(request),
+    );
+    const outcomes = Promise.all(startCommits(200));
     await waitUntil("the batch is refused", () => requests.length > 0);
     requireCommitted(await client.getDatabase("other").commit(new BundleBuilder(), "1"));
-    await commits;
-    const retryCount = requests.slice(1, REFUSAL_COUNT).flatMap(({ lines }) => lines).length;
-    assert.ok(retryCount < 200, `retryCount is ${retryCount}, expected only probes`);
+    for (const outcome of await outcomes) assert.equal(outcome.status === "unknown" && outcome.reason, "overloaded");
+    // One probe per 10 ms of the overload timeout, and some while the timers expire.
+    assert.ok(client.getMetrics().retryCount < 100, `retryCount is ${client.getMetrics().retryCount}`);
   });
 
   test(`${senderName}: without credits, a burst completes and a lasting excess fails`, async (context) => {

@@ -206,5 +206,11 @@ pub(crate) fn parse_error(reply: &Json) -> Result<RequestError> {
         return Ok(InvalidRequest::new(message).into());
     }
     let reason = serde_json::from_value(reply["reason"].clone())?;
-    Ok(Unknown { reason, message, oldest_sequence: parse_optional_field(reply, "oldest_sequence")? }.into())
+    Ok(Unknown {
+        reason,
+        message,
+        oldest_sequence: parse_optional_field(reply, "oldest_sequence")?,
+        shortage: None,
+    }
+    .into())
 }

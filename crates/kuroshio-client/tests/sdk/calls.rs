@@ -229,19 +229,9 @@ async fn retry_budget_bounds_the_attempts_under_overload() {
     assert!(attempt_count <= CALL_COUNT + BUDGET_CAPACITY, "attempt_count is {attempt_count}");
 }
 
-/// Appends 100 commits per 10 ms to `calls`, until the first of them has ended.
-async fn run_overload(client: &Client, calls: &mut Vec<JoinHandle<CommitOutcome>>) {
-    let start_commits = async {
-        while !calls[0].is_finished() {
-            calls.extend((0..100).map(|_| spawn_commit(client)));
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(WAIT_TIMEOUT, start_commits).await.unwrap();
-}
-
 #[tokio::test]
 async fn overloaded_database_refuses_its_calls_before_their_deadline_and_delays_no_other() {
+    const CALL_COUNT: u64 = 10_000;
     let mut cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.total_timeout = NEVER).await;
     let first_call = spawn_commit(&client);
@@ -251,14 +241,13 @@ async fn overloaded_database_refuses_its_calls_before_their_deadline_and_delays_
     };
     first_attempt.send_credit_refusal();
     cluster.answer_attempts(move |attempt| match &attempt.operation {
-        operation if *operation == first_attempt.operation => attempt.send_credit_refusal(),
-        Operation::Commit { bundle, .. } if *bundle == refused_bundle => attempt.send_commit_without_credit(),
+        Operation::Commit { bundle, .. } if *bundle == refused_bundle => attempt.send_credit_refusal(),
         Operation::Commit { .. } => attempt.send_commit(1),
         _ => attempt.send_unknown(UnknownReason::DatabaseNotFound),
     });
     wait_until("the call is refused", async || client.get_metrics().refusal_count > 0).await;
-    let mut calls = vec![first_call];
-    run_overload(&client, &mut calls).await;
+    let calls: Vec<_> = (0..CALL_COUNT).map(|_| spawn_commit(&client)).collect();
+    wait_until("the calls have started", async || client.get_metrics().call_count == CALL_COUNT + 1).await;
 
     let outcome = client.get_database("other").commit(BundleBuilder::new()).await;
     assert_eq!(outcome, CommitOutcome::Committed(build_commit(1)));
@@ -268,13 +257,12 @@ async fn overloaded_database_refuses_its_calls_before_their_deadline_and_delays_
         let result = client.get_database("game").read(request).await;
         assert_eq!(result, Err(Unknown::new(UnknownReason::DatabaseNotFound, "from the mock").into()));
     }
-    let outcomes = tokio::time::timeout(WAIT_TIMEOUT, join_all(calls)).await.unwrap();
-    let outcomes = outcomes.into_iter().map(Result::unwrap);
-    for outcome in outcomes.filter(|outcome| *outcome != CommitOutcome::Committed(build_commit(1))) {
-        assert_eq!(get_unknown_reason(outcome), UnknownReason::Overloaded);
+    let outcomes = join_all(calls.into_iter().chain([first_call]));
+    for outcome in tokio::time::timeout(WAIT_TIMEOUT, outcomes).await.unwrap() {
+        assert_eq!(get_unknown_reason(outcome.unwrap()), UnknownReason::Overloaded);
     }
-    let ClientMetrics { attempt_count, call_count, .. } = client.get_metrics();
-    assert!(attempt_count < call_count / 10, "attempt_count is {attempt_count}, expected only probes");
+    let attempt_count = client.get_metrics().attempt_count;
+    assert!(attempt_count < CALL_COUNT / 10, "attempt_count is {attempt_count}, expected only probes");
 }
 
 #[tokio::test]
@@ -327,15 +315,8 @@ async fn call_is_not_overloaded_if_an_earlier_attempt_may_take_effect() {
         if let Some(reason) = first_reason {
             first_attempt.send_unknown(reason);
         }
-        cluster.answer_attempts(move |attempt| match attempt.operation == first_attempt.operation {
-            true => attempt.send_credit_refusal(),
-            false => attempt.send_commit_without_credit(),
-        });
-        let refusal_count = 1 + u64::from(first_reason.is_some());
-        wait_until("the call is refused", async || client.get_metrics().refusal_count >= refusal_count).await;
-        let mut calls = vec![call];
-        run_overload(&client, &mut calls).await;
-        let outcome = calls.swap_remove(0).await.unwrap();
+        cluster.answer_attempts(|attempt| attempt.send_credit_refusal());
+        let outcome = tokio::time::timeout(WAIT_TIMEOUT, call).await.unwrap().unwrap();
         assert_eq!(get_unknown_reason(outcome), UnknownReason::Unavailable);
     }
 }

@@ -50,11 +50,6 @@ impl Attempt {
         self.send_result(Ok(Response::Outcome(Outcome::Committed(build_commit(sequence)))));
     }
 
-    pub fn send_commit_without_credit(&self) {
-        let reply = StreamReply::new(self.tag, Ok(Response::Outcome(Outcome::Committed(build_commit(1)))));
-        self.send_reply(StreamReply { credit_count: Some(0), ..reply });
-    }
-
     pub fn send_unknown(&self, reason: UnknownReason) {
         self.send_result(Err(Unknown::new(reason, "from the mock").into()));
     }

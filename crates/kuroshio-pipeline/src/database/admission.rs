@@ -20,7 +20,8 @@ use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
-    Query, QueryKind, Waiter, encode_database_not_found, encode_load_mismatch, encode_result, encode_unknown,
+    Query, QueryKind, Waiter, encode_database_not_found, encode_full_queue, encode_load_mismatch,
+    encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
@@ -120,7 +121,7 @@ impl Database {
             self.in_flight_bytes
         );
         context.metrics.refused_count += 1;
-        context.gate.send_reply(waiter, encode_unknown(UnknownReason::Overloaded, message));
+        context.gate.send_reply(waiter, encode_full_queue(message));
         None
     }
 

@@ -4,17 +4,14 @@ use std::sync::LazyLock;
 
 use kuroshio_proto::{
     Flow, IncomingRequest, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest,
-    UnknownReason,
+    Shortage, Unknown, UnknownReason,
 };
-use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
+use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, TurnBudget, Verdict};
 
 use crate::Replica;
 use crate::leader::Leader;
 use crate::outbox::build_unknown_reply;
 
-/// The cost of the requests that enter the pipeline between two calls of `poll_outputs`. It keeps a backlog from delaying
-/// acknowledgments, heartbeats and replies.
-const MAX_TURN_COST_US: u32 = 1000;
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// The size of the requests that the event loop serves in a microsecond.
 const BYTES_PER_US: usize = 128;
@@ -24,8 +21,8 @@ pub(super) struct Requests {
     /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
     /// pipeline to start.
     held: FairQueue<Flow, (ReplyAddress, IncomingRequest)>,
-    /// The cost of the requests that entered the pipeline since the last call of `poll_outputs`.
-    turn_cost_us: u32,
+    /// Bounds the requests that enter the pipeline between two calls of `poll_outputs`.
+    turn_budget: TurnBudget,
 }
 
 fn measure_request_bytes(request: &ShardRequest) -> usize {
@@ -56,8 +53,7 @@ impl Replica {
         let request = request.into();
         self.context.update_time(now);
         // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
-        let may_bypass_queue =
-            self.requests.held.is_empty() && self.requests.turn_cost_us < MAX_TURN_COST_US / 2;
+        let may_bypass_queue = self.requests.held.is_empty() && !self.requests.turn_budget.is_half_spent();
         if may_bypass_queue && self.is_serving() && is_flow_ready(self.role.as_leader(), request.get_flow()) {
             self.serve_request(address, request);
         } else if self.should_hold_requests() {
@@ -65,6 +61,11 @@ impl Replica {
         } else {
             self.handle_follower_request(address, &request);
         }
+    }
+
+    /// Records the time that the latest call of `poll_outputs` took, with the inputs before it.
+    pub fn record_turn_duration(&mut self, duration_us: u64) {
+        self.requests.turn_budget.record_duration(duration_us);
     }
 
     fn is_serving(&self) -> bool {
@@ -83,7 +84,7 @@ impl Replica {
 
     fn serve_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
         let leader = self.role.as_leader_mut().expect("only a leader serves requests");
-        self.requests.turn_cost_us += estimate_cost_us(&request);
+        self.requests.turn_budget.charge_cost(estimate_cost_us(&request));
         let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
         match request.into_operation() {
             Ok(Operation::Shard(operation)) => {
@@ -114,7 +115,12 @@ impl Replica {
             let reason =
                 if self.is_serving() { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
             let message = format!("the database's queued requests fill its share of {max_bytes} bytes");
-            return self.context.outbox.replies.push((address, build_unknown_reply(reason, message)));
+            let refusal = Unknown::new(reason, message).mark_shortage(Shortage::Queue);
+            return self
+                .context
+                .outbox
+                .replies
+                .push((address, ShardReply::from_result(&Err(refusal.into()))));
         }
         let terms = Terms {
             cost_us: estimate_cost_us(&request),
@@ -134,7 +140,7 @@ impl Replica {
             self.apply_verdict(address, request, verdict);
         }
         while self.is_serving()
-            && self.requests.turn_cost_us < MAX_TURN_COST_US
+            && !self.requests.turn_budget.is_spent()
             && let Some(((address, request), verdict)) = self
                 .requests
                 .held
@@ -186,7 +192,7 @@ impl Replica {
     }
 
     pub(super) fn advance_requests(&mut self) {
-        self.requests.turn_cost_us = 0;
+        self.requests.turn_budget.finish_turn();
         if !self.is_serving() {
             self.requests.held.record_interruption(self.context.clock.time_us);
         }

@@ -1,11 +1,13 @@
 //! Accepts or refuses new requests, and removes finished ones.
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardRequest, UnknownReason};
+use kuroshio_proto::{
+    NodeId, Now, OperationResult, ReplyAddress, ShardRequest, Shortage, Unknown, UnknownReason, codec,
+};
 
 use super::memory::FullShare;
 use super::scheduling::{Permits, REFUSAL, is_scheduled};
-use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, encode_unknown};
+use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::{Header, Relay};
 
 impl<C> Router<C> {
@@ -76,10 +78,12 @@ impl<C> Router<C> {
             charge,
             permits: Permits::default(),
             hop_count,
+            arrival_us: now_us,
             deadline_us,
             target,
             send_count,
             unsettled_count: 0,
+            deferral: None,
             resend_at_us,
             check_at_us,
             outgoing: None,
@@ -108,12 +112,12 @@ impl<C> Router<C> {
         };
         let (node, node_bytes, max_bytes) =
             (self.node, self.memory.get_node_bytes(), self.config.max_pending_bytes);
-        encode_unknown(
-            reason,
-            format!(
-                "node {node} holds {node_bytes} bytes of pending requests, and {cause} of max_pending_bytes {max_bytes}"
-            ),
-        )
+        let message = format!(
+            "node {node} holds {node_bytes} bytes of pending requests, and {cause} of max_pending_bytes {max_bytes}"
+        );
+        codec::encode(&OperationResult::Err(
+            Unknown::new(reason, message).mark_shortage(Shortage::Queue).into(),
+        ))
     }
 
     /// Removes the pending request `token`, and returns `result` to its origin.
@@ -121,6 +125,7 @@ impl<C> Router<C> {
         let mut pending = self.pending.remove(&token).expect("the request is pending");
         self.outputs.extend(pending.withdraw_request(token));
         self.memory.release_charge(&pending.request, &pending.charge);
+        self.finish_deferral(now_us, &pending);
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
         self.deliver_result(now_us, pending.origin, leader, result, credit_count);

@@ -66,6 +66,12 @@ impl PendingMemory {
         compute_free_bytes(self.max_bytes, self.get_node_bytes(), holder_bytes) == 0
     }
 
+    /// Returns the time for which the shard of `request` has had such requests and answered none.
+    pub fn measure_silence_us(&self, now_us: u64, request: &ShardRequest) -> u64 {
+        let since_us = self.unanswered_since_us.get(&(request.route.shard, request.allows_follower));
+        since_us.map_or(0, |&since_us| now_us.saturating_sub(since_us))
+    }
+
     pub fn charge_request(&mut self, now_us: u64, request: &ShardRequest) -> Result<MemoryCharge, FullShare> {
         // Later chunks and the requests of a sealed database stay pending until a step of the move arrives, so a
         // refusal of that step would last until their deadline. The driver's window bounds the memory of its steps.
@@ -73,10 +79,7 @@ impl PendingMemory {
             return Ok(MemoryCharge { size_bytes: 0, silent_region: None });
         }
         let (shard, database_bytes) = (request.route.shard, self.get_database_bytes(request));
-        let is_silent = self
-            .unanswered_since_us
-            .get(&(shard, request.allows_follower))
-            .is_some_and(|since_us| now_us > since_us + SILENCE_TIMEOUT_US);
+        let is_silent = self.measure_silence_us(now_us, request) > SILENCE_TIMEOUT_US;
         let silent_region = is_silent.then_some(shard.get_region());
         if !request.route.database.is_system() || database_bytes >= self.max_bytes / SYSTEM_SHARE_DIVISOR {
             if self.is_share_full(database_bytes) {

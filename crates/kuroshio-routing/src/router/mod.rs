@@ -1,8 +1,10 @@
 //! The state machine that tracks each request from its arrival to its result.
 
 mod admission;
+mod deferral;
 mod feed_offload;
 mod ingress_bypass;
+mod late_answers;
 mod leaders;
 mod member_relay;
 mod memory;
@@ -22,6 +24,8 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::deferral::Deferral;
+pub(crate) use self::deferral::DeferredBacklog;
 pub(crate) use self::feed_offload::FeedOffload;
 pub(crate) use self::member_relay::MemberRelay;
 use self::memory::{MemoryCharge, PendingMemory};
@@ -148,15 +152,17 @@ struct Pending<C> {
     charge: MemoryCharge,
     permits: Permits,
     hop_count: u8,
+    arrival_us: u64,
     deadline_us: u64,
     /// The time at which a poll's `wait_ms` ends.
     wait_end_us: u64,
     target: Target,
     /// The transmissions to the current shard.
     send_count: u32,
-    /// The transmissions, to any shard, that may take effect. `Moved` settles one. `NotLeader` does not, because the
+    /// The transmissions, to any shard, that may take effect. `Moved` or a refusal settles one. `NotLeader` does not, because the
     /// entry of a deposed leader can still commit.
     unsettled_count: u32,
+    deferral: Option<Deferral>,
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.
     check_at_us: u64,

@@ -2,21 +2,27 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply, codec,
+    Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply, Unknown, codec,
 };
 
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::Header;
 use crate::{decode_result, is_ok_result};
 
+/// Returns the error in `result` if it excludes an effect.
+fn decode_refusal(result: &[u8]) -> Option<Unknown> {
+    match (!is_ok_result(result)).then(|| decode_result(result))? {
+        Err(RequestError::Unknown(refusal)) if refusal.reason.excludes_effect() => Some(refusal),
+        _ => None,
+    }
+}
+
 impl<C> Pending<C> {
-    /// Returns `result`, which answers one transmission, without a promise that another could break.
+    /// Returns `result` without a promise that an unsettled transmission could break.
     pub(super) fn qualify_refusal(&self, result: Bytes) -> Bytes {
-        if self.unsettled_count > 1
+        if self.unsettled_count > 0
             && self.request.class.can_have_effect()
-            && !is_ok_result(&result)
-            && let Err(RequestError::Unknown(refusal)) = decode_result(&result)
-            && refusal.reason.excludes_effect()
+            && let Some(refusal) = decode_refusal(&result)
         {
             let error =
                 refusal.mark_possible_effect("one transmission may take effect, and another was refused");
@@ -45,7 +51,9 @@ impl<C> Router<C> {
         leader: Option<NodeId>,
         result: Bytes,
     ) {
-        let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else { return };
+        let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else {
+            return self.stages.record_late_result(now_us, token, &result);
+        };
         let state = self.shards.entry(request.route.shard).or_default();
         match target {
             Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
@@ -63,6 +71,10 @@ impl<C> Router<C> {
             }
         }
         let known_leader = state.leader;
+        if decode_refusal(&result).is_some() {
+            let pending = self.pending.get_mut(&token).expect("found above");
+            pending.unsettled_count = pending.unsettled_count.saturating_sub(1);
+        }
         if !self.requeue_refused_request(now_us, token, &result) {
             self.finish_request(now_us, token, known_leader, result);
         }

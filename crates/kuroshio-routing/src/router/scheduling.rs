@@ -9,11 +9,13 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, UnknownReason};
+use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, Shortage, UnknownReason};
 use kuroshio_scheduler::{
-    FairQueue, GrowthTracker, Permit, RequestWindow, ResultKind, Terms, Verdict, WindowPolicy,
+    FairQueue, GrowthTracker, MIN_ONSET_DELAY_US, Permit, RequestWindow, ResultKind, StallDetector, Terms,
+    Verdict, WindowPolicy,
 };
 
+use super::late_answers::ExpiredRequests;
 use super::{Origin, Pending, Router, Target, encode_unknown};
 use crate::{DeterministicMap, decode_result, is_ok_result};
 
@@ -37,6 +39,8 @@ const HEAVY_REQUEST_COUNT: usize = 32;
 const HEAVY_SHARE_DIVISOR: usize = 4;
 /// The transmissions after which the refusal of a later stage is final.
 const MAX_REFUSED_SEND_COUNT: u32 = 8;
+/// The time after an answer to an expired request for which the timeouts of its flow count as refusals.
+const LATE_ANSWER_EFFECT_US: u64 = 2_000_000;
 /// The interval at which the stages of idle flows are removed.
 const CLEANUP_INTERVAL_US: u64 = 1_000_000;
 
@@ -56,9 +60,12 @@ struct Stage {
     /// The tokens of requests whose target is `Queued`, and of some that have expired.
     queue: FairQueue<Flow, u64>,
     growth: GrowthTracker,
+    stall: StallDetector,
     region: RegionId,
     /// In the stage of a region, the items in the queues of its flows.
     upstream_count: usize,
+    /// In the stage of a flow, the time until which its leader counts as slow.
+    slow_until_us: u64,
 }
 
 impl Stage {
@@ -67,10 +74,29 @@ impl Stage {
     }
 
     /// Returns whether the refusal of a later stage shows an overload. That stage also sees growth when windows release a
-    /// constant backlog, and a stall fills its memory.
-    fn confirms_overload(&self, now_us: u64) -> bool {
+    /// constant backlog, and a stall fills its memory. The refused request arrived here at `arrival_us`.
+    fn confirms_overload(&self, now_us: u64, arrival_us: u64) -> bool {
         self.queue.is_overloaded(now_us)
-            || (self.growth.is_growing(now_us) && self.window.has_recent_answer(now_us))
+            || (self.growth.is_growing(now_us)
+                && self.window.has_recent_answer(now_us)
+                && now_us >= arrival_us + MIN_ONSET_DELAY_US)
+    }
+
+    fn add_request(&mut self, now_us: u64) -> Permit {
+        if self.window.count_permits() == 0 {
+            self.stall.start_wait(now_us);
+        }
+        self.window.add_request(now_us)
+    }
+
+    /// Refusals would otherwise renew the overload for the whole stall, and SDKs would end all their waiting calls.
+    fn end_stalled_overload(&mut self, now_us: u64) {
+        if self.queue.is_overloaded(now_us)
+            && self.window.count_permits() > 0
+            && self.stall.is_stalled(now_us)
+        {
+            self.queue.record_interruption(now_us);
+        }
     }
 
     /// Returns the queue, ready for the removal of items.
@@ -87,6 +113,7 @@ pub(super) struct Stages {
     backlogged_keys: HashSet<StageKey, FixedState>,
     next_cleanup_us: u64,
     next_sweep_us: Option<u64>,
+    pub expired_requests: ExpiredRequests,
 }
 
 impl Stages {
@@ -103,8 +130,11 @@ impl Stages {
                 }
                 StageKey::Region(_) => RequestWindow::new(REGION_POLICY),
             };
-            let (queue, growth) = Default::default();
-            self.stages.insert(key, Stage { window, queue, growth, region, upstream_count: 0 });
+            let (queue, growth, stall) = Default::default();
+            self.stages.insert(
+                key,
+                Stage { window, queue, growth, stall, region, upstream_count: 0, slow_until_us: 0 },
+            );
         }
         self.get_stage(key)
     }
@@ -137,9 +167,21 @@ impl Stages {
 
     /// Returns whether a new request of `flow` has a chance to be sent. Refusing it before it is pending costs much less.
     pub fn check_admission(&mut self, now_us: u64, flow: Flow) -> bool {
-        self.stages
-            .get_mut(&StageKey::Flow(flow))
-            .is_none_or(|stage| stage.queue.check_admission(now_us, flow))
+        self.stages.get_mut(&StageKey::Flow(flow)).is_none_or(|stage| {
+            stage.end_stalled_overload(now_us);
+            stage.queue.check_admission(now_us, flow)
+        })
+    }
+
+    /// Handles a `result` for a request that is no longer pending.
+    pub fn record_late_result(&mut self, now_us: u64, token: u64, result: &[u8]) {
+        if let Some(flow) = self.expired_requests.remove_request(token)
+            && let Some(stage) = self.stages.get_mut(&StageKey::Flow(flow))
+            && is_ok_result(result)
+        {
+            stage.slow_until_us = now_us + LATE_ANSWER_EFFECT_US;
+            stage.stall.record_progress(now_us);
+        }
     }
 
     pub fn get_sweep_deadline_us(&self) -> Option<u64> {
@@ -166,13 +208,16 @@ pub(super) fn is_scheduled<C>(origin: &Origin<C>, request: &ShardRequest) -> boo
         && !matches!(request.class, RequestClass::Feed | RequestClass::Control)
 }
 
-fn classify_result(result: &[u8]) -> ResultKind {
+fn classify_result(result: &[u8]) -> (ResultKind, Option<Shortage>) {
     if is_ok_result(result) {
-        return ResultKind::Answer;
+        return (ResultKind::Answer, None);
     }
     match decode_result(result) {
-        Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Overloaded => ResultKind::Refusal,
-        _ => ResultKind::Error,
+        Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Overloaded => {
+            (ResultKind::Refusal, cause.shortage)
+        }
+        Err(RequestError::Unknown(cause)) => (ResultKind::Error, cause.shortage),
+        _ => (ResultKind::Error, None),
     }
 }
 
@@ -202,10 +247,10 @@ impl<C> Router<C> {
             return;
         }
         let tokens = self.find_tokens(|pending| pending.request.get_flow() == flow);
-        let window = &mut self.stages.open_stage(StageKey::Flow(flow), region).window;
+        let stage = self.stages.open_stage(StageKey::Flow(flow), region);
         for token in tokens {
             let permits = &mut self.pending.get_mut(&token).expect("found above").permits;
-            permits.flow = permits.region.map(|(_, permit)| (flow, window.add_request(permit.start_us)));
+            permits.flow = permits.region.map(|(_, permit)| (flow, stage.add_request(permit.start_us)));
         }
     }
 
@@ -220,17 +265,16 @@ impl<C> Router<C> {
         let pending = self.pending.get_mut(&token).expect("only a pending request is scheduled");
         let stage = self.stages.open_stage(key, pending.request.route.shard.get_region());
         stage.growth.record_backlog(now_us, stage.count_requests());
-        let Stage { window, queue, .. } = stage;
-        if queue.is_empty() && window.has_capacity(now_us) && !is_link_full {
-            let permit = window.add_request(now_us);
+        if stage.queue.is_empty() && stage.window.has_capacity(now_us) && !is_link_full {
+            let permit = stage.add_request(now_us);
             return self.leave_stage(now_us, key, token, target, permit);
         }
         (pending.target, pending.resend_at_us) = (Target::Queued, u64::MAX);
         // The router itself bounds the memory.
         let cost_us = pending.request.estimate_cost_us();
         let terms = Terms { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable: true };
-        queue.push_item(now_us, pending.request.get_flow(), token, terms);
-        let sweep_us = queue.get_sweep_deadline_us();
+        stage.queue.push_item(now_us, pending.request.get_flow(), token, terms);
+        let sweep_us = stage.queue.get_sweep_deadline_us();
         self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);
         self.stages.backlogged_keys.insert(key);
         if let Some(upstream_count) = self.stages.find_upstream_count(key) {
@@ -291,6 +335,7 @@ impl<C> Router<C> {
             return;
         }
         for key in Vec::from_iter(self.stages.backlogged_keys.iter().copied()) {
+            self.stages.get_stage(key).end_stalled_overload(now_us);
             for (token, verdict) in self.stages.get_stage(key).prepare_queue().sweep_items(now_us) {
                 self.apply_verdict(now_us, key, token, verdict);
             }
@@ -311,7 +356,7 @@ impl<C> Router<C> {
         if verdict == Verdict::Expire {
             self.expire_request(now_us, token);
         } else if verdict == Verdict::Serve {
-            let permit = self.stages.get_stage(key).window.add_request(now_us);
+            let permit = self.stages.get_stage(key).add_request(now_us);
             self.leave_stage(now_us, key, token, target, permit);
         } else {
             self.metrics.shed_count += 1;
@@ -324,14 +369,24 @@ impl<C> Router<C> {
         if !is_scheduled(&pending.origin, &pending.request) {
             return None;
         }
-        let (flow, kind) = (pending.request.get_flow(), classify_result(result));
+        let (flow, (kind, shortage)) = (pending.request.get_flow(), classify_result(result));
         let credit_counts = pending.permits.iter_permits().filter_map(|(key, permit)| {
             // Only a refusal behind this gateway is a signal, and only for its flow.
             let is_ignored = kind == ResultKind::Refusal
                 && (matches!(key, StageKey::Region(_)) || pending.target == Target::Queued);
-            let Stage { window, queue, .. } = self.stages.get_stage(key);
-            let credit_count =
-                window.remove_request(now_us, permit, if is_ignored { ResultKind::Error } else { kind });
+            let Stage { window, queue, stall, slow_until_us, .. } = self.stages.get_stage(key);
+            if now_us < pending.deadline_us && shortage.is_none() && pending.target != Target::Queued {
+                stall.record_progress(now_us);
+            }
+            // A slow leader still has the expired request, so its credit would lengthen that queue.
+            let is_too_slow =
+                pending.deadline_us <= now_us && now_us < *slow_until_us && pending.target != Target::Queued;
+            let kind = match kind {
+                ResultKind::Refusal if is_ignored => ResultKind::Error,
+                ResultKind::Error if is_too_slow => ResultKind::Refusal,
+                _ => kind,
+            };
+            let credit_count = window.remove_request(now_us, permit, kind);
             // A request that waits here takes the credits before the client does.
             if queue.has_flow(flow) { Some(0) } else { credit_count }
         });
@@ -344,20 +399,25 @@ impl<C> Router<C> {
                 self.stages.open_stage(StageKey::Flow(flow), pending.request.route.shard.get_region());
             stage.window.record_refusal(now_us);
             // A later queue has seen the backlog grow, so it need not grow here a second time.
-            if stage.confirms_overload(now_us) {
+            if stage.confirms_overload(now_us, pending.arrival_us) {
                 stage.queue.record_overload(now_us);
+            } else if shortage == Some(Shortage::Buffers) && !stage.window.has_recent_answer(now_us) {
+                // An SDK takes refusals that withhold credits, without any answer, for an overload.
+                return None;
             }
         }
         Some(0)
     }
 
-    /// Returns the request `token` to the queue of its flow if `result` is a refusal without an overload. Returns whether the
-    /// request waits there.
+    /// Returns the request `token` to the queue of its flow, or defers it, if `result` is a refusal without an overload.
+    /// Returns whether the request stays pending.
     pub(super) fn requeue_refused_request(&mut self, now_us: u64, token: u64, result: &[u8]) -> bool {
-        if classify_result(result) != ResultKind::Refusal {
+        let (kind, shortage) = classify_result(result);
+        let is_queue_full = shortage == Some(Shortage::Queue);
+        if kind != ResultKind::Refusal && !is_queue_full {
             return false;
         }
-        let Pending { ref request, permits, target, send_count, .. } = self.pending[&token];
+        let Pending { ref request, permits, target, send_count, arrival_us, .. } = self.pending[&token];
         if target == Target::Queued {
             return true;
         }
@@ -367,13 +427,18 @@ impl<C> Router<C> {
             self.open_flow_stage(request.get_flow(), region);
         }
         let permits = self.pending[&token].permits;
-        let Some((flow, _)) = permits.flow else { return false };
+        let Some((flow, _)) = permits.flow else { return is_queue_full && self.defer_request(now_us, token) };
         let stage = self.stages.get_stage(StageKey::Flow(flow));
-        if send_count >= MAX_REFUSED_SEND_COUNT
-            || stage.count_requests() == 1
-            || stage.confirms_overload(now_us)
+        if is_queue_full && !stage.window.has_recent_answer(now_us) {
+            stage.queue.record_interruption(now_us);
+        }
+        if stage.queue.is_overloaded(now_us)
+            || (!is_queue_full && stage.confirms_overload(now_us, arrival_us))
         {
             return false;
+        }
+        if send_count >= MAX_REFUSED_SEND_COUNT || stage.count_requests() == 1 {
+            return is_queue_full && self.defer_request(now_us, token);
         }
         for (key, permit) in permits.iter_permits() {
             let kind = if key == StageKey::Flow(flow) { ResultKind::Refusal } else { ResultKind::Error };

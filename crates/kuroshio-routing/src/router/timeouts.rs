@@ -97,6 +97,8 @@ impl<C> Router<C> {
         let queue_margin_us = queue_margin_us.min(2 * OVERLOAD_MARGIN_US);
         if pending.resend_at_us > now_us {
             self.schedule_check(now_us, token);
+        } else if pending.deferral.as_ref().is_some_and(|deferral| deferral.is_active) {
+            self.resend_request(now_us, token);
         } else if pending.resend_at_us + queue_margin_us > now_us {
             pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
             self.timers.schedule_token(pending.check_at_us, token);
@@ -167,6 +169,9 @@ impl<C> Router<C> {
                 format!("shard {shard} did not answer through node {peer} before the deadline"),
             ),
         };
+        if matches!(target, Target::Replica(_) | Target::Ingress(_)) {
+            self.stages.expired_requests.add_request(now_us, token, request.get_flow());
+        }
         self.finish_request(now_us, token, None, result);
     }
 

@@ -54,6 +54,7 @@ impl<C> Router<C> {
         if pending.deadline_us < now_us && pending.unsettled_count > 0 {
             return self.schedule_check(now_us, token);
         }
+        pending.deferral.iter_mut().for_each(|deferral| deferral.is_active = false);
         if target != pending.target {
             self.outputs.extend(pending.withdraw_request(token));
             pending.announcement = None;

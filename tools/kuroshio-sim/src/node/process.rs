@@ -286,6 +286,11 @@ impl Process {
         self.meter.record_work(Work::SystemCall, 1);
         let duration_us =
             self.cpu.convert_cost(environment.time_us, task, self.meter.take_cost_ns() * cpu_slowdown);
+        if let TaskId::Shard(shard) = task
+            && let Some(host) = self.replicas.get_mut(&shard)
+        {
+            host.shard_loop.record_turn_duration(duration_us);
+        }
         tracing::trace!(?task, duration_us, "running a slice");
         environment.schedule_input(duration_us, self.id, ProcessInput::FinishSlice(task, outputs, end));
         Ok(())

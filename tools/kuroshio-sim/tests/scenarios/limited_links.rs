@@ -162,3 +162,15 @@ fn snapshot_sends_each_chunk_once_although_one_takes_longer_than_the_abandon_tim
     assert_eq!(sent_bytes, metrics.received_snapshot_bytes);
     scenario.finish();
 }
+
+/// An open bug: see `journal/bug-transfer-outlasts-request-timeout.md`.
+#[test]
+#[should_panic(expected = "the reply was late")]
+fn commit_gets_a_reply_within_the_request_timeout_during_its_transfer() {
+    let mut scenario = start_two_regions(|_| {});
+    limit_links(&mut scenario, &REMOTE_NODES, 25);
+    let (operation, start_ms) = (build_large_commit(&mut scenario), get_time_ms(&scenario));
+    let result = call_remote_gateway(&mut scenario, operation);
+    let duration_ms = get_time_ms(&scenario) - start_ms;
+    assert!(duration_ms < 10_500, "the reply was late: {result:?} after duration_ms {duration_ms}");
+}

@@ -26,7 +26,7 @@ fn retry_after_a_lost_reply_and_a_failover_applies_once() {
 }
 
 #[test]
-fn refused_retry_of_a_committed_bundle_is_unknown() {
+fn refused_retry_of_a_committed_bundle_waits_for_its_outcome() {
     let mut scenario = Scenario::start(|setup| setup.config.max_in_flight_bytes = 800);
     let operation = scenario.build_increment();
     commit_with_lost_reply(&mut scenario, &operation);
@@ -35,7 +35,8 @@ fn refused_retry_of_a_committed_bundle_is_unknown() {
     let end_us = scenario.simulation.get_time_us() + 400_000;
     scenario.simulation.inject_job_fault(A, JobKind::Apply, JobFault::StallAll(end_us));
     scenario.commit_increments(1);
-    assert_eq!(expect_unknown(scenario.call_operation(GATEWAY, &operation)), UnknownReason::Overloaded);
+    assert_eq!(expect_commit(scenario.call_operation(GATEWAY, &operation)).versionstamp.sequence, 1);
+    assert!(scenario.simulation.get_time_us() > end_us, "the leader did not refuse the retry");
 
     scenario.simulation.run_for(SECOND);
     let cancellation = Operation::Cancel(get_request_id(&operation));
@@ -56,11 +57,11 @@ fn refused_retransmission_of_a_committed_bundle_is_not_overloaded() {
     let end_us = scenario.simulation.get_time_us() + 400_000;
     scenario.simulation.inject_job_fault(A, JobKind::Apply, JobFault::StallAll(end_us));
     scenario.commit_increments(1);
-    let reason = expect_unknown(scenario.simulation.wait_for_task(call));
+    assert_eq!(expect_commit(scenario.simulation.wait_for_task(call)).versionstamp.sequence, 1);
+    assert!(scenario.simulation.get_time_us() > end_us, "the leader did not refuse the retransmission");
     scenario.simulation.run_for(SECOND);
     assert_eq!(scenario.read_gold(), 2);
     scenario.finish();
-    assert_eq!(reason, UnknownReason::Unavailable);
 }
 
 #[test]

@@ -71,9 +71,7 @@ fn count_commits_of_slow_leader(caller_count: usize) -> u64 {
     scenario.simulation.block_on(join_all(callers)).into_iter().sum()
 }
 
-/// An open bug: see `journal/bug-slow-leader-collapses.md`.
 #[test]
-#[should_panic(expected = "the goodput collapsed")]
 fn slow_leader_keeps_its_goodput_under_overload() {
     let [base_count, overload_count] = [16, 600].map(count_commits_of_slow_leader);
     assert!(base_count >= 100, "base_count is {base_count}, expected at least 100");

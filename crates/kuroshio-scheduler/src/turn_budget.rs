@@ -1,0 +1,52 @@
+//! Bounds the requests of one turn of an event loop, so that a backlog does not delay acknowledgments, heartbeats and replies.
+//!
+//! Costs are estimates for a core of nominal speed. On a much slower one, a full turn would outlast the timeouts of all its
+//! requests, so the measured durations scale the budget.
+
+const MAX_COST_US: u64 = 1000;
+/// A smaller turn would consist mostly of its fixed costs.
+const MIN_COST_US: u64 = 32;
+/// A longer turn lowers the budget. One that takes less than half of this doubles it.
+const MAX_DURATION_US: u64 = 100_000;
+
+/// See the module documentation.
+#[derive(Default)]
+pub struct TurnBudget {
+    /// `None` without measurements. With them it starts at the minimum, because the speed of the core is unknown.
+    max_cost_us: Option<u64>,
+    cost_us: u64,
+    previous_cost_us: u64,
+}
+
+impl TurnBudget {
+    /// Adds a request to the current turn.
+    pub fn charge_cost(&mut self, cost_us: u32) {
+        self.cost_us += u64::from(cost_us);
+    }
+
+    /// Returns whether the current turn takes no further request.
+    pub fn is_spent(&self) -> bool {
+        self.cost_us >= self.max_cost_us.unwrap_or(MAX_COST_US)
+    }
+
+    /// Returns whether the current turn has used half of the budget.
+    pub fn is_half_spent(&self) -> bool {
+        self.cost_us >= self.max_cost_us.unwrap_or(MAX_COST_US) / 2
+    }
+
+    /// Starts the next turn.
+    pub fn finish_turn(&mut self) {
+        self.previous_cost_us = std::mem::take(&mut self.cost_us);
+    }
+
+    /// Records that the finished turn took `duration_us`.
+    pub fn record_duration(&mut self, duration_us: u64) {
+        let max_cost_us = self.max_cost_us.get_or_insert(MIN_COST_US);
+        if duration_us > MAX_DURATION_US && self.previous_cost_us >= MIN_COST_US {
+            let scaled_cost_us = self.previous_cost_us * MAX_DURATION_US / duration_us;
+            *max_cost_us = scaled_cost_us.clamp(MIN_COST_US, *max_cost_us);
+        } else if duration_us < MAX_DURATION_US / 2 {
+            *max_cost_us = (2 * self.previous_cost_us).clamp(*max_cost_us, MAX_COST_US);
+        }
+    }
+}
