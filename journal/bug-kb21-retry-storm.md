@@ -24,4 +24,4 @@ A bound on all new requests per pass, which [simulated-cpu.md](simulated-cpu.md)
 **Tests.** `retry_storms.rs` of the simulator's scenarios has the seeds' configuration. `refusals.rs` of the gateway counts passes. The scenarios in `overload.rs` again keep their slowdown
 during the closing cancellations, and bound the neighbor's p99 on saturated gateways (76 ms).
 
-A very slow leader still collapses: see [bug-slow-leader-collapses.md](bug-slow-leader-collapses.md).
+A very slow leader collapsed for another reason: see [bug-slow-leader-collapses.md](bug-slow-leader-collapses.md).

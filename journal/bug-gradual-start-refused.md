@@ -1,0 +1,8 @@
+# Callers with a bounded concurrency are refused if they start gradually
+
+**Open** for long waits. Found by model-run tests of the overload fixes.
+
+- **Cause.** Three intervals of growth started an overload at any wait above 30 ms.
+- **Partial fix.** A gateway starts none before requests wait for 250 ms. A slight overload therefore begins later.
+- **What remains.** Until their number stops growing, callers with longer waits send exactly the requests of an overload, which must be refused after about 500 ms.
+- **Tests.** `callers_that_start_gradually_*` in the router's `overload.rs`. The one with long waits is expected to fail.
