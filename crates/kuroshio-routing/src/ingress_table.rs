@@ -27,6 +27,12 @@ pub(crate) struct PeerState {
     pub next_ping_us: u64,
 }
 
+impl PeerState {
+    pub fn is_link_full(&self) -> bool {
+        self.is_congested || self.allowance_bytes == Some(0)
+    }
+}
+
 #[derive(Default)]
 struct Region {
     rtt_us: u64,

@@ -256,8 +256,7 @@ impl<C> Router<C> {
 
     fn is_link_full(&mut self, key: StageKey, target: Target) -> bool {
         let (StageKey::Region(_), Target::Ingress(peer)) = (key, target) else { return false };
-        let link = self.ingresses.get_peer(peer);
-        link.is_congested || link.allowance_bytes == Some(0)
+        self.ingresses.get_peer(peer).is_link_full()
     }
 
     fn enter_stage(&mut self, now_us: u64, key: StageKey, token: u64, target: Target) {

@@ -98,7 +98,7 @@ impl<C> Router<C> {
         if pending.resend_at_us > now_us {
             self.schedule_check(now_us, token);
         } else if pending.deferral.as_ref().is_some_and(|deferral| deferral.is_active) {
-            self.resend_request(now_us, token);
+            self.resend_deferred_request(now_us, token);
         } else if pending.resend_at_us + queue_margin_us > now_us {
             pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
             self.timers.schedule_token(pending.check_at_us, token);
@@ -116,9 +116,7 @@ impl<C> Router<C> {
         } else if let Target::Ingress(peer) | Target::Replica(peer) = target
             && let state = self.ingresses.get_peer(peer)
             && !state.is_suspect
-            && (state.is_congested
-                || state.allowance_bytes == Some(0)
-                || !self.retry_budget.try_acquire_retry(now_us, request_bytes))
+            && (state.is_link_full() || !self.retry_budget.try_acquire_retry(now_us, request_bytes))
         {
             // The request is probably still queued. Copies would sustain the overload after its cause ends.
             self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
