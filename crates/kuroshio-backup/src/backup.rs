@@ -4,13 +4,15 @@
 //! outlasts the feed's retention. A feed or settings object is never overwritten: a process that finds one, left by an
 //! interrupted or concurrent process, adopts it. So the process may be killed at any time.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use kuroshio_client::DatabaseDescription;
-use kuroshio_progress::{ProgressBar, start_byte_progress};
+use kuroshio_progress::{ProgressBar, print_notice, start_byte_progress};
+use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{Entry, FeedEvent};
 use object_store::PutMode;
 use tokio::time::{sleep, timeout};
@@ -20,7 +22,7 @@ use crate::feed_reader::{
 };
 use crate::object::ObjectDirectory;
 use crate::settings::{SettingsChange, SourceSettings};
-use crate::snapshot::write_snapshot;
+use crate::snapshot::{validate_page_points, write_snapshot};
 use crate::{Connection, Location, Manifest, Point};
 
 /// The time after the stop signal within which a followed backup must have stored its last extension.
@@ -60,6 +62,7 @@ impl Backup {
             Ok(manifest) => (None, manifest?),
             Err(_) => (Some(start_reader(FeedPosition::Oldest)), loading.await?),
         };
+        let mut page_points = BTreeSet::new();
         let (mut backup, _progress) = if let Some(manifest) = manifest {
             let (position, last_sequence) =
                 (validate_source(&manifest, &source, &location)?, manifest.last_point.sequence);
@@ -83,12 +86,18 @@ impl Backup {
             drop(prefetched_queue);
             let progress = start_byte_progress("backing up", source.size_bytes);
             let start = read_latest_point(&connection).await?;
-            let manifest = Manifest::new(source.clone(), start);
+            let mut manifest = Manifest::new(source.clone(), start);
+            let is_leading =
+                |source: &DatabaseDescription| start.time_ms > source.min_next_time_ms + HORIZON_MARGIN_MS;
+            // The first description precedes `start`, possibly by a long outage.
+            if is_leading(&source) && is_leading(&connection.describe_source(&mut true).await?) {
+                manifest.leading_time_ms = Some(start.time_ms);
+            }
             let mut backup = Self::new(&location, manifest, start_reader(FeedPosition::Identified(start)));
             backup.directory.location.create_subdirectory().await?;
             let scan = write_snapshot(connection.clone(), backup.directory.clone(), start, progress.clone());
-            (backup.manifest.snapshot, backup.manifest.first_point) =
-                backup.copy_feed_during(scan, None).await?;
+            (backup.manifest.snapshot, page_points) = backup.copy_feed_during(scan, None).await?;
+            backup.manifest.first_point = page_points.last().copied().unwrap_or(start);
             (backup, progress)
         };
         let (directory, Manifest { snapshot, feed, .. }) =
@@ -98,9 +107,13 @@ impl Backup {
             directory.require_objects::<FeedEvent>(feed.object_count).await
         };
         backup.copy_feed_during(require_objects, None).await?;
-        backup
-            .extend_to_present(if will_follow { Duration::MAX } else { connection.get_request_timeout() })
-            .await?;
+        let page_timeout = if will_follow { Duration::MAX } else { connection.get_request_timeout() };
+        if !page_points.is_empty() {
+            backup.store_current_pages(page_timeout).await?;
+            let validation = validate_page_points(&directory, backup.manifest.feed, page_points);
+            backup.copy_feed_during(validation, None).await?;
+        }
+        backup.extend_to_present(page_timeout).await?;
         Ok(backup)
     }
 
@@ -143,6 +156,7 @@ impl Backup {
     ) -> Result<T> {
         let (end_sender, mut end_receiver) = tokio::sync::oneshot::channel::<()>();
         let copy_feed = async {
+            let mut has_warned = false;
             loop {
                 let page = tokio::select! {
                     biased;
@@ -156,6 +170,10 @@ impl Backup {
                     && (has_grown || self.stored_time.elapsed() >= IDLE_MANIFEST_INTERVAL)
                 {
                     self.store_manifest().await?;
+                    if !has_warned && let Err(error) = self.manifest.require_restorable_end() {
+                        print_notice!("warning: {error}");
+                        has_warned = true;
+                    }
                     progress.set_position(self.manifest.feed.size_bytes);
                     progress.set_message(format!("up to sequence {}", self.manifest.last_point.sequence));
                 }
@@ -164,8 +182,8 @@ impl Backup {
         Ok(tokio::try_join!(task.inspect(|_| drop(end_sender)), copy_feed)?.0)
     }
 
-    /// Stores every commit that was acknowledged before the call, and the manifest.
-    async fn extend_to_present(&mut self, page_timeout: Duration) -> Result<()> {
+    /// Stores every commit that was acknowledged before the call.
+    async fn store_current_pages(&mut self, page_timeout: Duration) -> Result<()> {
         let start_time = Instant::now();
         self.queue.request_pass();
         loop {
@@ -175,9 +193,14 @@ impl Backup {
             let page = page?;
             self.store_page(&page).await?;
             if page.current_at >= Some(start_time) {
-                break;
+                return Ok(());
             }
         }
+    }
+
+    /// Like [`Self::store_current_pages`], and then stores the manifest.
+    async fn extend_to_present(&mut self, page_timeout: Duration) -> Result<()> {
+        self.store_current_pages(page_timeout).await?;
         self.store_manifest().await?;
         // That may have replaced a later manifest. The loss of an object that no manifest counts would go undetected.
         let object_count = self.manifest.count_appended_objects();

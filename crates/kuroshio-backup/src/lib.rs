@@ -6,6 +6,7 @@
 //! until they have finished.
 
 mod backup;
+mod bundle_sender;
 mod connection;
 mod directory;
 mod feed_reader;
@@ -27,10 +28,6 @@ pub use import::{AcceptedLoss, ImportSource, ImportSummary, import_database};
 pub use location::Location;
 pub use manifest::{Manifest, ObjectSeries, Point};
 pub use restore::{RestorePoint, restore_database};
-
-fn read_clock_us() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
 
 /// The HTTP client takes its cryptography from the process-wide default.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; the other algorithms are current")]

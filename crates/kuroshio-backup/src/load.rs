@@ -5,26 +5,26 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use kuroshio_client::{
-    BundleBuilder, CommitOutcome, DatabaseDefinition, DatabaseDescription, DatabaseRecord, NotCommitted,
-    SettingsUpdate, generate_request_id,
-};
+use anyhow::{Result, anyhow, bail, ensure};
+use kuroshio_client::{DatabaseDefinition, DatabaseDescription, DatabaseRecord, SettingsUpdate};
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::transfer::{ExportedOutcome, build_load_key, build_unknown_outcome_key};
+use kuroshio_proto::transfer::{
+    ExportedOutcome, build_bundle_count_key, build_load_key, build_unknown_outcome_key,
+};
 use kuroshio_proto::{
-    Bundle, Commit, DatabaseSettings, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
-    RejectionReason, RequestError, RequestId, UnknownReason, Value,
+    Commit, DatabaseSettings, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
+    RequestError, RequestId, UnknownReason, Value,
 };
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::bundle_sender::{BundleSender, ClusterClock};
 use crate::connection::is_retryable;
-use crate::{Connection, Point, read_clock_us};
+use crate::{Connection, Point};
 
 /// The unit by which sequence numbers lead the clock if the source's do: 8.9 years in microseconds.
 const SEQUENCE_LEAD_UNIT: u64 = 1 << 48;
-/// The longest wait for the cluster's clock to reach the one from which the sequence numbers were taken.
+/// The longest wait for the shard's clock to reach the catalog's, from which the sequence numbers were taken.
 const MAX_CLOCK_SKEW_US: u64 = 2_000_000;
 /// How often a load whose request is unanswered checks that the database is still its own.
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,18 +38,20 @@ const REQUEST_COST_BYTES: usize = 4096;
 const LOAD_FEED_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Load {
-    connection: Connection,
+    sender: BundleSender,
     /// The settings of the complete database.
     settings: SettingsUpdate,
-    load_id: u64,
     has_unknown_outcome_key: bool,
     /// Every versionstamp of the new database has a higher sequence number.
     pub initial_sequence: u64,
     mutations: Vec<Mutation>,
+    request_ids: Vec<(RequestId, ExportedOutcome)>,
     pending_bytes: usize,
-    /// Each returns its cost.
-    commits: JoinSet<Result<usize>>,
+    /// Each returns its cost, and the amount that it added to the counter.
+    commits: JoinSet<Result<(usize, i64)>>,
     in_flight_bytes: usize,
+    /// The value of the counter after the joined `commits`.
+    bundle_count: i64,
 }
 
 async fn find_description(connection: &Connection) -> Result<Option<DatabaseDescription>> {
@@ -147,54 +149,31 @@ fn compute_initial_sequence(source_point: Point, last_sequence: u64, time_us: u6
     time_us.saturating_add(unit_count.saturating_mul(SEQUENCE_LEAD_UNIT))
 }
 
-async fn send_bundle(
-    connection: &Connection,
-    request_id: &RequestId,
-    bundle: &Bundle,
-) -> Result<CommitOutcome> {
-    let outcome = connection.send_request(|client| async move {
-        Ok(client
-            .get_database(connection.get_name())
-            .commit_with_id(request_id.clone(), bundle.clone())
-            .await)
-    });
-    Ok(outcome.await?)
-}
-
-async fn commit_bundle(connection: Connection, bundle: Bundle) -> Result<Commit> {
-    require_commit(send_bundle(&connection, &generate_request_id(), &bundle).await?)
-}
-
-fn require_commit(outcome: CommitOutcome) -> Result<Commit> {
-    match outcome {
-        CommitOutcome::Committed(commit) => Ok(commit),
-        CommitOutcome::NotCommitted(cause) => Err(cause).context("the database refused a bundle"),
-        CommitOutcome::Unknown { cause, .. } => Err(cause).context("a bundle has no outcome"),
-    }
-}
-
 impl Load {
     fn new(
         connection: &Connection,
         definition: &DatabaseDefinition,
         load_id: u64,
         current: DatabaseSettings,
+        clock: ClusterClock,
     ) -> Result<Self> {
         ensure!(
             current.load_id == Some(load_id),
             "another process is loading database {:?}",
             definition.name
         );
+        let count_key = build_bundle_count_key(current.initial_sequence);
         Ok(Self {
-            connection: connection.clone(),
+            sender: BundleSender { connection: connection.clone(), load_id, clock, count_key },
             settings: definition.settings,
-            load_id,
             has_unknown_outcome_key: false,
             initial_sequence: current.initial_sequence,
             mutations: Vec::new(),
+            request_ids: Vec::new(),
             pending_bytes: 0,
             commits: JoinSet::new(),
             in_flight_bytes: 0,
+            bundle_count: 0,
         })
     }
 
@@ -227,8 +206,16 @@ impl Load {
             return Ok(None);
         };
         let settings = SettingsUpdate { next_load_id: Some(load_id), ..SettingsUpdate::default() };
-        Self::new(connection, definition, load_id, update_load(connection, previous_id, settings).await?)
-            .map(Some)
+        let current = update_load(connection, previous_id, settings).await?;
+        let mut load = Self::new(
+            connection,
+            definition,
+            load_id,
+            current,
+            ClusterClock::fetch_clock(connection).await?,
+        )?;
+        load.bundle_count = wait_for_request(connection, load_id, load.sender.read_bundle_count()).await?.0;
+        Ok(Some(load))
     }
 
     /// Creates the database, in place of an incomplete one. See [`compute_initial_sequence`] for its sequence numbers.
@@ -240,10 +227,15 @@ impl Load {
         last_sequence: u64,
     ) -> Result<Self> {
         delete_incomplete_database(connection, |_| true).await?;
+        let clock = ClusterClock::fetch_clock(connection).await?;
         // The request does not change a database that exists with another load or none.
         let settings = SettingsUpdate {
             load_id: Some(load_id),
-            initial_sequence: Some(compute_initial_sequence(source_point, last_sequence, read_clock_us())),
+            initial_sequence: Some(compute_initial_sequence(
+                source_point,
+                last_sequence,
+                clock.start_time_ms * 1000,
+            )),
             max_size_bytes: Some(u64::MAX),
             max_feed_bytes: Some(LOAD_FEED_BYTES),
             ..SettingsUpdate::default()
@@ -255,11 +247,12 @@ impl Load {
         let record = Self::find_incomplete_database(connection)
             .await?
             .ok_or_else(|| build_replacement_error(connection))?;
-        Self::new(connection, definition, load_id, record.settings)
+        Self::new(connection, definition, load_id, record.settings, clock)
     }
 
-    fn start_bundle(&self) -> BundleBuilder {
-        BundleBuilder::new().check_absent(build_load_key(self.load_id))
+    /// Returns the cluster's time at the start of this run.
+    pub fn get_start_time_ms(&self) -> u64 {
+        self.sender.clock.start_time_ms
     }
 
     /// Queues a write of `value`, or a removal if it is `None`.
@@ -275,59 +268,36 @@ impl Load {
             Some(value) => Mutation::Set { key, value, expiry: expires_at_ms.map(Expiry::AtMs) },
             None => Mutation::Delete { key },
         });
-        if self.mutations.len() == MAX_MUTATION_COUNT || self.pending_bytes >= BUNDLE_COST_BYTES {
-            self.send_mutations().await?;
+        self.send_full_batch().await
+    }
+
+    /// Queues a record of `request_id` with `outcome`.
+    pub async fn occupy_request_id(&mut self, request_id: RequestId, outcome: ExportedOutcome) -> Result<()> {
+        if outcome == ExportedOutcome::Unknown && !std::mem::replace(&mut self.has_unknown_outcome_key, true)
+        {
+            self.write_key(build_unknown_outcome_key(self.sender.load_id), Some(Value::Int(0)), None).await?;
+            self.flush_writes().await?;
+        }
+        self.pending_bytes += REQUEST_COST_BYTES;
+        self.request_ids.push((request_id, outcome));
+        self.send_full_batch().await
+    }
+
+    async fn send_full_batch(&mut self) -> Result<()> {
+        // The counter takes one mutation.
+        if self.mutations.len() + 1 == MAX_MUTATION_COUNT || self.pending_bytes >= BUNDLE_COST_BYTES {
+            self.send_batch().await?;
         }
         Ok(())
     }
 
-    /// Queues a bundle without mutations that occupies `request_id`, and whose own outcome stands for `outcome`.
-    pub async fn occupy_request_id(&mut self, request_id: RequestId, outcome: ExportedOutcome) -> Result<()> {
-        let bundle = if outcome == ExportedOutcome::Unknown {
-            let key = build_unknown_outcome_key(self.load_id);
-            if !std::mem::replace(&mut self.has_unknown_outcome_key, true) {
-                self.write_key(key.clone(), Some(Value::Int(0)), None).await?;
-                self.flush_writes().await?;
-            }
-            self.start_bundle().check_absent(key)
-        } else {
-            let min_value = (outcome == ExportedOutcome::NotCommitted).into();
-            self.start_bundle().check_at_least(build_load_key(self.load_id), min_value)
-        };
-        let connection = self.connection.clone();
-        self.spawn_commit(REQUEST_COST_BYTES, async move {
-            match send_bundle(&connection, &request_id, &bundle.into()).await? {
-                CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
-                    if matches!(
-                        rejection.reason,
-                        RejectionReason::CheckFailed | RejectionReason::Cancelled
-                    ) =>
-                {
-                    Ok(())
-                }
-                // The UUIDv7 is behind the horizon, so it is never executed.
-                CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdExpired => {
-                    Ok(())
-                }
-                outcome => require_commit(outcome).map(drop),
-            }
-        })
-        .await
-    }
-
-    async fn send_mutations(&mut self) -> Result<()> {
-        let bundle = Bundle { mutations: std::mem::take(&mut self.mutations), ..self.start_bundle().into() };
-        let cost_bytes = std::mem::take(&mut self.pending_bytes);
-        self.spawn_commit(cost_bytes, commit_bundle(self.connection.clone(), bundle)).await
-    }
-
-    async fn spawn_commit<T>(
-        &mut self,
-        cost_bytes: usize,
-        commit: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<()> {
+    async fn send_batch(&mut self) -> Result<()> {
+        let (mutations, request_ids) =
+            (std::mem::take(&mut self.mutations), std::mem::take(&mut self.request_ids));
+        let (sender, cost_bytes) = (self.sender.clone(), std::mem::take(&mut self.pending_bytes));
         self.in_flight_bytes += cost_bytes;
-        self.commits.spawn(async move { commit.await.map(|_| cost_bytes) });
+        self.commits
+            .spawn(async move { Ok((cost_bytes, sender.commit_batch(mutations, &request_ids).await?)) });
         self.wait_for_commits(MAX_IN_FLIGHT_BYTES).await
     }
 
@@ -336,51 +306,68 @@ impl Load {
             while self.in_flight_bytes > max_in_flight_bytes
                 && let Some(result) = self.commits.join_next().await
             {
-                self.in_flight_bytes -= result??;
+                let (cost_bytes, bundle_count) = result??;
+                self.in_flight_bytes -= cost_bytes;
+                self.bundle_count += bundle_count;
             }
             Ok(())
         };
-        wait_for_request(&self.connection, self.load_id, join_commits).await
+        wait_for_request(&self.sender.connection, self.sender.load_id, join_commits).await
     }
 
     /// Waits until all queued writes are committed.
     pub async fn flush_writes(&mut self) -> Result<()> {
-        if !self.mutations.is_empty() {
-            self.send_mutations().await?;
+        if self.pending_bytes > 0 {
+            self.send_batch().await?;
         }
         self.wait_for_commits(0).await
     }
 
-    /// Advances the database's commit time to the cluster's time, with an empty commit.
-    pub async fn advance_time(&self) -> Result<Commit> {
-        let commit = commit_bundle(self.connection.clone(), self.start_bundle().into());
-        wait_for_request(&self.connection, self.load_id, commit).await
+    /// Returns a time that the clocks of a majority of the shard's voters have reached.
+    pub async fn fetch_shard_time_ms(&self) -> Result<u64> {
+        let BundleSender { connection, load_id, .. } = &self.sender;
+        // A commit makes a new leader read the clocks.
+        wait_for_request(connection, *load_id, self.sender.advance_time()).await?;
+        Ok(find_load(connection, *load_id)
+            .await?
+            .ok_or_else(|| build_replacement_error(connection))?
+            .min_next_time_ms)
     }
 
-    /// Returns the first page of `range`, and the commit time that it saw.
+    /// Returns the first page of `range` without the counter, and the commit time that it saw.
     pub async fn read_page(&self, range: KeyRange, limit: u32, reverse: bool) -> Result<(RangeResult, u64)> {
+        let BundleSender { connection, load_id, count_key, .. } = &self.sender;
         let ranges = vec![RangeRead { range, limit, reverse, count_only: false }];
-        let request =
-            ReadRequest { keys: vec![build_load_key(self.load_id)], ranges, ..ReadRequest::default() };
-        let read = async { Ok(self.connection.send_read(&request).await?) };
-        let mut response = wait_for_request(&self.connection, self.load_id, read).await?;
-        Ok((response.ranges.remove(0), response.time_ms))
+        let request = ReadRequest { keys: vec![build_load_key(*load_id)], ranges, ..ReadRequest::default() };
+        let read = async { Ok(connection.send_read(&request).await?) };
+        let mut response = wait_for_request(connection, *load_id, read).await?;
+        let mut page = response.ranges.remove(0);
+        page.entries.retain(|entry| entry.key != *count_key);
+        Ok((page, response.time_ms))
     }
 
-    /// Applies the definition's settings, and opens the database to all clients.
+    /// Applies the definition's settings, and opens the database to all clients. Fails if it lacks a bundle.
     pub async fn finish_load(mut self) -> Result<()> {
         self.flush_writes().await?;
         if self.has_unknown_outcome_key {
-            self.write_key(build_unknown_outcome_key(self.load_id), None, None).await?;
+            self.write_key(build_unknown_outcome_key(self.sender.load_id), None, None).await?;
             self.flush_writes().await?;
         }
+        let sender @ &BundleSender { ref connection, load_id, .. } = &self.sender;
+        let Some(Commit { versionstamp, time_ms, .. }) =
+            wait_for_request(connection, load_id, sender.remove_counter(self.bundle_count)).await?
+        else {
+            bail!(
+                "database {:?} has lost commits of this run, and stays incomplete; run the command again",
+                connection.get_name()
+            )
+        };
         // A backup would take a small skew between the two clocks for a lead of one more unit.
-        let Commit { versionstamp, time_ms, .. } = self.advance_time().await?;
         if let skew_us @ 1..=MAX_CLOCK_SKEW_US =
             versionstamp.sequence.wrapping_sub(time_ms * 1000) % SEQUENCE_LEAD_UNIT
         {
             sleep(Duration::from_micros(skew_us) + Duration::from_millis(2)).await;
-            self.advance_time().await?;
+            wait_for_request(connection, load_id, sender.advance_time()).await?;
         }
         let (defaults, requested) = (DatabaseSettings::default(), self.settings);
         let settings = SettingsUpdate {
@@ -389,15 +376,21 @@ impl Load {
             max_feed_bytes: requested.max_feed_bytes.or(Some(defaults.max_feed_bytes)),
             ..requested
         };
-        let settings = update_load(&self.connection, self.load_id, settings).await?;
-        ensure!(settings.load_id.is_none(), build_replacement_error(&self.connection));
+        let settings = update_load(connection, load_id, settings).await?;
+        ensure!(settings.load_id.is_none(), build_replacement_error(connection));
+        let (bundle_count, sequence) = sender.read_bundle_count().await?;
+        ensure!(
+            bundle_count == 0 && sequence >= versionstamp.sequence,
+            "database {:?} has lost commits while it was opened to clients; delete it and run the command again",
+            connection.get_name()
+        );
         Ok(())
     }
 
     /// Deletes the incomplete database, unless another process has replaced it.
     pub async fn abort_load(mut self) -> Result<()> {
         self.commits.shutdown().await;
-        delete_incomplete_database(&self.connection, |load_id| load_id == self.load_id).await
+        delete_incomplete_database(&self.sender.connection, |load_id| load_id == self.sender.load_id).await
     }
 }
 

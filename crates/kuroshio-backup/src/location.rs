@@ -204,7 +204,8 @@ impl Location {
             Store::Bucket(bucket) => {
                 let path = name.into();
                 let upload = bucket.writer.put_opts(&path, content.clone().into(), mode.into());
-                match bucket.upload_limiter.run_upload(content.len() as u64, upload).await? {
+                let probe = async { self.probe_object(name).await.is_ok() };
+                match bucket.upload_limiter.run_upload(content.len() as u64, upload, probe).await? {
                     Err(error @ object_store::Error::AlreadyExists { .. }) => {
                         Ok(self.get_object(name).await?.ok_or(error)? == content)
                     }

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::feed_reader::validate_succession;
 use crate::object::{Object, ObjectDirectory};
+use crate::restore::MAX_CLOCK_WAIT_MS;
 use crate::settings::{SettingsChange, SourceSettings};
 use crate::{Location, RestorePoint};
 
@@ -77,6 +78,10 @@ pub struct Manifest {
     /// No event after `last_point` has an earlier commit time.
     #[serde(default)]
     pub(crate) min_next_time_ms: u64,
+    /// The commit time at the start, if it was ahead of the source's clocks. Up to it, the backup has every UUIDv7 that
+    /// was ahead of those clocks, so a restore need not wait for that time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) leading_time_ms: Option<u64>,
     /// The pages of keys and of permanent request ids.
     pub snapshot: ObjectSeries,
     /// The pages of the change feed.
@@ -129,6 +134,7 @@ impl Manifest {
             first_point: start,
             last_point: start,
             min_next_time_ms: 0,
+            leading_time_ms: None,
             snapshot: ObjectSeries::default(),
             feed: ObjectSeries::default(),
             has_origin: false,
@@ -208,6 +214,19 @@ impl Manifest {
     /// Returns the times up to which the backup is known to have every commit.
     pub(crate) fn get_time_range(&self) -> Range<u64> {
         self.first_point.time_ms..self.last_point.time_ms.max(self.min_next_time_ms)
+    }
+
+    /// Fails if a restore would refuse the end of the backup, because the source's clocks were set back since its start.
+    pub fn require_restorable_end(&self) -> Result<()> {
+        let lead_ms = self.last_point.time_ms.saturating_sub(self.min_next_time_ms);
+        ensure!(
+            self.min_next_time_ms == 0
+                || lead_ms <= MAX_CLOCK_WAIT_MS
+                || self.leading_time_ms == Some(self.last_point.time_ms),
+            "the backup's last commit time is {lead_ms} ms ahead of the cluster's clock, and cannot be restored before \
+             then; back up to a new location, which can be restored at once"
+        );
+        Ok(())
     }
 
     /// Refuses a location that has lost this backup, or that holds another.

@@ -21,7 +21,7 @@ use crate::{Connection, Location, Manifest, ObjectSeries, Point};
 const PREFETCHED_OBJECT_COUNT: usize = 8;
 const WINDOW_BYTES: usize = 64 << 20;
 /// The longest wait for the cluster's clock to pass [`HORIZON_MARGIN_MS`].
-const MAX_CLOCK_WAIT_MS: u64 = 60_000;
+pub(crate) const MAX_CLOCK_WAIT_MS: u64 = 60_000;
 
 /// The last transaction to restore.
 #[derive(Debug, Clone, Copy)]
@@ -97,7 +97,11 @@ pub async fn restore_database(
     let fill_database = async {
         restore.load_snapshot(manifest).await?;
         let point = restore.replay_feed(manifest, target).await?;
-        restore.wait_for_clock(point.time_ms + HORIZON_MARGIN_MS).await?;
+        let time_ms = match manifest.leading_time_ms == Some(point.time_ms) {
+            true => point.time_ms.min(restore.load.get_start_time_ms()),
+            false => point.time_ms,
+        };
+        restore.wait_for_clock(time_ms + HORIZON_MARGIN_MS).await?;
         anyhow::Ok(point)
     };
     match fill_database.await {
@@ -200,10 +204,11 @@ impl Restore {
     }
 
     async fn wait_for_clock(&self, time_ms: u64) -> Result<()> {
-        while let wait_ms @ 1.. = time_ms.saturating_sub(self.load.advance_time().await?.time_ms) {
+        while let wait_ms @ 1.. = time_ms.saturating_sub(self.load.fetch_shard_time_ms().await?) {
             ensure!(
                 wait_ms <= MAX_CLOCK_WAIT_MS,
-                "the cluster's clock is {wait_ms} ms behind the backup, expected at most {MAX_CLOCK_WAIT_MS}"
+                "the cluster's clock is {wait_ms} ms behind the backup, expected at most {MAX_CLOCK_WAIT_MS}; if the \
+                 source's clocks were ahead, restore an earlier --time or --sequence, or a backup that began after their correction"
             );
             tokio::time::sleep(Duration::from_millis(wait_ms)).await;
         }

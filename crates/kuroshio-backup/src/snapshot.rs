@@ -3,15 +3,16 @@
 //! The pages of one range are sequential round trips. So while there are idle scanners, a scanner splits the rest
 //! of its range halfway between its next and its last key. That needs no knowledge of the key distribution.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use kuroshio_progress::ProgressBar;
 use kuroshio_proto::limits::{MAX_BOUND_BYTES, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::transfer::{REQUEST_KEY_RANGE, parse_request_key};
-use kuroshio_proto::{Key, KeyRange, RangeRead, ReadRequest};
+use kuroshio_proto::{FeedEvent, Key, KeyRange, RangeRead, ReadRequest};
 use object_store::PutMode;
 use tokio::task::JoinSet;
 
@@ -38,22 +39,22 @@ struct ScannedPage {
     last_key: Option<Key>,
 }
 
-/// Stores every key and exported request id as of `start` or later. Returns the point of the newest page.
+/// Stores every key and exported request id as of `start` or later. Returns the points of the pages, except `start`.
 pub(crate) async fn write_snapshot(
     connection: Connection,
     directory: ObjectDirectory,
     start: Point,
     progress: ProgressBar,
-) -> Result<(ObjectSeries, Point)> {
+) -> Result<(ObjectSeries, BTreeSet<Point>)> {
     let scan = Arc::new(Scan { connection, directory, start, next_index: AtomicU64::new(0) });
-    let (mut series, mut newest_point) = (ObjectSeries::default(), start);
+    let (mut series, mut points) = (ObjectSeries::default(), BTreeSet::new());
     let mut scanners = JoinSet::new();
     for range in [KeyRange::from_prefix(&Key::default()), REQUEST_KEY_RANGE] {
         scanners.spawn(scan.clone().copy_page(range));
     }
     while let Some(result) = scanners.join_next().await {
         let page = result??;
-        newest_point = newest_point.max(page.point);
+        points.extend((page.point != start).then_some(page.point));
         if let Some(size_bytes) = page.size_bytes {
             series.add_object(size_bytes);
             progress.inc(size_bytes);
@@ -67,7 +68,28 @@ pub(crate) async fn write_snapshot(
         }
         scanners.spawn(scan.clone().copy_page(range));
     }
-    Ok((series, newest_point))
+    Ok((series, points))
+}
+
+/// Fails unless each of `points` is that of an event in `feed`. Otherwise a page has commits that the source has lost.
+pub(crate) async fn validate_page_points(
+    directory: &ObjectDirectory,
+    feed: ObjectSeries,
+    mut points: BTreeSet<Point>,
+) -> Result<()> {
+    let mut indexes = 0..feed.object_count;
+    while let Some(&Point { sequence, time_ms }) = points.first() {
+        let Some(index) = indexes.next() else {
+            bail!(
+                "the source has lost commits during the scan: it lacks the event {sequence} with time_ms {time_ms}; run \
+                 the command again"
+            )
+        };
+        for event in directory.read_object::<FeedEvent>(index).await?.elements {
+            points.remove(&Point::from(&event));
+        }
+    }
+    Ok(())
 }
 
 impl Scan {

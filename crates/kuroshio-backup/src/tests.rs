@@ -1,4 +1,4 @@
-//! Every flipped bit and every truncation of a backup's files is detected.
+//! Every flipped bit and every truncation of a backup's files is detected, and so is a page from a lost history.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,8 @@ use kuroshio_proto::{Entry, FeedEvent};
 use tempfile::TempDir;
 
 use crate::object::ObjectDirectory;
-use crate::{Location, Manifest};
+use crate::snapshot::validate_page_points;
+use crate::{Location, Manifest, Point};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../kuroshio/tests/fixtures/backup-v1");
 const FIXTURE_BACKUP_ID: &str = "529ca68aca888bb98fe63317697bcb78";
@@ -54,4 +55,19 @@ async fn every_bit_flip_and_truncation_is_detected() {
     let directory = ObjectDirectory { location, backup_id: FIXTURE_BACKUP_ID.into() };
     check_damage_is_detected(snapshot, async || directory.read_object::<Entry>(0).await.is_ok()).await;
     check_damage_is_detected(feed, async || directory.read_object::<FeedEvent>(0).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn page_whose_point_is_not_in_the_feed_is_refused() {
+    let location = Location::open(FIXTURE_DIRECTORY).unwrap();
+    let manifest = Manifest::load(&location, None).await.unwrap().unwrap();
+    let (directory, point) = (manifest.open_objects(&location), manifest.last_point);
+    validate_page_points(&directory, manifest.feed, [point].into()).await.unwrap();
+    for lost_point in
+        [Point { time_ms: point.time_ms - 1, ..point }, Point { sequence: point.sequence + 1, ..point }]
+    {
+        let error =
+            validate_page_points(&directory, manifest.feed, [point, lost_point].into()).await.unwrap_err();
+        assert!(error.to_string().contains("lost commits during the scan"), "{error}");
+    }
 }

@@ -31,11 +31,13 @@ impl Default for UploadLimiter {
 }
 
 impl UploadLimiter {
-    /// Returns the result of `upload`, which sends `size_bytes`, or else `TimedOut`.
+    /// Returns the result of `upload`, which sends `size_bytes`, or else `TimedOut`. After a timeout, `probe` sends a
+    /// small request and returns whether it was answered. If not, the link is down, which tells nothing about its bandwidth.
     pub async fn run_upload<T, E>(
         &self,
         size_bytes: u64,
         upload: impl Future<Output = Result<T, E>>,
+        probe: impl Future<Output = bool>,
     ) -> io::Result<Result<T, E>> {
         let estimate_duration =
             || Duration::from_nanos(size_bytes * self.ns_per_byte.load(Ordering::Relaxed));
@@ -43,8 +45,14 @@ impl UploadLimiter {
         let _permits = self.permits.acquire_many(permit_count).await;
         let start_time = Instant::now();
         let result = timeout((2 * estimate_duration()).clamp(MIN_TIMEOUT, MAX_TIMEOUT), upload).await;
-        if size_bytes >= MIN_MEASURED_BYTES && !matches!(result, Ok(Err(_))) {
-            self.ns_per_byte.store(start_time.elapsed().as_nanos() as u64 / size_bytes, Ordering::Relaxed);
+        let duration = start_time.elapsed();
+        let is_measurement = size_bytes >= MIN_MEASURED_BYTES
+            && match &result {
+                Ok(result) => result.is_ok(),
+                Err(_) => timeout(MIN_TIMEOUT, probe).await == Ok(true),
+            };
+        if is_measurement {
+            self.ns_per_byte.store(duration.as_nanos() as u64 / size_bytes, Ordering::Relaxed);
         }
         result.map_err(|_| ErrorKind::TimedOut.into())
     }
@@ -52,7 +60,7 @@ impl UploadLimiter {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use futures::future::{join_all, pending, ready};
     use tokio::sync::Mutex;
     use tokio::time::sleep;
 
@@ -74,7 +82,7 @@ mod tests {
         };
         let tasks = (0..8).map(async |_| {
             for _ in 0..OBJECT_COUNT / 8 {
-                while limiter.run_upload(4 << 20, send_object()).await.is_err() {}
+                while limiter.run_upload(4 << 20, send_object(), ready(true)).await.is_err() {}
             }
         });
         timeout(Duration::from_hours(5), join_all(tasks)).await.expect("the uploads make no progress");
@@ -89,6 +97,16 @@ mod tests {
                 duration < transfer_time * (OBJECT_COUNT + 2),
                 "{duration:?} at {transfer_time:?} per object"
             );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_outage_does_not_raise_the_timeout() {
+        let limiter = UploadLimiter::default();
+        for _ in 0..10 {
+            let start_time = Instant::now();
+            limiter.run_upload(4 << 20, pending::<io::Result<()>>(), pending()).await.unwrap_err();
+            assert!(start_time.elapsed() <= 2 * MIN_TIMEOUT, "{:?}", start_time.elapsed());
         }
     }
 

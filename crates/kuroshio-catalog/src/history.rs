@@ -9,7 +9,7 @@
 
 use kuroshio_proto::limits::MAX_CHECK_COUNT;
 use kuroshio_proto::{
-    CounterOperation, DatabaseSettings, Mutation, Operation, ShardId, ShardRequest, Unknown,
+    CounterOperation, DatabaseSettings, DatabaseStatus, Mutation, Operation, ShardId, ShardRequest, Unknown,
 };
 
 use crate::catalog_client::{CATALOG_ROUTE, CatalogClient, Stored, build_catalog_error};
@@ -109,10 +109,23 @@ impl Catalog {
         result.err().unwrap_or_else(|| build_catalog_error("it has lost changes that a node's copy has"))
     }
 
+    async fn fetch_own_status(&self) -> Result<DatabaseStatus, Unknown> {
+        match self.client.fetch_presences([CATALOG_ROUTE]).await.remove(0) {
+            Presence::Active(status) => Ok(status),
+            _ => Err(build_catalog_error("it has not described itself")),
+        }
+    }
+
+    /// Returns a Unix time that the clocks of a majority of the catalog's voters have reached.
+    pub async fn fetch_time_ms(&self) -> Result<u64, Unknown> {
+        match self.fetch_own_status().await?.min_next_time_ms {
+            0 => Err(build_catalog_error("its leader has not read a majority of the clocks")),
+            time_ms => Ok(time_ms),
+        }
+    }
+
     async fn skip_lost_sequences(&self, copy_sequence: u64) -> Result<(), Unknown> {
-        let Presence::Active(status) = self.client.fetch_presences([CATALOG_ROUTE]).await.remove(0) else {
-            return Err(build_catalog_error("it has not described itself"));
-        };
+        let status = self.fetch_own_status().await?;
         if status.sequence > copy_sequence + SEQUENCE_GAP / 2 {
             return Ok(());
         }

@@ -244,6 +244,12 @@ impl Client {
         Ok((page.databases.into_iter().map(Into::into).collect(), page.next_after))
     }
 
+    /// Returns a Unix time that the clocks of a majority of the catalog's voters have reached.
+    pub async fn get_cluster_time_ms(&self) -> Result<u64, RequestError> {
+        let send = |mut stub: GatewayStub, request| async move { stub.get_cluster_time(request).await };
+        Ok(self.run_attempts(Duration::ZERO, v1::Empty {}, send).await?.time_ms)
+    }
+
     /// Starts an online move of a database, unless it has that placement or is on its way there. With `survive`
     /// `None` the database keeps its value. Another unfinished move is a `Conflict`. No delayed attempt moves a later
     /// database of the name.

@@ -47,6 +47,7 @@ impl QuorumTime {
         let commit_ms = self.estimate_ms.min(max_estimate_ms).max(self.confirmed_ms).max(min_time_ms);
         BatchTime {
             commit_ms,
+            clock_ms: commit_ms.min(self.estimate_ms),
             confirmed_ms: self.confirmed_ms,
             ttl_start_ms: commit_ms.max(self.round_limit_ms),
         }
@@ -64,6 +65,8 @@ impl QuorumTime {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct BatchTime {
     pub commit_ms: u64,
+    /// `commit_ms`, or the time of the clocks if that is earlier, as after their correction.
+    pub clock_ms: u64,
     confirmed_ms: u64,
     /// It exceeds `commit_ms` only if the clocks that answered disagree, and are too few to tell which is wrong.
     ttl_start_ms: u64,

@@ -236,7 +236,7 @@ impl CapturedRead {
         view: StoreView<'_>,
     ) -> Result<ReadOutput, ReadError> {
         let mut meter = ResultMeter::new(&self.limit, request.get_max_result_bytes());
-        if let Some(response) = read_request_ids(request, view)? {
+        if let Some(response) = read_request_ids(request, view, self.current_time_ms)? {
             let _ =
                 response.ranges[0].entries.iter().try_for_each(|entry| meter.add_bytes(measure_entry(entry)));
             let reply = meter.encode_response(Response::Read(response));

@@ -33,6 +33,7 @@ fn may_include_deleted_bundle(initial_sequence: u64, sequence: u64) -> bool {
 pub(crate) fn read_request_ids(
     request: &ReadRequest,
     view: StoreView<'_>,
+    now_ms: u64,
 ) -> Result<Option<ReadResponse>, ReadError> {
     let ([], [read]) = (&request.keys[..], &request.ranges[..]) else { return Ok(None) };
     let Some(first_id) = parse_request_key(&read.range.start) else { return Ok(None) };
@@ -46,7 +47,7 @@ pub(crate) fn read_request_ids(
         page.insert_entry(id_text, outcome.into(), outcome.get_sequence());
         Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
-    page.insert_timed_ids(view, &header)?;
+    page.insert_timed_ids(view, &header, now_ms)?;
 
     let next_entry = if page.is_full() { page.entries.pop_last() } else { None };
     let remainder = next_entry.map(|(start, _)| KeyRange { start, end: REQUEST_KEY_RANGE.end });
@@ -95,10 +96,17 @@ impl Page<'_> {
     }
 
     /// The text of UUIDv7s sorts by time, so the scan ends at the first bucket that follows a full page.
-    fn insert_timed_ids(&mut self, view: StoreView<'_>, header: &Header) -> Result<(), ReadError> {
+    fn insert_timed_ids(
+        &mut self,
+        view: StoreView<'_>,
+        header: &Header,
+        now_ms: u64,
+    ) -> Result<(), ReadError> {
         let first_id = str::from_utf8(self.first_id).ok().and_then(|text| text.parse::<RequestId>().ok());
-        let start_ms =
-            first_id.and_then(|id| id.get_time_ms()).unwrap_or(0).max(header.time_ms + HORIZON_MARGIN_MS);
+        let start_ms = first_id
+            .and_then(|id| id.get_time_ms())
+            .unwrap_or(0)
+            .max(header.time_ms.min(now_ms) + HORIZON_MARGIN_MS);
         let start_ms = start_ms - start_ms % BUCKET_MS;
         if start_ms >= header.id_time_limit_ms {
             return Ok(());

@@ -58,6 +58,8 @@ struct Event {
 pub(crate) struct ResolvedBatch {
     pub first_versionstamp: Versionstamp,
     pub time_ms: u64,
+    /// The feed exports the UUIDv7s that are ahead of this time.
+    clock_ms: u64,
     /// The writes of all events, in sequence order.
     pub row_writes: Vec<RowWrite>,
     /// The encoded writes other than the feed record and the request records.
@@ -83,10 +85,11 @@ pub(crate) struct EncodedWrites {
 
 impl ResolvedBatch {
     /// `bundle_count` is an estimate.
-    pub fn new(first_versionstamp: Versionstamp, time_ms: u64, bundle_count: usize) -> Self {
+    pub fn new(first_versionstamp: Versionstamp, time_ms: u64, clock_ms: u64, bundle_count: usize) -> Self {
         Self {
             first_versionstamp,
             time_ms,
+            clock_ms,
             row_writes: Vec::with_capacity(2 * bundle_count),
             other_writes: Vec::new(),
             finished_bundles: Vec::new(),
@@ -100,7 +103,7 @@ impl ResolvedBatch {
 
     /// Returns a batch without bundles.
     pub fn from_writes(other_writes: Vec<u8>) -> Self {
-        Self { other_writes, ..Self::new(Versionstamp { sequence: 0, term: 0 }, 0, 0) }
+        Self { other_writes, ..Self::new(Versionstamp { sequence: 0, term: 0 }, 0, 0, 0) }
     }
 
     /// Frees the capacity that was reserved for bundles which a later batch holds.
@@ -149,7 +152,7 @@ impl ResolvedBatch {
     }
 
     fn add_event(&mut self, write_count: usize, request: Option<EventRequest>) {
-        let exported_id = request.as_ref().and_then(|request| request.get_exported_id(self.time_ms));
+        let exported_id = request.as_ref().and_then(|request| request.get_exported_id(self.clock_ms));
         self.event_bytes +=
             measure_event(exported_id, &self.row_writes[self.row_writes.len() - write_count..]);
         self.events.last().into_iter().for_each(prefetch_later_element);
@@ -208,7 +211,7 @@ impl ResolvedBatch {
             let writes = later_writes.split_off_mut(..*write_count).expect("every event added its writes");
             writes.sort_unstable_by(|first, second| first.0.cmp(&second.0));
             append_event(
-                request.as_ref().and_then(|request| request.get_exported_id(self.time_ms)),
+                request.as_ref().and_then(|request| request.get_exported_id(self.clock_ms)),
                 writes,
                 entry,
             );

@@ -325,14 +325,14 @@ impl Sequencer {
                     if control.1.is_some() && self.header.is_active_predecessor(control.0) =>
                 {
                     batch.final_effect =
-                        self.change_state(self.header.revision + 1, None, time_ms, context.term);
+                        self.change_state(self.header.revision + 1, None, time, context.term);
                     self.queue.push_front((round, Input::Control(control)));
                     break;
                 }
                 Input::Control(control) => {
                     let (revision, settings, query) = *control;
                     let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
-                    batch.final_effect = self.change_state(revision, settings, time_ms, context.term);
+                    batch.final_effect = self.change_state(revision, settings, time, context.term);
                     if database == DatabaseId::CATALOG && min_sequence > self.header.sequence {
                         self.header.sequence = min_sequence;
                         batch.final_effect = FinalEffect::SequenceGap;
@@ -434,7 +434,7 @@ impl Sequencer {
         &mut self,
         revision: u64,
         settings: Option<DatabaseSettings>,
-        time_ms: u64,
+        time: BatchTime,
         term: u64,
     ) -> FinalEffect {
         let was_active = self.header.is_active();
@@ -444,7 +444,7 @@ impl Sequencer {
             Some(settings) if was_active => {
                 if self.header.settings.load_id.is_some() && settings.load_id.is_none() {
                     // The loaded data may hold the effects of any earlier UUIDv7, without its record.
-                    self.raise_horizon(time_ms);
+                    self.raise_horizon(time.clock_ms);
                 }
                 let initial_sequence = self.header.settings.initial_sequence;
                 self.header.settings = DatabaseSettings { initial_sequence, ..settings };
@@ -457,7 +457,7 @@ impl Sequencer {
                 FinalEffect::Creation
             }
             None if was_active => {
-                self.issue_versionstamp(time_ms, term);
+                self.issue_versionstamp(time.commit_ms, term);
                 self.is_paused = true;
                 FinalEffect::Deletion
             }

@@ -5,7 +5,7 @@
 //! executed, which fences an earlier load.
 //!
 //! **Request ids** are exported as pseudo entries if they are permanent, or lie [`HORIZON_MARGIN_MS`] or more ahead
-//! of the commit time. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter of
+//! of the commit time or of the clocks. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter of
 //! its [`ExportedOutcome`].
 
 use bytes::Bytes;
@@ -16,6 +16,8 @@ use crate::{Bundle, Check, Key, KeyRange, Outcome, ReadRequest, Value};
 const LOAD_KEY_PREFIX: &[u8] = b"\x02$load\x00\x02";
 /// The tuple part `"$unknown"`.
 const UNKNOWN_OUTCOME_KEY_SUFFIX: &[u8] = b"\x02$unknown\x00";
+/// The tuple part `"$count"`.
+const BUNDLE_COUNT_KEY_SUFFIX: &[u8] = b"\x02$count\x00";
 const REQUEST_KEY_TAG: u8 = 0xff;
 
 /// The end of a load expires all earlier UUIDv7s. A restore ends at least this long after the restored point, which
@@ -72,6 +74,11 @@ impl From<&Outcome> for ExportedOutcome {
 /// rejected because this key exists.
 pub fn build_unknown_outcome_key(load_id: u64) -> Key {
     build_load_key(load_id).append_bytes(UNKNOWN_OUTCOME_KEY_SUFFIX)
+}
+
+/// Returns the tuple `["$load", INITIAL_SEQUENCE, "$count"]`, under which all runs of a load count their bundles.
+pub fn build_bundle_count_key(initial_sequence: u64) -> Key {
+    build_load_key(initial_sequence).append_bytes(BUNDLE_COUNT_KEY_SUFFIX)
 }
 
 /// Returns the key and the value of the pseudo entry of the request id `id_text`.

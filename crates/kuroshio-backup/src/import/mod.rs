@@ -4,7 +4,8 @@
 //! 2. The copy continues after the last key that the new database has, which resumes an interrupted import. Each run
 //!    has its own load id, which fences the earlier runs.
 //! 3. A comparison of all keys, values and deadlines repairs each difference. The load finishes only after a
-//!    comparison that found none.
+//!    comparison that found none. A URL does not expose deadlines, and its keys keep expiring without writers. So if a
+//!    comparison found only removals, the last one counts further removals instead, and the copy keeps those keys.
 
 mod remote;
 mod sqlite;
@@ -57,6 +58,8 @@ pub struct ImportSummary {
     pub verified_key_count: u64,
     /// The keys that this run wrote or removed.
     pub written_key_count: u64,
+    /// The keys of the new database that the source no longer had in the last comparison.
+    pub unverified_key_count: u64,
 }
 
 /// All entries of `range`.
@@ -192,17 +195,33 @@ pub async fn import_database(
         };
     let mut import = Import { source, load, total_bytes, written_key_count: 0 };
     import.copy_remaining_keys().await?;
-    for _ in 0..MAX_COMPARISON_COUNT {
+    let mut had_only_removals = false;
+    for number in 1..=MAX_COMPARISON_COUNT {
         let written_key_count = import.written_key_count;
-        let verified_key_count = import.compare_keys().await?;
+        let Comparison { equal_count, removed_count, .. } =
+            import.compare_keys(had_only_removals && number == MAX_COMPARISON_COUNT).await?;
         if import.written_key_count == written_key_count {
             import.load.finish_load().await?;
-            return Ok(ImportSummary { verified_key_count, written_key_count });
+            return Ok(ImportSummary {
+                verified_key_count: equal_count,
+                written_key_count,
+                unverified_key_count: removed_count,
+            });
         }
+        had_only_removals = import.written_key_count == written_key_count + removed_count;
     }
     bail!(
         "the source changed during each of {MAX_COMPARISON_COUNT} comparisons; stop its writers and run again"
     )
+}
+
+#[derive(Default)]
+struct Comparison {
+    /// Whether the keys that the source lacks stay in the new database.
+    keeps_removed_keys: bool,
+    equal_count: u64,
+    /// The keys that the source lacks.
+    removed_count: u64,
 }
 
 struct Import {
@@ -221,7 +240,8 @@ impl Import {
     async fn copy_remaining_keys(&mut self) -> Result<()> {
         let (progress, mut remainder) =
             (start_byte_progress("copying", self.total_bytes), build_full_range());
-        if let Some(last_entry) = self.load.read_page(build_full_range(), 1, true).await?.0.entries.first() {
+        // One of the last two keys may be the load's counter.
+        if let Some(last_entry) = self.load.read_page(build_full_range(), 2, true).await?.0.entries.first() {
             remainder.start = last_entry.key.get_successor();
         }
         while let Some(page) = self.source.take_page(&mut remainder).await? {
@@ -233,27 +253,27 @@ impl Import {
         self.load.flush_writes().await
     }
 
-    /// Repairs every difference, and returns the number of equal keys.
-    async fn compare_keys(&mut self) -> Result<u64> {
+    /// Repairs the differences.
+    async fn compare_keys(&mut self, keeps_removed_keys: bool) -> Result<Comparison> {
         let (progress, mut remainder) =
             (start_byte_progress("verifying", self.total_bytes), build_full_range());
-        let mut equal_count = 0;
+        let mut comparison = Comparison { keeps_removed_keys, ..Comparison::default() };
         while let Some(page) = self.source.take_page(&mut remainder).await? {
             progress.inc(page.get_size_bytes());
-            equal_count += self.compare_page(page).await?;
+            self.compare_page(page, &mut comparison).await?;
         }
         self.load.flush_writes().await?;
-        Ok(equal_count)
+        Ok(comparison)
     }
 
-    async fn compare_page(&mut self, page: SourcePage) -> Result<u64> {
+    async fn compare_page(&mut self, page: SourcePage, comparison: &mut Comparison) -> Result<()> {
         ensure!(
             page.entries.iter().all(|entry| entry.versionstamp.sequence <= self.load.initial_sequence),
             "the source's versionstamps have passed those of the incomplete database; delete it and run again"
         );
         let mut expected_entries: BTreeMap<_, _> =
             page.entries.into_iter().map(|entry| (entry.key.clone(), entry)).collect();
-        let (mut remainder, mut equal_count, mut time_ms) = (Some(page.range), 0, 0);
+        let (mut remainder, mut time_ms) = (Some(page.range), 0);
         while let Some(range) = remainder {
             let (result, read_time_ms) = self.load.read_page(range, MAX_READ_ENTRY_COUNT, false).await?;
             (remainder, time_ms) = (result.remainder, read_time_ms);
@@ -262,12 +282,15 @@ impl Import {
                     Some(entry)
                         if entry.value == actual.value && entry.expires_at_ms == actual.expires_at_ms =>
                     {
-                        equal_count += 1;
+                        comparison.equal_count += 1;
                     }
                     Some(entry) => self.write_entry(entry).await?,
                     None => {
-                        self.written_key_count += 1;
-                        self.load.write_key(actual.key, None, None).await?;
+                        comparison.removed_count += 1;
+                        if !comparison.keeps_removed_keys {
+                            self.written_key_count += 1;
+                            self.load.write_key(actual.key, None, None).await?;
+                        }
                     }
                 }
             }
@@ -278,6 +301,6 @@ impl Import {
                 self.write_entry(entry).await?;
             }
         }
-        Ok(equal_count)
+        Ok(())
     }
 }

@@ -222,6 +222,13 @@ impl Kuroshio for GrpcApi {
         .await
     }
 
+    async fn get_cluster_time(&self, request: Request<v1::Empty>) -> CallResult<v1::ClusterTime> {
+        self.handle_call(request, |_, _| async move {
+            Ok(v1::ClusterTime { time_ms: self.0.catalog.fetch_time_ms().await? })
+        })
+        .await
+    }
+
     async fn move_database(&self, request: Request<v1::MoveDatabaseRequest>) -> CallResult<v1::Empty> {
         self.handle_call(request, |session, message| async move {
             let survive = admin::parse_survive(message.survive)?;

@@ -240,6 +240,7 @@ impl Database {
         let mut resolved = ResolvedBatch::new(
             first_versionstamp,
             batch.header.time_ms,
+            batch.time.clock_ms,
             batch.bundles.len() - batch.next_index,
         );
         let max_size_bytes = batch.header.settings.max_size_bytes;

@@ -8,6 +8,7 @@ use kuroshio_backup::{
     AcceptedLoss, Backup, ImportSource, Location, Manifest, RestorePoint, import_database, restore_database,
 };
 use kuroshio_client::{DatabaseDefinition, Survive};
+use kuroshio_progress::print_notice;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -93,11 +94,19 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
     let definition = DatabaseDefinition::new(&name, placement.home_region);
     let definition = DatabaseDefinition { survive: placement.survive, ..definition };
     let summary = import_database(&connection, source, definition).await?;
-    let record = vec![
+    let mut record = vec![
         ("name", json!(name)),
         ("verified_key_count", json!(summary.verified_key_count)),
         ("written_key_count", json!(summary.written_key_count)),
     ];
+    if let key_count @ 1.. = summary.unverified_key_count {
+        print_notice!(
+            "warning: the source removed keys during each comparison, and the copy still has the last {key_count} of \
+             them. KV Connect does not tell an expiry from a deletion. If a writer still runs, stop it, delete database \
+             {name:?} and import again"
+        );
+        record.push(("unverified_key_count", json!(key_count)));
+    }
     print_record(&record, common.json)
 }
 
@@ -130,7 +139,8 @@ pub async fn run_backup(
         };
         backup.follow_feed(Duration::from_millis(interval_ms), stop_signal).await?;
     }
-    print_record(&convert_manifest(backup.get_manifest()), common.json)
+    print_record(&convert_manifest(backup.get_manifest()), common.json)?;
+    backup.get_manifest().require_restorable_end()
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {

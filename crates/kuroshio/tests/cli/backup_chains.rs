@@ -16,12 +16,12 @@ const FIXTURE_NAMES: [&str; 3] = ["backup-v1-of-restored", "backup-v1-46e4bfa", 
 const FIXTURE_IDS: [&str; 4] =
     ["snapshot", "0f000000-0000-7000-8000-000000000001", "feed", "0f000000-0000-7000-8000-000000000002"];
 
-async fn deposit_gold(database: &Database, id: &RequestId) -> CommitOutcome {
+pub async fn deposit_gold(database: &Database, id: &RequestId) -> CommitOutcome {
     database.commit_with_id(id.clone(), BundleBuilder::new().add_to_counter(key!["gold"], 100)).await
 }
 
 /// Retries the deposit of each of `ids`, which are all that `database` includes.
-async fn assert_deposits_apply_once(database: &Database, ids: &[RequestId]) {
+pub async fn assert_deposits_apply_once(database: &Database, ids: &[RequestId]) {
     for id in ids {
         let outcome = deposit_gold(database, id).await;
         let reasons = [UnknownReason::RequestIdConflict, UnknownReason::RequestIdExpired];

@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::routing::post;
 use denokv_proto::datapath::{KvEntry, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, ValueEncoding};
 use kuroshio_client::{Value, key};
+use kuroshio_verify::copy_directory;
 use prost::Message;
 use serde_json::json;
 use tokio::process::Child;
@@ -15,10 +16,14 @@ use tokio::sync::watch;
 use crate::common::{TestCluster, assert_failure, wait_until};
 use crate::program::*;
 
-/// A database whose only key is `["gold"]`. One pass over it takes two reads.
+/// A database whose last key is `["gold"]`. One pass over it takes two reads.
 struct MockSource {
     gold: AtomicUsize,
     read_count: AtomicUsize,
+    /// The number of further keys. Each pass removes one.
+    expiring_key_count: AtomicUsize,
+    /// The amount that each pass adds to `gold`.
+    gold_increment: AtomicUsize,
     /// The first reads return 0 from a replica that says that it is stale.
     stale_read_count: usize,
     /// The reply to a read is held while its number, from 1, is listed.
@@ -38,8 +43,15 @@ impl MockSource {
             "endpoints": [{"url": url, "consistency": "strong"}],
         });
         let held_reads = watch::Sender::default();
-        let source =
-            Arc::new(Self { gold: 100.into(), read_count: 0.into(), stale_read_count, held_reads, url });
+        let source = Arc::new(Self {
+            gold: 100.into(),
+            read_count: 0.into(),
+            expiring_key_count: 0.into(),
+            gold_increment: 0.into(),
+            stale_read_count,
+            held_reads,
+            url,
+        });
         let server = source.clone();
         let router = axum::Router::new()
             .route("/", post(metadata.to_string()))
@@ -59,7 +71,18 @@ impl MockSource {
             versionstamp: vec![0; 10],
         };
         let is_included = SnapshotRead::decode(body).unwrap().ranges[0].start <= entry.key;
-        let ranges = vec![ReadRangeOutput { values: is_included.then_some(entry).into_iter().collect() }];
+        let mut values = Vec::new();
+        if is_included {
+            let key_count = self.expiring_key_count.load(Ordering::SeqCst);
+            self.expiring_key_count.store(key_count.saturating_sub(1), Ordering::SeqCst);
+            self.gold.fetch_add(self.gold_increment.load(Ordering::SeqCst), Ordering::SeqCst);
+            values.extend(
+                (0..key_count as i32)
+                    .map(|index| KvEntry { key: key!["cache", index].to_vec(), ..entry.clone() }),
+            );
+            values.push(entry);
+        }
+        let ranges = vec![ReadRangeOutput { values }];
         self.held_reads.subscribe().wait_for(|numbers| !numbers.contains(&read_number)).await.unwrap();
         SnapshotReadOutput { ranges, read_is_strongly_consistent, ..Default::default() }.encode_to_vec()
     }
@@ -138,4 +161,44 @@ async fn load_finishes_after_a_move_and_fails_after_a_recreation() {
     client.delete_database("game").await.unwrap();
     cluster.create_database("game", REGION).await;
     assert_failure(&finish_import(held_import).await, "another process");
+}
+
+#[tokio::test]
+async fn import_warns_of_keys_that_keep_expiring_and_refuses_a_writer() {
+    let (cluster, source) = (start_cluster().await, MockSource::start_server(0).await);
+    source.expiring_key_count.store(20, Ordering::SeqCst);
+    source.gold_increment.store(1, Ordering::SeqCst);
+    assert_failure(&wait_for_output(source.start_import(&cluster)).await, "stop its writers");
+
+    source.gold_increment.store(0, Ordering::SeqCst);
+    let output = wait_for_output(source.start_import(&cluster)).await;
+    assert!(expect_exit_code(&output, 0).contains("unverified_key_count"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("still has the last 1 of them"));
+    assert_eq!(read_gold(&cluster).await, Value::Int(source.gold.load(Ordering::SeqCst) as i64));
+}
+
+#[tokio::test]
+async fn load_fails_if_the_shard_has_lost_its_commits() {
+    let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    let (source, node) = (MockSource::start_server(0).await, cluster.file.nodes[0].name.clone());
+    let (data_directory, image_directory) =
+        (cluster.get_data_directory(&node).to_owned(), cluster.directory.path().join("image"));
+    // The image precedes the copy, and replaces the disk after the comparison has passed the key.
+    source.held_reads.send_replace(vec![3, 6]);
+    let import = source.start_import(&cluster);
+    for (read_number, from, to) in
+        [(3, &data_directory, &image_directory), (6, &image_directory, &data_directory)]
+    {
+        source.wait_for_read(read_number).await;
+        cluster.kill_node(&node).await;
+        copy_directory(from, to).unwrap();
+        std::fs::remove_dir_all(cluster.get_log_path(&node).with_file_name("watermarks")).unwrap();
+        cluster.restart_node(&node);
+        cluster.wait_until_ready().await;
+        source.held_reads.send_modify(|numbers| numbers.retain(|&number| number != read_number));
+    }
+    assert_failure(&wait_for_output(import).await, "has lost commits");
+    assert_eq!(run_json_command(&cluster, "db show game").await["state"], "incomplete");
+    expect_exit_code(&wait_for_output(source.start_import(&cluster)).await, 0);
+    assert_eq!(read_gold(&cluster).await, Value::Int(100));
 }

@@ -5,10 +5,14 @@ mod common;
 
 mod backup;
 mod backup_chains;
+mod backup_clocks;
 mod backup_faults;
 mod backup_locations;
 mod backup_outages;
 mod backup_points;
+// It is a crate of its own. This declaration lets rustfmt find it.
+#[cfg(any())]
+mod clock_offset;
 mod daily;
 mod deletion;
 mod import;

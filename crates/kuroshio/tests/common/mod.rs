@@ -74,6 +74,21 @@ pub fn install_test_tools() -> PathBuf {
     resolve_repository_path(".test-tools")
 }
 
+/// Compiles `tests/DIRECTORY/NAME.rs` for `LD_PRELOAD`, and returns the path of the library.
+pub fn build_preload_library(directory: &str, name: &str) -> PathBuf {
+    let output_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut command = Command::new("rustc");
+    command
+        .args(["--edition=2024", "--crate-type=cdylib", "-O", "-Dwarnings", "--out-dir"])
+        .arg(output_directory.path());
+    command.arg(resolve_repository_path(&format!("crates/kuroshio/tests/{directory}/{name}.rs")));
+    assert!(command.status().unwrap().success(), "rustc failed for {name}.rs");
+    let file_name = format!("lib{name}.so");
+    let path = output_directory.path().with_file_name(&file_name);
+    std::fs::rename(output_directory.path().join(file_name), &path).unwrap();
+    path
+}
+
 pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }

@@ -15,24 +15,14 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 
-use crate::common::resolve_repository_path;
+use crate::common::build_preload_library;
 use crate::deployment::assert_success;
 
 /// The bytes of an unsynced append that survive. The file keeps its length, and the rest reads as zeros, as on ext4.
 pub const TORN_APPEND_BYTES: usize = 10;
 
-static LIBRARY_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
-    let output_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut command = Command::new("rustc");
-    command
-        .args(["--edition=2024", "--crate-type=cdylib", "-O", "-Dwarnings", "--out-dir"])
-        .arg(output_directory.path());
-    command.arg(resolve_repository_path("crates/kuroshio/tests/operations/volatile_disk/sync_recorder.rs"));
-    assert_success(&command.output().unwrap());
-    let path = output_directory.path().with_file_name("libsync_recorder.so");
-    fs::rename(output_directory.path().join("libsync_recorder.so"), &path).unwrap();
-    path
-});
+static LIBRARY_PATH: LazyLock<PathBuf> =
+    LazyLock::new(|| build_preload_library("operations/volatile_disk", "sync_recorder"));
 
 pub struct VolatileDisk {
     root: PathBuf,

@@ -1,0 +1,143 @@
+//! Sends the bundles of a load.
+//!
+//! A load outlasts outages, also one after which the shard resumes without its latest commits. So every bundle with keys
+//! adds 1 to a counter in the database, whose value the last bundle checks.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use kuroshio_client::{BundleBuilder, CommitOutcome, NotCommitted};
+use kuroshio_proto::transfer::{ExportedOutcome, build_load_key, build_unknown_outcome_key};
+use kuroshio_proto::{
+    Bundle, Commit, Key, Mutation, ReadRequest, RejectionReason, RequestId, UnknownReason, Value,
+};
+
+use crate::Connection;
+
+/// The time of a majority of the catalog's voters. The clock of this machine may be wrong.
+#[derive(Clone, Copy)]
+pub(crate) struct ClusterClock {
+    pub start_time_ms: u64,
+    start_instant: Instant,
+}
+
+impl ClusterClock {
+    pub async fn fetch_clock(connection: &Connection) -> Result<Self> {
+        let start_time_ms =
+            connection.send_request(|client| async move { client.get_cluster_time_ms().await }).await?;
+        Ok(Self { start_time_ms, start_instant: Instant::now() })
+    }
+
+    fn generate_request_id(self) -> RequestId {
+        let time_ms = self.start_time_ms + self.start_instant.elapsed().as_millis() as u64;
+        RequestId::from_time(time_ms, &rand::random())
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct BundleSender {
+    pub connection: Connection,
+    pub load_id: u64,
+    pub clock: ClusterClock,
+    pub count_key: Key,
+}
+
+fn require_commit(outcome: CommitOutcome) -> Result<Commit> {
+    match outcome {
+        CommitOutcome::Committed(commit) => Ok(commit),
+        CommitOutcome::NotCommitted(cause) => Err(cause).context("the database refused a bundle"),
+        CommitOutcome::Unknown { cause, .. } => Err(cause).context("a bundle has no outcome"),
+    }
+}
+
+impl BundleSender {
+    fn start_bundle(&self) -> BundleBuilder {
+        BundleBuilder::new().check_absent(build_load_key(self.load_id))
+    }
+
+    async fn send_bundle(&self, request_id: &RequestId, bundle: &Bundle) -> Result<CommitOutcome> {
+        let outcome = self.connection.send_request(|client| async move {
+            let database = client.get_database(self.connection.get_name());
+            Ok(database.commit_with_id(request_id.clone(), bundle.clone()).await)
+        });
+        Ok(outcome.await?)
+    }
+
+    async fn commit_bundle(&self, bundle: Bundle) -> Result<Commit> {
+        require_commit(self.send_bundle(&self.clock.generate_request_id(), &bundle).await?)
+    }
+
+    /// Returns the term of the commit.
+    async fn commit_counted_bundle(&self, mutations: Vec<Mutation>) -> Result<u16> {
+        let mut bundle = Bundle::from(self.start_bundle().add_to_counter(self.count_key.clone(), 1));
+        bundle.mutations.extend(mutations);
+        Ok(self.commit_bundle(bundle).await?.versionstamp.term)
+    }
+
+    /// Commits `mutations`, occupies `request_ids`, and returns the amount that it added to the counter.
+    pub async fn commit_batch(
+        &self,
+        mutations: Vec<Mutation>,
+        request_ids: &[(RequestId, ExportedOutcome)],
+    ) -> Result<i64> {
+        let (mut term, mut bundle_count) = (self.commit_counted_bundle(mutations).await?, 1);
+        // The bundle of an id changes no key. Between two counted bundles of one term, it is lost only with the second.
+        let mut is_counted = request_ids.is_empty();
+        while !is_counted {
+            try_join_all(request_ids.iter().map(|(id, outcome)| self.occupy_request_id(id, *outcome)))
+                .await?;
+            let next_term = self.commit_counted_bundle(Vec::new()).await?;
+            (is_counted, term, bundle_count) = (next_term == term, next_term, bundle_count + 1);
+        }
+        Ok(bundle_count)
+    }
+
+    /// Sends a bundle without mutations, whose own outcome stands for `outcome`.
+    async fn occupy_request_id(&self, request_id: &RequestId, outcome: ExportedOutcome) -> Result<()> {
+        let bundle = if outcome == ExportedOutcome::Unknown {
+            self.start_bundle().check_absent(build_unknown_outcome_key(self.load_id))
+        } else {
+            let min_value = (outcome == ExportedOutcome::NotCommitted).into();
+            self.start_bundle().check_at_least(build_load_key(self.load_id), min_value)
+        };
+        match self.send_bundle(request_id, &bundle.into()).await? {
+            CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
+                if matches!(rejection.reason, RejectionReason::CheckFailed | RejectionReason::Cancelled) =>
+            {
+                Ok(())
+            }
+            // The UUIDv7 is behind the horizon, so it is never executed.
+            CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdExpired => Ok(()),
+            outcome => require_commit(outcome).map(drop),
+        }
+    }
+
+    /// Advances the database's commit time to the cluster's time, with an empty commit.
+    pub async fn advance_time(&self) -> Result<Commit> {
+        self.commit_bundle(self.start_bundle().into()).await
+    }
+
+    /// Returns the value of the counter, and the sequence number at which it was read.
+    pub async fn read_bundle_count(&self) -> Result<(i64, u64)> {
+        let keys = vec![build_load_key(self.load_id), self.count_key.clone()];
+        let mut response = self.connection.send_read(&ReadRequest { keys, ..ReadRequest::default() }).await?;
+        let value = response.entries.pop().flatten().map(|entry| entry.value);
+        Ok((if let Some(Value::Int(count)) = value { count } else { 0 }, response.sequence))
+    }
+
+    /// Returns `None`, and changes nothing, if the counter is below `expected_count`.
+    pub async fn remove_counter(&self, expected_count: i64) -> Result<Option<Commit>> {
+        let bundle = self.start_bundle().check_at_least(self.count_key.clone(), expected_count);
+        let bundle =
+            Bundle { mutations: vec![Mutation::Delete { key: self.count_key.clone() }], ..bundle.into() };
+        match self.send_bundle(&self.clock.generate_request_id(), &bundle).await? {
+            CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
+                if rejection.reason == RejectionReason::CheckFailed =>
+            {
+                Ok(None)
+            }
+            outcome => require_commit(outcome).map(Some),
+        }
+    }
+}
