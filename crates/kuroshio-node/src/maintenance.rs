@@ -139,6 +139,7 @@ impl Node {
 
     fn record_disk_report(&self, disk: DiskReport, state: DiskState) {
         let (is_full, DiskReport { free_bytes, reserve_bytes, .. }) = (disk.is_full(), disk);
+        self.budget.set_free_disk_bytes(free_bytes);
         self.budget.set_disk_state(state);
         self.budget.set_available_disk_bytes(free_bytes.saturating_sub(reserve_bytes));
         self.log_writer.set_disk_full(is_full);

@@ -53,6 +53,7 @@ pub struct NodeBudget {
     pipeline_count: AtomicUsize,
     disk_state: AtomicU8,
     available_disk_bytes: AtomicU64,
+    free_disk_bytes: AtomicU64,
     results: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ExpansionBudget>; 2],
@@ -78,6 +79,7 @@ impl NodeBudget {
             pipeline_count: AtomicUsize::new(0),
             disk_state: AtomicU8::new(DiskState::Available as u8),
             available_disk_bytes: AtomicU64::new(u64::MAX),
+            free_disk_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
             expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
@@ -137,6 +139,16 @@ impl NodeBudget {
     /// Sets the result of [`Self::get_available_disk_bytes`].
     pub fn set_available_disk_bytes(&self, available_bytes: u64) {
         self.available_disk_bytes.store(available_bytes, Relaxed);
+    }
+
+    /// Returns the free disk space, including the reserve. It is `u64::MAX` until it is measured.
+    pub fn get_free_disk_bytes(&self) -> u64 {
+        self.free_disk_bytes.load(Relaxed)
+    }
+
+    /// Sets the result of [`Self::get_free_disk_bytes`].
+    pub fn set_free_disk_bytes(&self, free_bytes: u64) {
+        self.free_disk_bytes.store(free_bytes, Relaxed);
     }
 
     /// Returns whether the node's disk is at its free-space reserve.

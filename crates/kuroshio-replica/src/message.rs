@@ -141,6 +141,8 @@ pub(crate) struct HeartbeatReply {
     pub install: InstallState,
     /// What the sender's free disk space permits.
     pub disk_state: DiskState,
+    /// The free space of the disk, if that is below its reserve.
+    pub remaining_disk_bytes: Option<u64>,
     /// Whether the sender has suspended its election timeout.
     pub is_quiescent: bool,
     /// Whether the sender's host is shutting down.

@@ -92,6 +92,7 @@ impl Leader {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
             (peer.disk_state, peer.storage_delay_us) = (reply.disk_state, reply.storage_delay_us);
             (peer.log_stall_us, peer.is_probe_durable) = (reply.log_stall_us, reply.is_probe_durable);
+            peer.remaining_disk_bytes = reply.remaining_disk_bytes;
             peer.is_quiescent = reply.is_quiescent;
             peer.stop_round = reply.is_stopping.then(|| peer.stop_round.unwrap_or(self.round));
             if reply.round > peer.installed_round {

@@ -26,6 +26,8 @@ use crate::message::{Append, Body, Header, InstallState};
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 /// The host copies each append on its event loop, so a turn sends only one with a larger entry.
 const MAX_TURN_ENTRY_BYTES: usize = 4 << 20;
+/// The disk space of an entry, as a multiple of its size: the log, the history, the rows and their compaction.
+const ENTRY_SPACE_FACTOR: u64 = 4;
 const LOG_READ_BYTES: usize = 4 << 20;
 
 /// What the leader knows of another member, in addition to `raft::Progress`.
@@ -44,6 +46,7 @@ pub(super) struct Peer {
     pub log_stall_us: u64,
     pub is_probe_durable: bool,
     pub disk_state: DiskState,
+    pub remaining_disk_bytes: Option<u64>,
     /// Whether the peer became quiescent in `answered_round`.
     pub is_quiescent: bool,
     /// The last round that had begun when the peer reported that it is stopping.
@@ -84,6 +87,7 @@ impl Peer {
             log_stall_us: 0,
             is_probe_durable: false,
             disk_state: DiskState::Available,
+            remaining_disk_bytes: None,
             is_quiescent: false,
             stop_round: None,
             is_unavailable: false,
@@ -173,9 +177,14 @@ impl Peer {
                 return self.build_append(context, reader, last_index);
             }
             let chunk_bytes = context.config.snapshot_chunk_bytes as u64;
-            let is_throttled = log.measure_bytes(previous.index, context.raft.raft_log.committed)
-                > THROTTLED_CHUNK_COUNT * chunk_bytes;
-            if is_throttled && !context.permits_bulk_message() {
+            let lag_bytes = log.measure_bytes(previous.index, context.raft.raft_log.committed);
+            let is_throttled = lag_bytes > THROTTLED_CHUNK_COUNT * chunk_bytes;
+            // A node exits when its disk is full, so it risks that only if commits need it.
+            let lacks_space = self
+                .remaining_disk_bytes
+                .is_some_and(|free_bytes| free_bytes < ENTRY_SPACE_FACTOR * lag_bytes)
+                && !(context.throttle.is_bypassed && context.membership.has_voter(self.address.id));
+            if is_throttled && (lacks_space || !context.permits_bulk_message()) {
                 return None;
             }
             let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };

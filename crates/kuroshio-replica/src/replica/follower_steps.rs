@@ -120,6 +120,11 @@ impl Replica {
             } else {
                 self.context.budget.get_disk_state()
             },
+            remaining_disk_bytes: self
+                .context
+                .budget
+                .is_disk_full()
+                .then(|| self.context.budget.get_free_disk_bytes()),
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
             is_stopping: self.handover.is_some(),
         };

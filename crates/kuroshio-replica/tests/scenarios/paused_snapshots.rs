@@ -1,7 +1,7 @@
 //! A snapshot that its recipient cannot write holds no disk space. Durations are in virtual time.
 
 use kuroshio_pipeline::DiskState;
-use kuroshio_proto::{DatabaseSettings, Operation};
+use kuroshio_proto::{DatabaseSettings, Operation, Value};
 use kuroshio_replica::JobKind;
 
 use crate::catch_up::{count_sent_snapshots, start_with_partial_snapshot};
@@ -89,4 +89,26 @@ fn sources_replace_their_views_while_a_write_of_the_recipient_hangs() {
     cluster.nodes[LEARNER].job_durations_us.clear();
     cluster.run_for(15 * SECOND);
     cluster.assert_convergence(&[0, 1, 2, LEARNER]);
+}
+
+#[test]
+fn follower_at_its_reserve_gets_a_log_that_does_not_fit_only_if_commits_need_it() {
+    let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[2].budget.set_free_disk_bytes(10 << 20);
+    for change_cluster in [add_space, |cluster| cluster.isolate_node(1)] {
+        let mut cluster = Cluster::start(3, |config| config.snapshot_chunk_bytes = 64 << 10);
+        cluster.isolate_node(2);
+        cluster.run_for(3 * SECOND);
+        for id in 1000..1020 {
+            cluster.send_commit_with_value(0, id, Value::Bytes(vec![7; 60_000].into()));
+        }
+        cluster.run_for(SECOND);
+        cluster.nodes[2].budget.set_disk_state(DiskState::AtReserve);
+        cluster.nodes[2].budget.set_free_disk_bytes(2 << 20);
+        cluster.blocked_links.clear();
+        cluster.run_for(30 * SECOND);
+        assert!(cluster.list_store_items(2).len() < cluster.list_store_items(0).len());
+        change_cluster(&mut cluster);
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
+    }
 }
