@@ -109,6 +109,10 @@ impl CatalogCache {
         self.databases.get(name).map(|cached| cached.record.clone())
     }
 
+    pub(crate) fn count_database_names(&self) -> usize {
+        self.databases.len()
+    }
+
     pub(crate) fn get_visible_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
         self.get_database(name).filter(|record| record.state.is_visible())
     }

@@ -42,6 +42,8 @@ use crate::{
 
 /// The databases in one page of [`Catalog::list_databases`].
 const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
+/// The definitions of a bulk creation that are applied together, which takes about 3 KiB of memory for each.
+pub const CREATION_GROUP_LENGTH: usize = 10_000;
 /// The time after which a description reports that the shard has no leader.
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -216,6 +218,16 @@ impl Catalog {
         self.cache.visit_databases(visit);
     }
 
+    /// Returns the number of databases and tombstones in this node's copy.
+    pub fn count_database_names(&self) -> usize {
+        self.cache.count_database_names()
+    }
+
+    /// Returns whether this node's copy has a database or a tombstone of `name`.
+    pub fn has_database_name(&self, name: &str) -> bool {
+        self.cache.get_database(name).is_some()
+    }
+
     /// Returns the names of those `ids` that this node's copy has. It scans all databases.
     pub fn find_database_names(&self, ids: &[DatabaseId]) -> BTreeMap<DatabaseId, String> {
         self.cache.find_database_names(ids)
@@ -277,8 +289,12 @@ impl Catalog {
                 recreated_indexes.push(index);
             }
         }
-        let mut created_flags =
-            self.apply_definitions(&grant, received_us, &definitions, &home_regions).await?;
+        let mut created_flags = Vec::with_capacity(definitions.len());
+        for (group, regions) in
+            definitions.chunks(CREATION_GROUP_LENGTH).zip(home_regions.chunks(CREATION_GROUP_LENGTH))
+        {
+            created_flags.extend(self.apply_definitions(&grant, received_us, group, regions).await?);
+        }
         if !recreated_indexes.is_empty() {
             // An unconfirmed node answers `Unavailable` until its copy has the new binding.
             self.confirm_replication().await?;

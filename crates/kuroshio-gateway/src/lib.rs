@@ -96,6 +96,8 @@ pub struct GatewayLimits {
     pub memory: GatewayMemory,
     /// The number of open client connections at which a new one evicts the oldest that no token protects.
     pub max_connection_count: usize,
+    /// The database names, with those of deleted databases, that tokens other than the admin token share.
+    pub max_database_count: usize,
     /// The time after which a request that no shard has answered is `unknown`.
     pub request_timeout: Duration,
     /// The time for which a shutdown waits for requests in flight.
@@ -107,6 +109,7 @@ impl Default for GatewayLimits {
         Self {
             memory: GatewayMemory::new(256 << 20),
             max_connection_count: 100_000,
+            max_database_count: 200_000,
             request_timeout: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(3),
         }

@@ -11,6 +11,10 @@ const FIXED_BYTES: usize = 192 << 20;
 const MIN_SEND_QUEUE_BYTES: usize = 32 << 20;
 /// The memory of an idle client connection with TLS.
 const CONNECTION_BYTES: usize = 24 << 10;
+/// The memory of a database name in the copy of the catalog.
+const DATABASE_BYTES: usize = 200;
+/// One token's share of these names holds the largest bulk creation.
+const MIN_DATABASE_COUNT: usize = 200_000;
 /// The part of `memory_mib` above which freed memory is returned to the operating system.
 const RELEASE_PERCENT: usize = 75;
 /// The intervals between two measurements below half of `memory_mib`, and above it.
@@ -29,6 +33,7 @@ pub(crate) struct MemoryShares {
     pub router_bytes: usize,
     pub send_queue_bytes: usize,
     pub max_connection_count: usize,
+    pub max_database_count: usize,
 }
 
 impl MemoryShares {
@@ -44,6 +49,7 @@ impl MemoryShares {
             router_bytes: get_share(5),
             send_queue_bytes: get_share(5).max(MIN_SEND_QUEUE_BYTES),
             max_connection_count: get_share(7) / CONNECTION_BYTES,
+            max_database_count: (get_share(2) / DATABASE_BYTES).max(MIN_DATABASE_COUNT),
         }
     }
 }

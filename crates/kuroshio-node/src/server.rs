@@ -132,6 +132,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         limits: GatewayLimits {
             memory: node.gateway_memory.clone(),
             max_connection_count: compute_max_connection_count().min(node.memory.max_connection_count),
+            max_database_count: node.memory.max_database_count,
             ..Default::default()
         },
     };

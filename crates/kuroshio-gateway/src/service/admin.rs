@@ -28,6 +28,8 @@ impl Service {
         definitions
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
+        let _reservation = self.reserve_creation(session, definitions.len())?;
+        self.check_name_count(session, &definitions).await?;
         let creation = self.catalog.create_databases_as(&session.grant, session.received_us, definitions);
         self.catalog.confirm_refusal(&session.grant, self.perform_change(session, creation).await).await
     }

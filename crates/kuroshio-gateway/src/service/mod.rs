@@ -9,6 +9,7 @@ mod admin;
 mod authorization;
 mod body;
 mod conversion;
+mod creation_limits;
 mod escapes;
 pub(crate) mod exchange;
 mod feed_end;
@@ -61,6 +62,8 @@ pub struct Service {
     open_requests: Arc<ByteBudget>,
     feed_requests: Arc<ByteBudget>,
     anonymous_requests: Arc<ByteBudget>,
+    max_database_count: usize,
+    name_scan_lock: tokio::sync::Mutex<()>,
     token_hasher: RandomState,
     wait_queues: WaitQueues,
     stream_memory: StreamMemory,
@@ -79,6 +82,8 @@ impl Service {
             open_requests: limits.memory.open_requests.clone(),
             feed_requests: limits.memory.feed_requests.clone(),
             anonymous_requests: limits.memory.anonymous_requests.clone(),
+            max_database_count: limits.max_database_count,
+            name_scan_lock: Default::default(),
             token_hasher: RandomState::new(),
             wait_queues: WaitQueues::new(),
             stream_memory: StreamMemory::new(limits.memory.stream_pages.clone()),

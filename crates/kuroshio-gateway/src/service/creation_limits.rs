@@ -1,0 +1,68 @@
+//! The memory of bulk creations, and of the catalog, which every node holds.
+
+use kuroshio_budget::compute_free_bytes;
+use kuroshio_catalog::{CREATION_GROUP_LENGTH, DatabaseDefinition, Grant};
+use kuroshio_proto::{Unknown, UnknownReason};
+
+use super::{Reservation, Service, Session, convert_result};
+
+/// The memory of a decoded definition.
+const DEFINITION_BYTES: usize = 512;
+/// The records, bundles and requests of a definition while its group is applied.
+const APPLIED_DEFINITION_BYTES: usize = 1536;
+
+impl Service {
+    /// Returns the reservation to hold during a creation of `definition_count` databases. That of its body covers one.
+    pub(super) fn reserve_creation(
+        &self,
+        session: &Session,
+        definition_count: usize,
+    ) -> Result<Reservation, Unknown> {
+        let count = definition_count.saturating_sub(1);
+        let mut reservation = self.create_request_reservation(session);
+        reservation.resize_by_size_class(
+            count * DEFINITION_BYTES + count.min(CREATION_GROUP_LENGTH) * APPLIED_DEFINITION_BYTES,
+        )?;
+        Ok(reservation)
+    }
+
+    /// Refuses `definitions` if their new names would give the scopes of the token more than twice the names that are
+    /// still free. The admin token has no limit.
+    pub(super) async fn check_name_count(
+        &self,
+        session: &Session,
+        definitions: &[DatabaseDefinition],
+    ) -> Result<(), Unknown> {
+        let Grant::Scoped(token) = &session.grant else { return Ok(()) };
+        let (max_count, total_count) = (self.max_database_count, self.catalog.count_database_names());
+        let has_room = |own_count, new_count| {
+            new_count <= compute_free_bytes(max_count, total_count, own_count + new_count)
+        };
+        let new_count =
+            definitions.iter().filter(|definition| !self.catalog.has_database_name(&definition.name)).count();
+        if has_room(total_count, new_count) {
+            return Ok(());
+        }
+        let (catalog, token) = (self.catalog.clone(), token.clone());
+        let count_own_names = move || {
+            let mut own_count = 0;
+            catalog.visit_databases(|record| {
+                own_count += usize::from(
+                    token.definition.scopes.iter().any(|scope| scope.contains_name(&record.name)),
+                );
+            });
+            own_count
+        };
+        // One scan at a time, so that the conversions of other tokens wait for at most one.
+        let _guard = self.name_scan_lock.lock().await;
+        let own_count = convert_result(usize::MAX, count_own_names).await;
+        if has_room(own_count, new_count) {
+            return Ok(());
+        }
+        let message = format!(
+            "the token cannot add {new_count} database names: its scopes have {own_count}, and the cluster has \
+             {total_count} of {max_count}, including deleted ones; reuse names, raise memory_mib or use the admin token"
+        );
+        Err(Unknown::new(UnknownReason::PermissionDenied, message))
+    }
+}
