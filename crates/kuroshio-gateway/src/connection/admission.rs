@@ -76,7 +76,7 @@ impl Protocol {
 }
 
 /// Returns whether `path` serves event streams, watches or long polls.
-fn is_feed_route(path: &str) -> bool {
+pub(super) fn is_feed_route(path: &str) -> bool {
     match path.rsplit_once('/') {
         Some((parent, "changes")) => parent.starts_with("/v1/databases/"),
         Some((parent, "watch")) => parent.starts_with("/kv/"),

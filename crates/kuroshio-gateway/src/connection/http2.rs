@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::admission::Protocol;
+use super::admission::{Protocol, is_feed_route};
 use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
@@ -36,6 +36,9 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 pub(super) const MAX_FRAME_BYTES: u32 = 64 << 10;
 const MAX_HEADER_LIST_BYTES: u32 = 64 << 10;
 const MAX_STREAM_COUNT: u32 = 16_384;
+/// From this many open streams, a feed request moves its client to a new connection. Feed requests can stay open
+/// indefinitely, and at `MAX_STREAM_COUNT` the client's other calls would wait for them.
+const RECONNECTION_STREAM_COUNT: usize = 16_000;
 /// The refused streams that `h2` remembers. Its default takes 10 MiB per connection.
 const MAX_RESET_STREAM_COUNT: usize = 32;
 /// The frames that `h2` reads before it writes their answers.
@@ -76,6 +79,7 @@ pub async fn serve_http2(
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
     let mut retirement = pin!(window.retire_when_exhausted(&tracker).fuse());
+    let mut reconnection = pin!(window.reconnection_signal.notified().fuse());
     let mut shutdown = pin!(shutdown.cancelled().fuse());
     loop {
         tokio::select! {
@@ -86,12 +90,16 @@ pub async fn serve_http2(
                 request.extensions_mut().insert(settings.clone());
                 request.extensions_mut().insert(window.clone());
                 slot.attach_to_request(request.extensions_mut());
+                if table.count_open_streams() >= RECONNECTION_STREAM_COUNT && is_feed_route(request.uri().path()) {
+                    connection.graceful_shutdown();
+                }
                 if !start_stream(&handler, &mut table, needs_quick_ack, (request, responder)) {
                     tokio::task::yield_now().await;
                 }
             }
             result = &mut confirmations => result.map_err(io::Error::other)?,
             () = &mut retirement => connection.graceful_shutdown(),
+            () = &mut reconnection => connection.graceful_shutdown(),
             () = &mut shutdown => connection.graceful_shutdown(),
         }
     }

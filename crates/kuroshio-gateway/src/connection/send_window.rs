@@ -30,6 +30,8 @@ pub struct SendWindow {
     /// Notified when a frame starts to wait.
     exhaustion_signal: Notify,
     retirement: CancellationToken,
+    /// Notified when the client should send its further requests on a new connection.
+    pub reconnection_signal: Notify,
 }
 
 struct WindowState {
@@ -56,6 +58,7 @@ impl SendWindow {
             capacity_signal: Notify::new(),
             exhaustion_signal: Notify::new(),
             retirement: CancellationToken::new(),
+            reconnection_signal: Notify::new(),
         })
     }
 

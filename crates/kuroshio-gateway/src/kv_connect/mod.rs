@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
+use axum::http::{HeaderValue, StatusCode, Version};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -45,8 +45,10 @@ pub fn build_router(service: Arc<Service>, write_policy: KvWritePolicy) -> Route
     let read_with = |consistency| {
         post(move |service, name, request| read::read_snapshot(service, name, consistency, request))
     };
-    let watch = post(watch::watch_keys)
-        .layer(map_response(async |response: Response| ([UNBUFFERED_HEADER], response)));
+    let watch = post(watch::watch_keys).layer(map_response(async |version: Version, response: Response| {
+        // The client's next attempt may then reach another node.
+        ([UNBUFFERED_HEADER], (version == Version::HTTP_11).then_some([(CONNECTION, "close")]), response)
+    }));
     Router::new()
         .route("/kv/{name}", post(metadata::exchange_metadata))
         .route("/kv/{name}/", post(metadata::exchange_metadata))

@@ -6,6 +6,8 @@
 //!
 //! The stream always ends cleanly, whatever the cause: both clients then reconnect, and learn of a lasting error from
 //! the status of that request. Deno's delay grows with each reconnection of a watch, to 12 s, so ends must be rare.
+//! One cause is a feed that stays unreachable. The client then also leaves its connection, so that a load balancer can
+//! choose another node.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,7 +21,9 @@ use bytes::Bytes;
 use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput, WatchOutput};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::{Access, AuthorizedDatabase};
-use kuroshio_proto::{Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError, Unknown};
+use kuroshio_proto::{
+    Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError, Unknown, UnknownReason,
+};
 use prost::Message;
 use tokio::time::Instant;
 
@@ -65,7 +69,15 @@ pub(super) async fn watch_keys(
         window,
     };
     let mut reservation = service.create_stream_reservation(&session);
-    watcher.read_states(&mut reservation).await?;
+    watcher.read_states(&mut reservation).await.inspect_err(|error| {
+        if let RequestError::Unknown(Unknown {
+            reason: UnknownReason::Unavailable | UnknownReason::Timeout,
+            ..
+        }) = error
+        {
+            watcher.request_reconnection();
+        }
+    })?;
     let first_frame = watcher.encode_frame(reservation).await?;
     let subscription = PageStream::new(&service, session, &name, watcher.read_sequence, None);
     let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
@@ -152,6 +164,12 @@ impl Watcher {
         Ok(())
     }
 
+    fn request_reconnection(&self) {
+        if let Some(window) = &self.window {
+            window.reconnection_signal.notify_one();
+        }
+    }
+
     /// Returns `None` at the end of the stream.
     async fn receive_frame(&mut self, subscription: &mut PageStream) -> Option<Bytes> {
         let started_at = Instant::now();
@@ -165,6 +183,10 @@ impl Watcher {
                     Box::pin(self.read_states(&mut reservation)).await.ok()?;
                 }
                 return Box::pin(self.encode_frame(reservation)).await.ok();
+            }
+            if subscription.is_feed_unreachable() {
+                self.request_reconnection();
+                return None;
             }
             if started_at.elapsed() >= KEEP_ALIVE_DELAY {
                 return Some(Bytes::from_static(&[0; 4]));

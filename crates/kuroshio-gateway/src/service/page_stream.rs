@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kuroshio_proto::{Key, RequestError};
+use kuroshio_proto::{Key, RequestError, UnknownReason};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -75,6 +75,12 @@ impl PageStream {
         }
     }
 
+    /// Returns whether the latest page followed a failure, and no fetch has reached a leader for the request timeout.
+    pub fn is_feed_unreachable(&self) -> bool {
+        let Some(FetchState::Idle(subscription)) = &self.state else { return false };
+        subscription.outage_start_time.is_some_and(|time| time.elapsed() >= self.service.request_timeout)
+    }
+
     async fn wait_for_page(&mut self, deadline: Instant) -> Option<Result<FeedPage, RequestError>> {
         let output = match self.state.take()? {
             FetchState::Idle(subscription) => {
@@ -103,8 +109,11 @@ impl PageStream {
 }
 
 async fn fetch_page(mut subscription: Box<Subscription>, deadline: Instant) -> FetchOutput {
+    let outage_start_time = subscription.outage_start_time.take().unwrap_or_else(Instant::now);
     let result = match subscription.wait_for_page(deadline).await {
         Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => {
+            let is_outage = matches!(unknown.reason, UnknownReason::Unavailable | UnknownReason::Timeout);
+            subscription.outage_start_time = is_outage.then_some(outage_start_time);
             sleep(RETRY_DELAY).await;
             Ok(subscription.build_empty_page())
         }

@@ -69,6 +69,8 @@ pub(super) struct Subscription {
     tail: Option<watch::Receiver<EventWindow>>,
     /// `None` for a long poll, whose page counts as the result of a request.
     pager: Option<StreamPager>,
+    /// The start of the first of a stream's consecutive fetches that reached no leader.
+    pub(super) outage_start_time: Option<Instant>,
 }
 
 impl Service {
@@ -178,6 +180,7 @@ impl Subscription {
             key_range,
             tail,
             pager: None,
+            outage_start_time: None,
         }
     }
 
