@@ -17,17 +17,23 @@ use super::request_batches::RequestBody;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
-use crate::service::{Service, Session, convert_result};
+use crate::service::{MAX_INLINE_RESULT_BYTES, Service, Session, convert_result};
 
-/// An encoded [`v1::StreamRequest`].
-impl EncodedCall for Bytes {
+/// A [`v1::StreamRequest`].
+enum StreamCall {
+    Encoded(Bytes),
+    /// A large one, with its encoding, which holds the reservation of its message.
+    Decoded(Box<(Result<Call, Status>, Bytes)>),
+}
+
+impl EncodedCall for StreamCall {
     type Error = Status;
-    const IS_STREAMED: bool = true;
 
     fn decode_call(self) -> Result<Call, Status> {
-        let encoded_bytes = self.len();
-        let (client_tag, request) = decode_stream_request(self).map_err(convert_to_status)?;
-        Ok(Call { client_tag, encoded_bytes, request })
+        match self {
+            Self::Encoded(request) => decode_request(&request),
+            Self::Decoded(call) => call.0,
+        }
     }
 
     fn convert_refusal(refusal: Unknown) -> Status {
@@ -43,7 +49,10 @@ pub fn open_exchange(
     let reservation = service.create_request_reservation(&session);
     let upload_duration = Arc::<Mutex<Duration>>::default();
     let batches = body.read_batches(reservation.create_sibling(), upload_duration.clone());
-    let mut messages = Exchange::new(service, session, batches.map_ok(convert_requests).boxed())
+    let cluster = service.cluster.clone();
+    let batches =
+        batches.map_ok(move |message| split_message(message, cluster.read_clock().monotonic_us).map(Ok));
+    let mut messages = Exchange::new(service, session, batches.try_flatten().boxed())
         .and_then(|batch| convert_result(batch.get_conversion_bytes(), || encode_replies(batch)).map(Ok))
         .boxed();
     // Only a poll of `messages` increases `upload_duration`, so it needs no waker.
@@ -60,11 +69,37 @@ pub fn open_exchange(
     })
 }
 
-fn convert_requests(RequestBatch { requests, timeout_ms }: RequestBatch) -> CallBatch<Bytes> {
-    CallBatch {
-        calls: requests,
-        timeout: timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
-    }
+/// Decodes a copy, because the keys of a waiting call would otherwise retain its whole message.
+fn decode_request(encoded_request: &[u8]) -> Result<Call, Status> {
+    let encoded_bytes = encoded_request.len();
+    let (client_tag, request) =
+        decode_stream_request(Bytes::copy_from_slice(encoded_request)).map_err(convert_to_status)?;
+    Ok(Call { client_tag, encoded_bytes, request })
+}
+
+/// Divides a message into batches that an event loop can decode without a pause. A larger request is decoded outside it.
+fn split_message(
+    RequestBatch { requests, timeout_ms }: RequestBatch,
+    received_us: u64,
+) -> impl Stream<Item = CallBatch<StreamCall>> {
+    let timeout = timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
+    // An empty message yields a batch too, so that it counts as work.
+    stream::unfold(Some(requests.into_iter().peekable()), move |requests| async move {
+        let mut requests = requests?;
+        let (mut calls, mut free_bytes) = (Vec::new(), MAX_INLINE_RESULT_BYTES);
+        while let Some(request) = requests.next_if(|request| request.len() <= free_bytes) {
+            free_bytes -= request.len();
+            calls.push(StreamCall::Encoded(request));
+        }
+        if let Some(request) = requests.next_if(|_| calls.is_empty()) {
+            let call = convert_result(request.len(), || Box::new((decode_request(&request), request)));
+            calls.push(StreamCall::Decoded(Box::pin(call).await));
+        }
+        Some((
+            CallBatch { calls, timeout, received_us: Some(received_us) },
+            (requests.len() > 0).then_some(requests),
+        ))
+    })
 }
 
 fn encode_replies(mut batch: ReplyBatch) -> Bytes {

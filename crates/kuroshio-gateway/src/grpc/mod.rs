@@ -12,6 +12,8 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::{Next, from_fn_with_state};
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::Access;
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
@@ -24,7 +26,10 @@ use self::reply_body::{
     EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
 };
 use self::request_batches::RequestBody;
-use crate::service::{FeedPage, MAX_BODY_BYTES, Service, Session, convert_result, get_required_access};
+use crate::service::{
+    FeedPage, MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
+    get_required_access, measure_commit_excess,
+};
 
 /// The only call with a stream of requests, which it admits in batches.
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
@@ -46,20 +51,35 @@ async fn admit_call(
     let run_call = async {
         let (mut head, mut body) = request.into_parts();
         let session = service.open_session(&head.headers, &head.extensions).await?;
-        let mut _reservation = None;
+        let mut body_reservation = None;
         if head.uri.path() != EXCHANGE_PATH {
             let (content, reservation) = service.read_body(&session, body).await?;
-            (body, _reservation) = (content.into(), Some(reservation));
+            (body, body_reservation) = (content.into(), Some(reservation));
         } else {
             head.extensions.insert(RequestBody::new(std::mem::take(&mut body)));
         }
         let reply_reservation = service.create_request_reservation(&session);
         head.extensions.insert(session);
-        let mut response = next.run(axum::extract::Request::from_parts(head, body)).await;
+        let call = next.run(axum::extract::Request::from_parts(head, body));
+        let mut response =
+            match body_reservation.take_if(|body| body.get_size_bytes() > MAX_INLINE_RESULT_BYTES) {
+                Some(reservation) => Box::pin(run_large_call(call.boxed(), reservation)).await,
+                None => call.await,
+            };
         install_reply_body(&mut response, reply_reservation).await?;
         Ok::<_, RequestError>(response)
     };
     run_call.await.unwrap_or_else(|error| convert_to_status(error).into_http())
+}
+
+/// Runs the first poll of `call`, which decodes and validates its complete message, outside the event loops.
+async fn run_large_call<T: Send + 'static>(mut call: BoxFuture<'static, T>, reservation: Reservation) -> T {
+    let size_bytes = reservation.get_size_bytes();
+    let poll_once = move || (call.as_mut().now_or_never(), call, reservation);
+    match convert_result(size_bytes, poll_once).await {
+        (Some(response), ..) => response,
+        (None, call, _reservation) => call.await,
+    }
 }
 
 fn split_request<M>(request: Request<M>) -> (Session, M) {
@@ -99,6 +119,8 @@ impl GrpcApi {
             let route =
                 self.0.resolve_database(&session, &database, get_required_access(&operation)).await?.route;
             let _charge = self.0.charge_database(&session, route, body_bytes)?;
+            let excess_bytes = measure_commit_excess(&operation, body_bytes);
+            let _decoded_charge = self.0.charge_decoded_commit(&session, route, excess_bytes)?;
             Ok(self.0.fetch_outcome(&session, route, &operation).await?.into())
         })
         .await

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::reply_body::MESSAGE_PREFIX_BYTES;
-use crate::service::read_chunk;
+use crate::service::{MAX_INLINE_RESULT_BYTES, read_chunk};
 
 #[derive(Clone)]
 pub struct RequestBody(Arc<Mutex<Body>>);
@@ -28,7 +28,7 @@ impl RequestBody {
         Self(Arc::new(Mutex::new(body)))
     }
 
-    /// An incomplete message counts toward the empty `reservation`. The waits for its parts add to `upload_duration`.
+    /// An incomplete or large message counts toward the empty `reservation`. The waits for its parts add to `upload_duration`.
     pub fn read_batches(
         self,
         reservation: Reservation,
@@ -81,6 +81,11 @@ impl MessageReader {
         loop {
             content.extend_from_slice(&self.input.split_to(self.input.len().min(size_bytes - content.len())));
             if content.len() == size_bytes {
+                // Such a message is decoded in parts, between which the stream can wait for its client.
+                if size_bytes > MAX_INLINE_RESULT_BYTES {
+                    self.reservation.resize_to_bulk(size_bytes)?;
+                    return Ok(self.reservation.take_all().attach_to(content));
+                }
                 self.reservation.release_bytes(self.reservation.get_size_bytes());
                 return Ok(content.into());
             }

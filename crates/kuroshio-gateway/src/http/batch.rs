@@ -16,7 +16,7 @@ use kuroshio_json::{
     CommitRequest, Element, ErrorReply, FromJson, ReadReply, ToJson, parse_json, write_object,
 };
 use kuroshio_proto::{
-    InvalidRequest, Operation, RangeRead, ReadRequest, Response, Unknown, UnknownReason, codec,
+    InvalidRequest, Operation, RangeRead, ReadRequest, RequestError, Response, Unknown, UnknownReason, codec,
 };
 
 use super::data::{OutcomeRequest, require_request_id};
@@ -26,7 +26,7 @@ use crate::UNBUFFERED_HEADER;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
-use crate::service::{Reservation, Service, Session, check_escape_bytes, convert_result};
+use crate::service::{Reservation, Service, Session, check_escape_bytes, convert_result, reserve_escapes};
 
 const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
@@ -45,7 +45,7 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
     let mut exchange = Exchange::<Call>::new(
         service,
         session,
-        stream::iter([Ok(CallBatch { calls, timeout: None })]).boxed(),
+        stream::iter([Ok(CallBatch { calls, timeout: None, received_us: None })]).boxed(),
     );
     // The head waits for the first replies or the first heartbeat, so that they share a packet.
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
@@ -74,7 +74,6 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
 
 impl EncodedCall for Call {
     type Error = Unknown;
-    const IS_STREAMED: bool = false;
 
     fn decode_call(self) -> Result<Call, Unknown> {
         Ok(self)
@@ -179,8 +178,10 @@ impl ReplyWriter {
         for mut reply in replies {
             if let Ok(Response::Read(response)) = &reply.result
                 && let Err(error) = check_escape_bytes(response)
+                    .map_err(RequestError::from)
+                    .and_then(|()| Ok(reserve_escapes(response, &mut reservation)?))
             {
-                reply.result = Err(error.into());
+                reply.result = Err(error);
             }
             let ranges =
                 self.unanswered_ranges[reply.client_tag as usize].take().expect("a call has one reply");

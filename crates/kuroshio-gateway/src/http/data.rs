@@ -14,7 +14,10 @@ use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
     reply_within_budget,
 };
-use crate::service::{Service, Session, check_escape_bytes, convert_result, get_body_bytes};
+use crate::service::{
+    Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_bundle_excess,
+    reserve_escapes,
+};
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.
 fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Response) -> Response {
@@ -39,6 +42,8 @@ pub async fn commit_bundle(
     let (CommitRequest { request_id, bundle }, reservation) = read_json(&service, &session, body).await?;
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
+    let excess_bytes = measure_bundle_excess(&bundle, get_body_bytes(&reservation));
+    let _decoded_charge = service.charge_decoded_commit(&session, route, excess_bytes)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
     let response =
         reply_with_outcome(&service, &session, route, Operation::new_commit(request_id, bundle)).await?;
@@ -103,6 +108,7 @@ pub async fn read_entries(
     let response = service.read_entries(&session, &database, request, &mut reservation).await?;
     let reply = convert_result(reservation.get_size_bytes(), move || {
         check_escape_bytes(&response)?;
+        reserve_escapes(&response, &mut reservation)?;
         reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
     });
     Ok(add_gateway_hint(&service, database.route, reply.await?))

@@ -19,6 +19,8 @@ use crate::service::Service;
 
 /// The protocol versions, in order of preference.
 const SUPPORTED_VERSIONS: [u64; 2] = [3, 2];
+/// Clients send about 30 bytes, which are parsed on the event loop.
+const MAX_REQUEST_BYTES: usize = 32 << 10;
 /// The announced lifetime of the metadata. Clients misbehave with short ones, and nothing expires with it.
 const METADATA_LIFETIME_S: u64 = 24 * 3600;
 
@@ -32,7 +34,7 @@ pub(super) async fn exchange_metadata(
 ) -> Result<Json<DatabaseMetadata>, KvError> {
     let session = service.open_session(&headers, &extensions).await?;
     let route = service.resolve_database(&session, &name, Access::Read).await?.route.route;
-    let (content, _reservation) = service.read_body(&session, body).await?;
+    let (content, _reservation) = service.read_limited_body(&session, body, MAX_REQUEST_BYTES).await?;
     let request = serde_json::from_slice::<MetadataExchangeRequest>(&content);
     let client_versions = request.map(|request| request.supported_versions).unwrap_or_default();
     let version = SUPPORTED_VERSIONS

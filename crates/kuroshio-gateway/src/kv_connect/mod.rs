@@ -34,7 +34,7 @@ use prost::encoding::{DecodeContext, decode_key, skip_field};
 pub use self::resend_guard::KvWritePolicy;
 pub(crate) use self::retry_hash::{has_request_id_check, switch_bundle_hash};
 use crate::UNBUFFERED_HEADER;
-use crate::service::{DatabaseCharge, Reservation, Service, Session};
+use crate::service::{DatabaseCharge, Reservation, Service, Session, convert_result};
 
 /// The elements of the largest valid request.
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
@@ -96,7 +96,7 @@ struct AdmittedRequest<M> {
     charge: DatabaseCharge,
 }
 
-async fn admit_request<M: Message + Default>(
+async fn admit_request<M: Message + Default + 'static>(
     service: &Service,
     name: &str,
     access: Access,
@@ -107,7 +107,9 @@ async fn admit_request<M: Message + Default>(
     let database = service.resolve_database(&session, name, access).await?;
     let (content, reservation) = service.read_body(&session, body).await?;
     let charge = service.charge_database(&session, database.route, content.len())?;
-    Ok(AdmittedRequest { session, database, message: decode_message(&content)?, reservation, charge })
+    let (message, reservation) =
+        convert_result(content.len(), move || (decode_message(&content), reservation)).await;
+    Ok(AdmittedRequest { session, database, message: message?, reservation, charge })
 }
 
 /// Counts the fields first, because a field of two bytes occupies more than 100 once it is decoded.

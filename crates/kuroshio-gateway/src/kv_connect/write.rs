@@ -34,7 +34,7 @@ use super::retry_hash::compute_retry_hash;
 use super::type_check::find_type_error;
 use super::{AdmittedRequest, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
-use crate::service::{Service, Session};
+use crate::service::{Service, Session, measure_bundle_excess};
 
 /// The time after which a write starts no further attempt.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,6 +64,10 @@ pub(super) async fn write_atomically(
     if !is_idempotent {
         resend_check.map_err(InvalidRequest::from)?;
     }
+    // Each attempt has a copy of the bundle. V8 sums add their operands and the evaluated bundle.
+    let copy_count = if write.v8_sums.keys.is_empty() { 2 } else { 5 };
+    let excess_bytes = copy_count * measure_bundle_excess(&write.bundle, reservation.get_size_bytes());
+    let charge = (charge, service.charge_decoded_commit(&session, database.route, excess_bytes)?);
 
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
         // Boxed, so that the future of every other write stays small.

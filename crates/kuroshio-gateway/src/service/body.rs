@@ -34,7 +34,7 @@ impl Service {
         route: FencedRoute,
         body_bytes: usize,
     ) -> Result<DatabaseCharge, Unknown> {
-        let (partition, is_bulk) = (route.route.database.get_counter(), body_bytes >= SMALL_BODY_BYTES);
+        let (partition, is_bulk) = (identify_partition(route), body_bytes >= SMALL_BODY_BYTES);
         Ok([
             self.create_reservation(session).charge_partition(
                 partition,
@@ -110,6 +110,10 @@ impl Service {
         self.verify_session(session)?;
         Ok((content, reservation))
     }
+}
+
+pub(super) fn identify_partition(route: FencedRoute) -> u64 {
+    route.route.database.get_counter()
 }
 
 /// Returns the next data of `body`. An incomplete body is `Unknown`, because a complete copy of the request may be valid.

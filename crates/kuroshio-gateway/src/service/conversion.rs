@@ -1,4 +1,4 @@
-//! Decodes, encodes and frees large results outside the event loops. One page of 4 MiB takes over 10 ms.
+//! Decodes, encodes and frees large results and requests outside the event loops. One page of 4 MiB takes over 10 ms.
 
 use std::sync::LazyLock;
 
@@ -7,7 +7,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
 /// A result of this size takes up to about 1 ms to decode or to encode.
-const MAX_INLINE_RESULT_BYTES: usize = 256 << 10;
+pub const MAX_INLINE_RESULT_BYTES: usize = 256 << 10;
 
 /// One thread per event loop, so that conversions take no more cores than the loops have, and never fill the thread pool.
 static THREAD_PERMITS: LazyLock<Semaphore> =

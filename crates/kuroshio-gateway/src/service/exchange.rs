@@ -25,14 +25,17 @@ use kuroshio_proto::{
     RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
 use kuroshio_routing::{Delivery, ResultSink, Submission};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use super::authorization::deliver_error;
 use super::query::{QueryAttempts, bind_read, build_read_operation, can_be_large, is_probably_large};
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
-use super::{FeedPage, Reservation, Service, Session, get_required_access};
+use super::task_set::TaskSet;
+use super::{
+    FeedPage, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access,
+    measure_commit_excess,
+};
 use crate::kv_connect::has_request_id_check;
 
 /// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
@@ -45,6 +48,8 @@ const TASK_OVERHEAD_BYTES: usize = 4096;
 const MIN_LIMITED_TASK_COUNT: usize = 1024;
 /// The requests and replies after which the task lets others on its thread run.
 const YIELD_WORK_COUNT: usize = 512;
+/// The size of a request that counts as one more.
+const WORK_UNIT_BYTES: usize = MAX_INLINE_RESULT_BYTES / YIELD_WORK_COUNT;
 /// The interval at which an idle stream authenticates its token again.
 const IDLE_AUTHENTICATION_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,8 +67,6 @@ pub struct Call {
 pub trait EncodedCall {
     /// Ends the stream.
     type Error;
-    /// Whether batches follow each other. Otherwise the only batch was sent with the head of its request.
-    const IS_STREAMED: bool;
 
     fn decode_call(self) -> Result<Call, Self::Error>;
 
@@ -139,6 +142,15 @@ enum Dispatch {
 }
 
 impl Dispatch {
+    /// Returns the memory beyond `encoded_bytes` of a commit that stays decoded.
+    fn measure_excess(&self, encoded_bytes: usize) -> usize {
+        match self {
+            Self::KvCommit(request) => measure_commit_excess(&request.1, encoded_bytes),
+            Self::Unresolved(request, ..) => measure_commit_excess(&request.operation, encoded_bytes),
+            _ => 0,
+        }
+    }
+
     fn identify_database(&self, hasher: &impl BuildHasher) -> u64 {
         match self {
             Self::Routed(request) | Self::SmallRead(request) => request.route.database.get_counter(),
@@ -155,6 +167,8 @@ pub struct CallBatch<C> {
     pub calls: Vec<C>,
     /// The time after which the client waits for none of them.
     pub timeout: Option<Duration>,
+    /// The time of their receipt, unless they were sent with the head of their request.
+    pub received_us: Option<u64>,
 }
 
 type CallBatches<C> = BoxStream<'static, Result<CallBatch<C>, <C as EncodedCall>::Error>>;
@@ -172,7 +186,7 @@ pub struct Exchange<C: EncodedCall> {
     /// The error that ended `request_batches`. It ends the stream once all admitted requests are answered.
     final_error: Option<Box<C::Error>>,
     /// Aborted when the stream is dropped.
-    tasks: JoinSet<()>,
+    tasks: TaskSet,
     heartbeat_timer: Pin<Box<Sleep>>,
     authentication_timer: Interval,
     /// `None` once the node is shutting down.
@@ -191,7 +205,7 @@ impl<C: EncodedCall> Exchange<C> {
             session,
             request_batches: Some(batches),
             refusals: Vec::new(),
-            tasks: JoinSet::new(),
+            tasks: TaskSet::default(),
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
             authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
             shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
@@ -220,7 +234,10 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     /// After an error, no call of the batch has started.
-    fn handle_batch(&mut self, CallBatch { calls, timeout }: CallBatch<C>) -> Result<(), C::Error> {
+    fn handle_batch(
+        &mut self,
+        CallBatch { calls, timeout, received_us }: CallBatch<C>,
+    ) -> Result<(), C::Error> {
         self.work_count += calls.len() + 1;
         if self.queue.count_unanswered() == 0 {
             self.restart_heartbeat_timer();
@@ -230,11 +247,10 @@ impl<C: EncodedCall> Exchange<C> {
         let mut pending_requests = Vec::with_capacity(calls.len());
         let mut dispatches = Vec::with_capacity(calls.len());
         let (mut previous_database, mut refusals) = (None, Vec::new());
-        if C::IS_STREAMED {
-            self.session.received_us = self.service.cluster.read_clock().monotonic_us;
-        }
+        self.session.received_us = received_us.unwrap_or(self.session.received_us);
         for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
+            self.work_count += encoded_bytes / WORK_UNIT_BYTES;
             let is_write =
                 request.as_ref().is_ok_and(|request| get_required_access(&request.operation) > Access::Read);
             match request
@@ -253,7 +269,7 @@ impl<C: EncodedCall> Exchange<C> {
                         // `spawn_feed_request` reserves the rest.
                         Dispatch::Feed(_) => (MIN_REPLY_BYTES, None),
                     };
-                    let size_bytes = encoded_bytes + overhead_bytes;
+                    let size_bytes = encoded_bytes + overhead_bytes + dispatch.measure_excess(encoded_bytes);
                     let small_read = if let Dispatch::SmallRead(read) = &dispatch {
                         Some(Box::new(read.clone()))
                     } else {
@@ -337,7 +353,6 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     fn dispatch_requests(&mut self, requests: Vec<(u64, Dispatch)>, timeout: Duration) {
-        while self.tasks.try_join_next().is_some() {}
         let mut submissions = Vec::with_capacity(requests.len());
         let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
         for (tag, dispatch) in requests {
@@ -349,7 +364,7 @@ impl<C: EncodedCall> Exchange<C> {
                 Dispatch::KvCommit(request) => {
                     let (service, session, queue) =
                         (self.service.clone(), self.session.clone(), self.queue.clone());
-                    self.tasks.spawn(async move {
+                    self.tasks.spawn_task(async move {
                         run_kv_commit(&service, &session, &queue, request.0, (tag, request.1), timeout).await;
                     });
                 }
@@ -372,14 +387,14 @@ impl<C: EncodedCall> Exchange<C> {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let reservation = service.create_reservation(&session);
         let mut task_reservation = reservation.create_sibling();
-        let divisor = if self.tasks.len() < MIN_LIMITED_TASK_COUNT { 1 } else { 2 };
+        let divisor = if self.tasks.count_tasks() < MIN_LIMITED_TASK_COUNT { 1 } else { 2 };
         let limit_bytes = reservation.get_budget().get_max_bytes() / divisor;
         if let Err(refusal) =
             task_reservation.add_bytes_within(TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES, limit_bytes)
         {
             return queue.deliver_result(tag, Err(refusal.into()), None, reservation);
         }
-        self.tasks.spawn(async move {
+        self.tasks.spawn_task(async move {
             let result = service.poll_changes(session, &name, request).await;
             drop(task_reservation);
             match result.map(FeedPage::into_response) {
@@ -394,9 +409,13 @@ impl<C: EncodedCall> Exchange<C> {
     fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest, timeout: Duration) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let mut reservation = service.create_reservation(&self.session);
-        self.tasks.spawn(async move {
-            let database = match service.resolve_database(&session, &name, Access::Read).await {
-                Ok(database) => database,
+        self.tasks.spawn_task(async move {
+            let admission =
+                service.resolve_database(&session, &name, Access::Read).await.and_then(|database| {
+                    Ok((database, service.charge_decoded_read(&session, database.route, &request)?))
+                });
+            let (database, _charge) = match admission {
+                Ok(admission) => admission,
                 Err(error) => return queue.deliver_result(tag, Err(error), None, reservation),
             };
             let mut attempts = QueryAttempts::new(database.route, timeout);
@@ -417,7 +436,7 @@ impl<C: EncodedCall> Exchange<C> {
         let route = FencedRoute { route: request.route, max_revision: request.max_revision };
         let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
         let mut reservation = service.create_reservation(&self.session);
-        self.tasks.spawn(async move {
+        self.tasks.spawn_task(async move {
             let mut attempts = QueryAttempts::new(route, service.request_timeout);
             let result = service.fetch_large_result(&mut attempts, operation, &mut reservation).await;
             queue.deliver_result(tag, result, attempts.credit_count, reservation);
@@ -426,7 +445,7 @@ impl<C: EncodedCall> Exchange<C> {
 
     fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>, timeout: Duration) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
-        self.tasks.spawn(async move {
+        self.tasks.spawn_task(async move {
             match service.resolve_database(&session, &name, Access::Read).await {
                 Ok(record) => {
                     let build_submission = |(tag, operation)| Submission {

@@ -10,6 +10,7 @@ mod authorization;
 mod body;
 mod conversion;
 mod creation_limits;
+mod decoded_size;
 mod escapes;
 pub(crate) mod exchange;
 mod feed_end;
@@ -22,6 +23,8 @@ mod session;
 mod stream_pages;
 mod submission;
 mod subscription;
+mod tag_table;
+mod task_set;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -36,8 +39,9 @@ use kuroshio_routing::{ClusterClient, decode_result};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
-pub use self::conversion::convert_result;
-pub(crate) use self::escapes::check_escape_bytes;
+pub use self::conversion::{MAX_INLINE_RESULT_BYTES, convert_result};
+pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
+pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
 use self::exchange::describe_discarded_result;
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;

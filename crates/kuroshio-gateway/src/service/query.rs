@@ -106,6 +106,7 @@ impl Service {
         reservation: &mut Reservation,
     ) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
+        let _charge = self.charge_decoded_read(session, database.route, &request)?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
         let operation = build_read_operation(&self.catalog, database, request);
         match self.authorize_result(session, self.run_query(&mut attempts, operation, reservation).await)? {

@@ -9,12 +9,13 @@ use std::task::Waker;
 use bytes::Bytes;
 use kuroshio_budget::PartitionCharge;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, OperationResult, OrderedSlab, Response, ShardRequest, Unknown, codec};
+use kuroshio_proto::{NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
 use kuroshio_routing::{Delivery, ResultSink, decode_result};
 use parking_lot::Mutex;
 
 use super::Reservation;
 use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
+use super::tag_table::{TagTable, is_sparse};
 
 /// The stream is not read while its unsent results have this size. Requests in flight do not count, because those of an
 /// unreachable shard would delay all others. The node's budget and the router refuse their excess.
@@ -76,7 +77,7 @@ pub struct ReplyQueue(Mutex<QueueState>);
 
 struct QueueState {
     /// Indexed by the tag of the submission. Clients may repeat their own tags.
-    pending_requests: OrderedSlab<PendingRequest>,
+    pending_requests: TagTable<PendingRequest>,
     /// Holds the `size_bytes` of `pending_requests` and of `results`.
     reservation: Reservation,
     /// Requests with their results. `size_bytes` is now that of the result.
@@ -90,7 +91,7 @@ impl ReplyQueue {
     /// `reservation` must be empty.
     pub fn new(reservation: Reservation) -> Self {
         Self(Mutex::new(QueueState {
-            pending_requests: OrderedSlab::default(),
+            pending_requests: TagTable::new(),
             reservation,
             results: VecDeque::new(),
             result_bytes: 0,
@@ -110,7 +111,7 @@ impl ReplyQueue {
                 request.charge = reserve_request(reservation, &request)
                     .map_err(|refusal| (request.client_tag, refusal))?;
             }
-            Ok(pending_requests.insert(request) as u64)
+            Ok(pending_requests.insert_value(request))
         };
         requests.into_iter().map(admit_request).collect()
     }
@@ -118,13 +119,14 @@ impl ReplyQueue {
     /// Removes the admitted requests with `tags`, which were not started.
     pub fn remove_requests(&self, tags: impl Iterator<Item = u64>) {
         let QueueState { pending_requests, reservation, .. } = &mut *self.0.lock();
-        reservation.release_bytes(tags.map(|tag| pending_requests.remove(tag as usize).size_bytes).sum());
+        reservation.release_bytes(tags.map(|tag| pending_requests.remove_value(tag).size_bytes).sum());
+        pending_requests.release_sparse_slab();
     }
 
     /// Returns the number of admitted requests whose results have not been taken.
     pub fn count_unanswered(&self) -> usize {
         let state = self.0.lock();
-        state.pending_requests.len() + state.results.len()
+        state.pending_requests.count_values() + state.results.len()
     }
 
     /// Returns whether the stream may read more requests.
@@ -147,8 +149,12 @@ impl ReplyQueue {
             state.waker = Some(waker.clone());
         }
         state.result_bytes -= batch_bytes;
+        let results = state.results.drain(..result_count).collect();
+        if is_sparse(state.results.len(), state.results.capacity()) {
+            state.results.shrink_to_fit();
+        }
         Deliveries {
-            results: state.results.drain(..result_count).collect(),
+            results,
             reservation: state.reservation.split_off(batch_bytes),
             large_reads: std::mem::take(&mut state.large_reads),
         }
@@ -168,7 +174,7 @@ impl ReplyQueue {
         reservation.force_bytes(MIN_REPLY_BYTES.max(RESULT_OVERHEAD_BYTES + size_of_val(&result)));
         self.update_state(|state| {
             let (request, size_bytes) =
-                (state.pending_requests.remove(tag as usize), reservation.get_size_bytes());
+                (state.pending_requests.remove_value(tag), reservation.get_size_bytes());
             state.reservation.merge_from(reservation);
             state.reservation.release_bytes(request.size_bytes);
             state.push_result(
@@ -182,6 +188,7 @@ impl ReplyQueue {
     fn update_state(&self, update: impl FnOnce(&mut QueueState)) {
         let mut state = self.0.lock();
         update(&mut state);
+        state.pending_requests.release_sparse_slab();
         let waker = state.waker.take();
         drop(state);
         if let Some(waker) = waker {
@@ -229,12 +236,12 @@ impl ResultSink for ReplyQueue {
             let mut released_bytes = 0;
             for Delivery { tag, mut result, credit_count } in results {
                 if is_result_too_large(&result)
-                    && let Some(read) = state.pending_requests[tag as usize].small_read.take()
+                    && let Some(read) = state.pending_requests.get_value_mut(tag).small_read.take()
                 {
                     state.large_reads.push((tag, read));
                     continue;
                 }
-                let request = state.pending_requests.remove(tag as usize);
+                let request = state.pending_requests.remove_value(tag);
                 // Backpressure alone is no bound, because a small request in flight can have a large result.
                 let mut size_bytes = MIN_REPLY_BYTES.max(result.len() + RESULT_OVERHEAD_BYTES);
                 if size_bytes <= request.size_bytes {

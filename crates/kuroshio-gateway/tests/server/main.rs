@@ -2,6 +2,8 @@
 
 mod batch;
 mod connection;
+mod creation_limits;
+mod decoding;
 mod feed;
 mod feed_text;
 mod grpc;
@@ -13,6 +15,7 @@ mod kv_retries;
 mod local_cluster;
 mod memory;
 mod open_requests;
+mod reconnection;
 mod refusals;
 mod revocation;
 mod shared_connections;

@@ -39,6 +39,11 @@ impl Http2Client {
         Self(sender)
     }
 
+    /// Returns `false` after a GOAWAY.
+    pub async fn can_send_request(&self) -> bool {
+        self.0.clone().ready().await.is_ok()
+    }
+
     /// Sends a `POST` that begins with `content`, and returns the stream of its body too.
     pub async fn send_post(
         &self,

@@ -19,7 +19,7 @@ use crate::grpc::{Fixture, build_read, get_reason};
 use crate::harness::*;
 use crate::open_requests::Http2Client;
 
-async fn read_to_end(mut body: RecvStream) {
+pub async fn read_to_end(mut body: RecvStream) {
     while let Some(data) = body.data().await {
         body.flow_control().release_capacity(data.unwrap().len()).unwrap();
     }

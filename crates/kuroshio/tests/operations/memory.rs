@@ -5,6 +5,9 @@ use futures::{StreamExt, stream};
 use kuroshio_client::{
     BundleBuilder, Database, KeyRange, RangeRead, ReadRequest, RequestError, UnknownReason, key,
 };
+use kuroshio_grpc::v1::{self, stream_request::Operation};
+use kuroshio_grpc::{KuroshioClient, RequestBatch};
+use prost::Message;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -190,4 +193,66 @@ async fn indexed_pseudo_headers_retain_no_read_buffers() {
     // The input has 240 MiB.
     let growth_mib = read_peak_memory_mib(node.pid.unwrap()).saturating_sub(initial_mib);
     assert!(growth_mib < 120, "growth_mib is {growth_mib}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_streams_retain_no_memory_of_answered_calls() {
+    let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    let node = &cluster.file.nodes[0];
+    cluster.create_database("game", &node.region).await;
+    // Each call has a task.
+    let request = v1::ChangesRequest { database: "game".into(), ..Default::default() };
+    let batch = build_batch(vec![Operation::Changes(request); 1000]);
+    let growth_mib = measure_open_streams(&cluster, batch, 1000).await;
+    assert!(growth_mib < 120, "growth_mib is {growth_mib}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_call_does_not_retain_its_message() {
+    let cluster = start_cluster().await;
+    let database = cluster.create_database("game", &cluster.file.nodes[0].region).await;
+    expect_commit(database.commit(BundleBuilder::new()).await);
+    let node = &cluster.file.nodes[0];
+    let request =
+        reqwest::Client::builder().no_proxy().build().unwrap().get(format!("{}/v1/databases/game", node.url));
+    request.bearer_auth(&cluster.file.admin_token).send().await.unwrap().error_for_status().unwrap();
+    for node in &cluster.file.nodes[1..] {
+        cluster.kill_node(&node.name).await;
+    }
+    let build_read = |keys| {
+        Operation::Read(v1::ReadRequest::new("game".into(), ReadRequest { keys, ..ReadRequest::default() }))
+    };
+    // The first read waits for a quorum, and the second is invalid.
+    let batch =
+        build_batch(vec![build_read(vec![key!["a"]; 200]), build_read(vec![key![vec![7u8; 3 << 20]]])]);
+    let growth_mib = measure_open_streams(&cluster, batch, 1).await;
+    assert!(growth_mib < 120, "growth_mib is {growth_mib}");
+}
+
+fn build_batch(operations: Vec<Operation>) -> RequestBatch {
+    let requests = operations
+        .into_iter()
+        .map(|operation| v1::StreamRequest { operation: Some(operation), ..Default::default() });
+    RequestBatch {
+        requests: requests.map(|request| request.encode_to_vec().into()).collect(),
+        timeout_ms: None,
+    }
+}
+
+/// Returns the growth of the first node's peak through 100 streams that each send `batch` and get `reply_count` replies.
+async fn measure_open_streams(cluster: &TestCluster, batch: RequestBatch, reply_count: usize) -> u64 {
+    let node = &cluster.file.nodes[0];
+    let mut stub = KuroshioClient::connect(node.url.clone()).await.unwrap();
+    let (initial_mib, mut streams) = (read_peak_memory_mib(node.pid.unwrap()), Vec::new());
+    for _ in 0..100 {
+        let mut request = tonic::Request::new(stream::iter([batch.clone()]).chain(stream::pending()));
+        let authorization = format!("Bearer {}", cluster.file.admin_token);
+        request.metadata_mut().insert("authorization", authorization.parse().unwrap());
+        let (mut replies, mut received_count) = (stub.exchange(request).await.unwrap().into_inner(), 0);
+        while received_count < reply_count {
+            received_count += replies.message().await.unwrap().unwrap().replies.len();
+        }
+        streams.push(replies);
+    }
+    read_peak_memory_mib(node.pid.unwrap()).saturating_sub(initial_mib)
 }
