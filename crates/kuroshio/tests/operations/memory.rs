@@ -212,10 +212,9 @@ async fn waiting_call_does_not_retain_its_message() {
     let cluster = start_cluster().await;
     let database = cluster.create_database("game", &cluster.file.nodes[0].region).await;
     expect_commit(database.commit(BundleBuilder::new()).await);
-    let node = &cluster.file.nodes[0];
-    let request =
-        reqwest::Client::builder().no_proxy().build().unwrap().get(format!("{}/v1/databases/game", node.url));
-    request.bearer_auth(&cluster.file.admin_token).send().await.unwrap().error_for_status().unwrap();
+    let (status, _) =
+        cluster.send_request(&cluster.file.nodes[0].name, "GET", "/v1/databases/game", None).await;
+    assert_eq!(status, 200);
     for node in &cluster.file.nodes[1..] {
         cluster.kill_node(&node.name).await;
     }
