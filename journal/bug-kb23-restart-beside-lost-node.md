@@ -29,7 +29,8 @@ and that makes each of them discard its own. The leader also no longer removes a
 | Nodes without a replica as witnesses | The shard would depend on disks that its fault model does not limit, and three nodes have no witness |
 
 **Costs and limits.** The quorum waits 10 s, so that a late voter is not removed. Once all voters may stop, none replaces a leader that exits. A snapshot of a
-machine that includes its memory restores the record; such a snapshot also restores a running process, which the restart rule never covered.
+machine that includes its memory restores the record; such a snapshot also restores a running process, which the restart rule never covered. A stopped quorum also
+resembles a paused one after `--accept-data-loss`: unless it is erased, as the runbook requires, it resumes beside a survivor that it cannot reach.
 
 **Tests.** The scenarios of `graceful_stops.rs`, the simulator's `GracefulClusterRestart`, and `two_nodes_resume_after_a_graceful_stop_of_all_three`.
 
