@@ -343,12 +343,12 @@ impl Catalog {
                     indexes.push(index);
                 }
             }
-            let missing_flags = self.lifecycle.configure_missing_databases(&kept_records).await?;
+            let corrected_flags = self.lifecycle.correct_kept_records(&kept_records).await?;
             indexes.extend(
                 kept_indexes
                     .into_iter()
-                    .zip(missing_flags)
-                    .filter_map(|(index, is_missing)| is_missing.then_some(index)),
+                    .zip(corrected_flags)
+                    .filter_map(|(index, is_corrected)| is_corrected.then_some(index)),
             );
             if indexes.is_empty() {
                 return Ok(created_flags);

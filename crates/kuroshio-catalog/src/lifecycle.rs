@@ -25,11 +25,14 @@ use crate::catalog_client::{CatalogClient, Stored, build_response_type_error, ge
 use crate::database::{FIRST_CREATION, PlannedChange};
 use crate::moves::MoveSide;
 use crate::record::{Record, Table, build_placement_key};
+use crate::shard_comparison::DISCARDED_UPDATE_GAP;
 use crate::shard_probe::{probe_shards, select_available_shards};
-use crate::{DatabaseRecord, DatabaseState, Survive};
+use crate::{DatabaseRecord, DatabaseState, Incarnation, Survive};
 
 /// The rounds after which a request that keeps losing compare-and-swaps is refused.
 pub(crate) const MAX_ROUND_COUNT: u32 = 20;
+/// The rounds for which a creation after a deletion waits for its shard: about as long as for a confirmation.
+const RECREATION_ROUND_COUNT: u32 = 6;
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The expected number of nodes that finish abandoned changes in one interval, in a cluster of any size.
 const RECONCILING_NODE_COUNT: u64 = 3;
@@ -59,6 +62,16 @@ impl Progress {
     pub(crate) fn get_record(&self) -> Option<&DatabaseRecord> {
         let record = self.current.as_ref().map(|stored| &*stored.record);
         record.filter(|record| record.state != DatabaseState::Abandoned)
+    }
+
+    /// Returns whether the update of this request was discarded, because its shard had later settings than the catalog.
+    fn is_own_update_discarded(&self) -> bool {
+        let (Some((revision, DatabaseState::Updating)), Some(record)) = (self.own_write, self.get_record())
+        else {
+            return false;
+        };
+        record.revision >= revision + DISCARDED_UPDATE_GAP
+            && record.get_incarnation() == Incarnation::from_revision(revision)
     }
 
     /// Returns the record if this request has to finish its pending change.
@@ -95,16 +108,31 @@ impl Lifecycle {
                 return Ok(progress);
             }
             let mut records = self.build_pending_records(names, &mut progress, changes).await?;
-            self.adopt_lost_recreations(&mut records).await;
+            let adoption_result = self.adopt_lost_recreations(&mut records).await;
             // One unavailable shard or lost bundle does not keep the other names from completing.
             let write_result = self.swap_records(&mut progress, records).await;
             self.confirm_pending_records(&mut progress).await?;
             write_result?;
-            if round_index > 0 && progress.iter().any(|name| !name.is_fresh) {
+            if let Err(error) = adoption_result {
+                self.wait_for_recreation_retry(round_index, error).await?;
+            } else if round_index > 0 && progress.iter().any(|name| !name.is_fresh) {
                 self.client.sleep_backoff(round_index - 1).await;
             }
         }
         Err(build_contention_error().into())
+    }
+
+    /// Backs off after the `error` of [`Self::adopt_lost_recreations`], or returns it in the last round.
+    pub(crate) async fn wait_for_recreation_retry(
+        &self,
+        round_index: u32,
+        error: Unknown,
+    ) -> Result<(), Unknown> {
+        if round_index + 1 >= RECREATION_ROUND_COUNT {
+            return Err(error);
+        }
+        self.client.sleep_backoff(round_index).await;
+        Ok(())
     }
 
     /// Finishes the pending changes of `names`, and starts none.
@@ -394,14 +422,17 @@ impl Lifecycle {
     }
 
     /// Replaces the pending records whose shards are beyond them. That succeeds only if the catalog has lost those later
-    /// changes. A request plans its change again unless that is still pending.
+    /// changes. A request plans its change again unless that is a creation or a deletion, and is still pending.
     async fn swap_corrected_records(
         &self,
         progress: &mut [Progress],
         records: Vec<(usize, DatabaseRecord)>,
     ) -> Result<(), Unknown> {
         let replanned_indexes: Vec<_> = (records.iter())
-            .filter(|(index, record)| progress[*index].own_write.is_none() || !record.state.is_pending())
+            .filter(|(index, record)| {
+                progress[*index].own_write.is_none()
+                    || !matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting)
+            })
             .map(|&(index, _)| index)
             .collect();
         self.swap_records(progress, records).await?;
@@ -422,6 +453,9 @@ fn plan_round(
     for (index, name) in
         progress.iter_mut().enumerate().filter(|(_, name)| name.is_fresh && !name.is_finished)
     {
+        if name.is_own_update_discarded() {
+            name.own_write = None;
+        }
         if let Some((revision, _)) = name.own_write {
             // A later revision exists only after this one was confirmed.
             name.is_finished = name

@@ -398,7 +398,7 @@ impl Lifecycle {
             .ok_or_else(|| build_not_found_error(name))
     }
 
-    async fn swap_database(
+    pub(crate) async fn swap_database(
         &self,
         stored: &Stored<Arc<DatabaseRecord>>,
         record: DatabaseRecord,

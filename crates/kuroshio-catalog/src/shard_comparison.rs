@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kuroshio_proto::{
     DatabaseSettings, DatabaseStatus, Operation, OperationResult, RequestError, Response, Route, ShardId,
-    ShardRequest, UnknownReason,
+    ShardRequest, Unknown, UnknownReason,
 };
 
 use crate::catalog_client::CatalogClient;
@@ -25,6 +25,9 @@ const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_DATABASE_COUNT: usize = 1_000;
 /// A node compares one window per interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// The revisions that are skipped when a pending update is discarded. Its request recognizes that by the gap, which exceeds
+/// the number of changes during one request.
+pub(crate) const DISCARDED_UPDATE_GAP: u64 = 10_000;
 
 /// What a shard reports about a database.
 #[derive(PartialEq)]
@@ -123,6 +126,11 @@ impl DatabaseRecord {
         {
             // The creation is complete, or the change was authorized for another database.
             Some(self.adopt_status(status))
+        } else if self.state == DatabaseState::Updating {
+            // The update was planned from outdated settings, and would restore those that it does not name.
+            let revision =
+                (status.revision + DISCARDED_UPDATE_GAP).min(self.get_incarnation().get_max_revision() - 1);
+            Some(Self { revision, settings: (*status.settings).clone(), ..self.clone() })
         } else {
             Some(Self { revision: status.revision + 1, ..self.clone() })
         }
@@ -132,36 +140,60 @@ impl DatabaseRecord {
 impl Lifecycle {
     /// Replaces each recreation among `records` by the database that its shard has, if the catalog has lost the creation
     /// of that. The request then plans its change again, as for any existing database.
-    pub(crate) async fn adopt_lost_recreations(&self, records: &mut [(usize, DatabaseRecord)]) {
-        let mut recreations: Vec<_> = records.iter_mut().map(|(_, record)| record).collect();
-        recreations.retain(|record| record.state == DatabaseState::Creating && record.revision > 1);
-        let routes: Vec<_> = recreations.iter().map(|record| record.route).collect();
-        for (record, presence) in recreations.into_iter().zip(self.client.fetch_presences(routes).await) {
-            if let Presence::Active(status) = presence
-                && status.revision >= record.revision
-            {
-                *record = record.adopt_status(&status);
+    ///
+    /// It removes those whose shards do not answer, and then fails: once a creation is pending, a lost one with equal
+    /// settings would count as its result.
+    pub(crate) async fn adopt_lost_recreations(
+        &self,
+        records: &mut Vec<(usize, DatabaseRecord)>,
+    ) -> Result<(), Unknown> {
+        let is_recreation =
+            |record: &DatabaseRecord| record.state == DatabaseState::Creating && record.revision > 1;
+        let routes: Vec<_> =
+            records.iter().filter_map(|(_, record)| is_recreation(record).then_some(record.route)).collect();
+        let (mut presences, mut result) = (self.client.fetch_presences(routes).await.into_iter(), Ok(()));
+        records.retain_mut(|(_, record)| {
+            match is_recreation(record).then(|| presences.next()).flatten() {
+                Some(Presence::Active(status)) if status.revision >= record.revision => {
+                    *record = record.adopt_status(&status)
+                }
+                Some(Presence::Unknown) => {
+                    let message = format!(
+                        "shard {} has not described the deleted database {:?}",
+                        record.route.shard, record.name
+                    );
+                    result = Err(Unknown::new(UnknownReason::Unavailable, message));
+                    return false;
+                }
+                _ => {}
             }
-        }
+            true
+        });
+        result
     }
 
-    /// Sends the settings of those visible `records` whose shards lack them again. That creates a database whose
-    /// creation the shard has lost, and records a deletion that the catalog has lost. Returns which ones were missing.
-    pub(crate) async fn configure_missing_databases(
+    /// Corrects those visible `records` whose shards contradict them, and returns which ones. A shard that lacks the
+    /// database gets its settings again. That creates a database whose creation the shard has lost, and records a
+    /// deletion that the catalog has lost.
+    pub(crate) async fn correct_kept_records(
         &self,
         records: &[&DatabaseRecord],
     ) -> Result<Vec<bool>, RequestError> {
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
-        let presences = self.client.fetch_presences(routes).await;
-        let missing_flags: Vec<_> = presences.iter().map(|presence| *presence == Presence::Missing).collect();
-        let corrections: Vec<_> = (records.iter().zip(&missing_flags))
-            .filter(|&(_, &is_missing)| is_missing)
-            .map(|(&record, _)| {
-                (record, record.build_next_revision(DatabaseState::Updating, record.settings.clone()))
-            })
-            .collect();
+        let (mut corrections, mut corrected_flags) = (Vec::new(), Vec::new());
+        for (&record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
+            let corrected = match presence {
+                Presence::Active(status) => record.correct_confirmed_record(&status),
+                Presence::Missing => {
+                    Some(record.build_next_revision(DatabaseState::Updating, record.settings.clone()))
+                }
+                Presence::Unknown => None,
+            };
+            corrected_flags.push(corrected.is_some());
+            corrections.extend(corrected.map(|corrected| (record, corrected)));
+        }
         self.correct_records(&corrections).await?;
-        Ok(missing_flags)
+        Ok(corrected_flags)
     }
 
     /// Replaces the first record of each pair by the second, unless it has changed.

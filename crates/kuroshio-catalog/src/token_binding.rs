@@ -120,7 +120,7 @@ impl Catalog {
         let (Grant::Scoped(token), Some(incarnation)) = (grant.clone(), grant.get_incarnation(name)) else {
             return Ok(false);
         };
-        for _ in 0..MAX_ROUND_COUNT {
+        for round_index in 0..MAX_ROUND_COUNT {
             let stored = self.read_own_token(&token).await?;
             *grant = Grant::Scoped(stored.record.clone());
             if !stored.record.permits_recreation(name, incarnation) {
@@ -140,6 +140,17 @@ impl Catalog {
                 self.move_tombstone(name, home_region, definition.survive.unwrap_or_default()).await?;
                 continue;
             };
+            let mut records = vec![(0, database)];
+            if let Err(error) = self.lifecycle.adopt_lost_recreations(&mut records).await {
+                self.lifecycle.wait_for_recreation_retry(round_index, error).await?;
+                continue;
+            }
+            let (_, database) = records.remove(0);
+            if !database.state.is_pending() {
+                // The catalog has lost the creation of this database, which another token may have made.
+                self.lifecycle.swap_database(&tombstone, database).await?;
+                continue;
+            }
             let token = stored.record.rebind_name(name, database.get_incarnation(), false);
             if self
                 .swap_binding((stored.versionstamp, token.clone()), (tombstone.versionstamp, database))

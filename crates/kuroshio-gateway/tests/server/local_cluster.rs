@@ -73,13 +73,13 @@ impl LocalCluster {
     /// Delivers the held results, and holds later results of tenant databases if `is_paused`.
     pub fn set_paused(&self, is_paused: bool) {
         let held_results = std::mem::replace(&mut self.state.lock().held_results, is_paused.then(Vec::new));
-        for (waiter, result) in held_results.into_iter().flatten() {
-            waiter.sink.deliver_results(vec![Delivery {
-                tag: waiter.tag,
-                result,
-                credit_count: waiter.credit_count,
-            }]);
-        }
+        deliver_held_results(held_results);
+    }
+
+    /// Ends a pause, except that the held results wait for a call of the returned function.
+    pub fn detach_held_results(&self) -> impl FnOnce() + use<> {
+        let held_results = self.state.lock().held_results.take();
+        || deliver_held_results(held_results)
     }
 
     /// While `is_frozen` holds, the clocks keep their present values. Timers continue.
@@ -116,6 +116,16 @@ impl LocalCluster {
                 }
             }
         }
+    }
+}
+
+fn deliver_held_results(held_results: Option<Vec<(Waiter, Bytes)>>) {
+    for (waiter, result) in held_results.into_iter().flatten() {
+        waiter.sink.deliver_results(vec![Delivery {
+            tag: waiter.tag,
+            result,
+            credit_count: waiter.credit_count,
+        }]);
     }
 }
 

@@ -13,6 +13,7 @@ mod incomplete_heads;
 mod kv_connect;
 mod kv_retries;
 mod local_cluster;
+mod lost_changes;
 mod memory;
 mod open_requests;
 mod reconnection;
