@@ -33,7 +33,7 @@ use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::read_lease::ReadLeases;
 use crate::record::{Record, Table};
 use crate::replication::{Contacts, EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
-use crate::shard_comparison::Presence;
+use crate::shard_comparison::{MissingDatabases, Presence};
 use crate::succession::SuccessionLog;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
@@ -62,6 +62,7 @@ pub struct Catalog {
     pub(crate) database_reader: CoalescedReader,
     pub(crate) finish_attempts: FinishAttempts,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) missing_databases: MissingDatabases,
     pub(crate) storage: Arc<dyn ControlStorage>,
     pub(crate) event_log: EventLog,
     pub(crate) peers: Arc<PeerClient>,
@@ -114,6 +115,7 @@ impl Catalog {
             token_reader: CoalescedReader::new(client.clone(), peers.clone()),
             database_reader: CoalescedReader::new(client.clone(), peers.clone()),
             finish_attempts: FinishAttempts::default(),
+            missing_databases: MissingDatabases::default(),
             event_log: EventLog::new(cache.get_sequence()),
             lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
             admin_token_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash].into(),

@@ -12,6 +12,7 @@ use kuroshio_proto::{
     DatabaseSettings, DatabaseStatus, Operation, OperationResult, RequestError, Response, Route, ShardId,
     ShardRequest, Unknown, UnknownReason,
 };
+use parking_lot::Mutex;
 
 use crate::catalog_client::CatalogClient;
 use crate::database::PlannedChange;
@@ -25,9 +26,14 @@ const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_DATABASE_COUNT: usize = 1_000;
 /// A node compares one window per interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// The time in which a node's copy receives a deletion that its shard has already performed.
+const MISSING_REPORT_DELAY_US: u64 = 5_000_000;
 /// The revisions that are skipped when a pending update is discarded. Its request recognizes that by the gap, which exceeds
 /// the number of changes during one request.
 pub(crate) const DISCARDED_UPDATE_GAP: u64 = 10_000;
+
+/// By name, the records whose shards lacked the database, each with the monotonic time from which it is reported.
+pub(crate) type MissingDatabases = Mutex<BTreeMap<String, (Arc<DatabaseRecord>, u64)>>;
 
 /// What a shard reports about a database.
 #[derive(PartialEq)]
@@ -213,13 +219,17 @@ impl Lifecycle {
         self.change_databases(&names, &plan_correction).await.map(drop)
     }
 
-    /// Compares the confirmed records of `names` with their shards. Returns the names that need another comparison.
-    async fn compare_databases(&self, names: &[String]) -> Result<Vec<String>, RequestError> {
+    /// Compares the confirmed records of `names` with their shards. Returns the names that need another comparison, and the
+    /// databases that their shards lack.
+    async fn compare_databases(
+        &self,
+        names: &[String],
+    ) -> Result<(Vec<String>, Vec<Arc<DatabaseRecord>>), RequestError> {
         let mut records: Vec<Arc<DatabaseRecord>> =
             names.iter().filter_map(|name| self.cache.get_database(name)).collect();
         records.retain(|record| matches!(record.state, DatabaseState::Active | DatabaseState::Deleted));
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
-        let (mut corrections, mut open_names) = (Vec::new(), Vec::new());
+        let (mut corrections, mut open_names, mut missing_records) = (Vec::new(), Vec::new(), Vec::new());
         for (record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
             match presence {
                 Presence::Active(status) if status.move_count > record.move_count => {
@@ -232,28 +242,45 @@ impl Lifecycle {
                     corrections.extend(record.correct_confirmed_record(&status).map(|next| (&**record, next)))
                 }
                 Presence::Missing => {
-                    if record.state.is_visible() && self.read_database(&record.name).await?.record == *record
-                    {
-                        tracing::error!(record.name, %record.route.shard, "a database is missing from its shard");
-                    }
+                    missing_records.extend(record.state.is_visible().then(|| record.clone()))
                 }
                 Presence::Unknown => open_names.push(record.name.clone()),
             }
         }
         corrections.retain(|(record, corrected)| *record != corrected);
         self.correct_records(&corrections).await?;
-        Ok(open_names)
+        Ok((open_names, missing_records))
     }
 }
 
 impl Catalog {
+    /// Returns the names of the databases that the catalog lists, and that the shards which this node leads lack.
+    pub fn list_missing_databases(&self) -> Vec<String> {
+        let (now_us, databases) =
+            (self.client.cluster.read_clock().monotonic_us, self.missing_databases.lock());
+        let due_databases = databases.iter().filter(|(_, (_, report_us))| *report_us <= now_us);
+        due_databases.map(|(name, _)| name.clone()).collect()
+    }
+
     /// Compares the databases of a shard whenever this node has become its leader, or the catalog has skipped its lost
     /// sequence numbers. Every resumption from old disks leads to one of the two. It never returns.
     pub async fn run_shard_comparison(&self, is_leader: impl Fn(ShardId) -> bool) {
         // The sequence number of the copy at which the databases of each shard were queued.
         let (mut queued_sequences, mut names) = (BTreeMap::<ShardId, u64>::new(), Vec::new());
+        let mut logged_names = BTreeSet::new();
         loop {
             self.client.cluster.sleep_for(COMPARISON_INTERVAL).await;
+            self.missing_databases.lock().retain(|name, (record, _)| {
+                is_leader(record.route.shard)
+                    && self.get_cached_database(name).is_some_and(|current| {
+                        (current.route, current.revision) == (record.route, record.revision)
+                    })
+            });
+            let missing_names = BTreeSet::from_iter(self.list_missing_databases());
+            for name in missing_names.difference(&logged_names) {
+                tracing::error!(name, "a database is missing from its shard");
+            }
+            logged_names = missing_names;
             let Some(sequence) = self.get_replicated_sequence() else { continue };
             queued_sequences
                 .retain(|&shard, queued| is_leader(shard) && sequence < *queued + SEQUENCE_GAP / 2);
@@ -272,10 +299,15 @@ impl Catalog {
             }
             let window: Vec<_> = names.drain(..names.len().min(WINDOW_DATABASE_COUNT)).collect();
             let result = self.lifecycle.compare_databases(&window).await;
-            names.extend(result.unwrap_or_else(|error| {
+            let (open_names, missing_records) = result.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot compare the records of databases with their shards");
-                window
-            }));
+                (window, Vec::new())
+            });
+            names.extend(open_names);
+            let report_us = self.client.cluster.read_clock().monotonic_us + MISSING_REPORT_DELAY_US;
+            let entries =
+                missing_records.into_iter().map(|record| (record.name.clone(), (record, report_us)));
+            self.missing_databases.lock().extend(entries);
         }
     }
 }

@@ -137,11 +137,8 @@ impl ShardLoop {
 
 /// Returns the load of each database since the last call, or `None` unless `replica` is a serving leader.
 pub fn sample_databases(replica: &mut Replica) -> Option<Vec<DatabaseSample>> {
-    let convert_load = |DatabaseLoad { database, request_count, size_bytes, feed_bytes }| DatabaseSample {
-        database,
-        request_count,
-        size_bytes,
-        feed_bytes,
+    let convert_load = |DatabaseLoad { database, request_count, size_bytes, feed_bytes, .. }| {
+        DatabaseSample { database, request_count, size_bytes, feed_bytes }
     };
     Some(replica.take_database_loads()?.into_iter().map(convert_load).collect())
 }

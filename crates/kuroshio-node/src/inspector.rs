@@ -15,6 +15,10 @@ use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, Repli
 
 /// A node polls its source of the catalog several times within this time.
 const ISOLATION_TIMEOUT_S: u64 = 10;
+/// The missing databases that a warning names. The log names all.
+const MAX_NAMED_DATABASE_COUNT: usize = 10;
+/// A shorter lead of a commit time ends before an operator could act.
+const MAX_TIME_LEAD_MS: u64 = 60_000;
 
 impl ReplicaReport {
     fn new(
@@ -79,6 +83,8 @@ impl Node {
         let disk = *self.disk.lock();
         let mut warnings = self.credentials.list_warnings(self.clock.read_now().wall_ms);
         warnings.extend(self.describe_watermark_error());
+        warnings.extend(self.describe_missing_databases());
+        warnings.extend(self.describe_time_leads());
         if disk.is_full() {
             warnings.push(format!(
                 "the disk has {} MiB free, expected at least {} MiB; its shards refuse writes that grow a database",
@@ -105,6 +111,29 @@ impl Node {
             latencies: list_latency_reports(&topology, &window),
             databases: self.list_database_reports(),
         }
+    }
+
+    fn describe_missing_databases(&self) -> Option<String> {
+        let names = self.get_catalog().list_missing_databases();
+        let first_names = names.chunks(MAX_NAMED_DATABASE_COUNT).next()?.join(", ");
+        Some(format!(
+            "its shards lack {} of the databases that the catalog lists: {first_names}",
+            names.len()
+        ))
+    }
+
+    /// Names the database of each led shard whose commit time is furthest ahead of the clocks.
+    fn describe_time_leads(&self) -> Vec<String> {
+        let reports = self.core.list_shard_reports();
+        let leads = reports.values().filter_map(|report| report.metrics.pipeline?.max_time_lead_ms);
+        let warnings = leads.filter(|&(lead_ms, _)| lead_ms > MAX_TIME_LEAD_MS).filter_map(|(lead_ms, database)| {
+            let name = self.get_catalog().find_database_names(&[database]).remove(&database)?;
+            Some(format!(
+                "the commit time of database {name:?} is {} s ahead of the clocks, and nothing in it expires until they reach it",
+                lead_ms / 1000
+            ))
+        });
+        warnings.collect()
     }
 
     fn list_cluster_shards(

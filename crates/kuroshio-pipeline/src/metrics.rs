@@ -47,6 +47,8 @@ pub struct PipelineMetrics {
     pub shortened_feed_count: u64,
     /// Gauge: the lowest effective retention among them.
     pub shortest_feed_retention_ms: Option<u64>,
+    /// Gauge, as of the latest loads: the largest lead of a tenant's commit time over the quorum's clocks, with its database.
+    pub max_time_lead_ms: Option<(u64, DatabaseId)>,
 }
 
 impl PipelineMetrics {
@@ -83,4 +85,6 @@ pub struct DatabaseLoad {
     pub size_bytes: u64,
     /// The size of its retained feed.
     pub feed_bytes: u64,
+    /// Its latest commit time.
+    pub time_ms: u64,
 }

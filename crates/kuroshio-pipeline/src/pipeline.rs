@@ -337,6 +337,12 @@ impl Pipeline {
     pub fn take_database_loads(&mut self) -> Option<Vec<DatabaseLoad>> {
         let loads = self.databases.values_mut().filter_map(|database| database.take_load());
         self.loads.extend(loads.map(|load| (load.database, load)));
+        let QuorumTime { estimate_ms, is_current, .. } = self.context.quorum_time;
+        if is_current {
+            let tenants = self.loads.values().filter(|load| !load.database.is_system());
+            self.context.metrics.max_time_lead_ms =
+                tenants.map(|load| (load.time_ms.saturating_sub(estimate_ms), load.database)).max();
+        }
         let loads = self
             .loads
             .values_mut()

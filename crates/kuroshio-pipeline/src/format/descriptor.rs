@@ -242,8 +242,10 @@ impl Descriptor {
     pub fn get_load(&self, database: DatabaseId, request_count: u64) -> DatabaseLoad {
         let Contents { size_bytes, feed_bytes, .. } = self.contents;
         match self.header.is_active() {
-            true => DatabaseLoad { database, request_count, size_bytes, feed_bytes },
-            false => DatabaseLoad { database, request_count: 0, size_bytes: 0, feed_bytes: 0 },
+            true => {
+                DatabaseLoad { database, request_count, size_bytes, feed_bytes, time_ms: self.header.time_ms }
+            }
+            false => DatabaseLoad { database, request_count: 0, size_bytes: 0, feed_bytes: 0, time_ms: 0 },
         }
     }
 

@@ -4,6 +4,7 @@
 mod backlogs;
 #[path = "../common/mod.rs"]
 mod common;
+mod corrected_clocks;
 mod failover;
 mod ledger;
 mod old_disks;

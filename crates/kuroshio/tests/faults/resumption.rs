@@ -1,5 +1,6 @@
 //! What is done after the catalog or a shard has resumed from old disks, while other nodes and backups know later changes.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use futures::future::join_all;
@@ -151,11 +152,20 @@ async fn resumed_shards_follow_the_catalog() {
     assert_eq!(scenario.read_value("recreated").await, "new");
     assert_eq!(scenario.read_value("updated").await, "old");
     assert_eq!(scenario.read_value("created").await, 404);
+    wait_until("the status names the missing databases", async || {
+        let output = scenario.run_command("status");
+        let text = String::from_utf8(output.stdout).unwrap();
+        let lists = text.lines().filter_map(|line| Some(line.split_once("that the catalog lists: ")?.1));
+        let names = BTreeSet::from_iter(lists.flat_map(|list| list.split(", ")));
+        !output.status.success() && names == ["created", "unneeded"].into()
+    })
+    .await;
     scenario.expect_success("db delete unneeded --yes");
     for name in ["deleted", "created", "unneeded"] {
         scenario.create_database(name, 1);
         assert_eq!(scenario.read_value(name).await, Json::Null, "{name}");
     }
+    wait_until("the cluster is healthy", async || scenario.run_command("status").status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
