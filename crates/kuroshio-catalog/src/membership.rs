@@ -4,6 +4,7 @@
 //! Each is a fenced write, planned from a current topology, and is safe to repeat. The controllers do the rest.
 //! A controller never gives a replica to a draining node, so a node that is draining and in no shard stays so.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, RequestError, Unknown, UnknownReason};
@@ -33,6 +34,9 @@ pub struct NodeDefinition {
     pub client_url: String,
     pub disk: DiskId,
     pub core_count: usize,
+    /// Ids that have certificates, although the catalog has lost their records. The node gets none of them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_node_ids: BTreeSet<NodeId>,
 }
 
 /// A change to the regions and nodes.
@@ -107,10 +111,18 @@ fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, 
 }
 
 fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Record>, RequestError> {
-    let NodeDefinition { name, region: region_name, zone, peer_address, client_url, disk, core_count } =
-        definition.clone();
+    let NodeDefinition {
+        name,
+        region: region_name,
+        zone,
+        peer_address,
+        client_url,
+        disk,
+        core_count,
+        lost_node_ids,
+    } = definition.clone();
     let region = topology.parse_current_region("region", &region_name)?;
-    let used_ids = topology.nodes.keys().chain(&topology.removed_nodes);
+    let used_ids = topology.nodes.keys().chain(&topology.removed_nodes).chain(&lost_node_ids);
     let last_index = used_ids.filter(|id| id.get_region() == region).map(|id| id.get_index()).max();
     let index = last_index.map_or(Some(0), |index| index.checked_add(1)).ok_or_else(|| {
         build_conflict(format!("region {region_name:?} has used all of its {} node ids", 1 << 16))
@@ -247,6 +259,7 @@ mod tests {
             client_url: String::new(),
             disk: DiskId(7),
             core_count: 1,
+            lost_node_ids: BTreeSet::new(),
         }
     }
 

@@ -24,6 +24,7 @@ use kuroshio_node::files::{
 };
 use kuroshio_node::{CredentialsDigest, DataDirectory, DiskOwner, NodeConfig};
 use kuroshio_progress::print_notice;
+use kuroshio_proto::NodeId;
 use kuroshio_transport::ClusterAuthority;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,9 @@ pub struct Founding {
     /// The results of [`Self::hash_secrets`] before each step of a rotation.
     #[serde(default)]
     pub earlier_secret_hashes: BTreeSet<String>,
+    /// The ids that `spec` once had and the catalog later lacked, because it resumed from old disks.
+    #[serde(default)]
+    pub lost_node_ids: BTreeSet<NodeId>,
 }
 
 /// The source of the certificates that clients see.
@@ -220,6 +224,7 @@ impl Founding {
             client_certificates: ClientCertificates::External { authority_pem: None },
             has_unwritten_files: false,
             earlier_secret_hashes: BTreeSet::new(),
+            lost_node_ids: BTreeSet::new(),
         })
     }
 
@@ -275,6 +280,15 @@ impl Founding {
             write_file(GATEWAY_KEY_FILE, &issued.key_pem)?;
         }
         write_versioned_file(&node_directory.join("spec.json"), &self.build_node_spec())
+    }
+
+    /// Records the current regions and nodes.
+    pub fn adopt_topology(&mut self, topology: Topology) {
+        let Topology { nodes, removed_nodes, .. } = Topology::from_spec(&self.spec);
+        self.lost_node_ids.extend(nodes.into_keys().chain(removed_nodes));
+        self.lost_node_ids
+            .retain(|id| !topology.nodes.contains_key(id) && !topology.removed_nodes.contains(id));
+        self.spec.later_topology = Some(topology);
     }
 
     fn build_node_spec(&self) -> ClusterSpec {

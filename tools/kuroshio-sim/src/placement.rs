@@ -117,6 +117,7 @@ impl Simulation {
             client_url: format!("http://{name}"),
             disk: DiskId(self.environment.random.random()),
             core_count: 1,
+            lost_node_ids: [].into(),
             name: name.clone(),
         };
         let topology =

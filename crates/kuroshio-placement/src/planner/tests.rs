@@ -82,8 +82,16 @@ impl Model {
         let name = format!("joined-{}", self.topology.nodes.len());
         let (region, zone, disk) = ("region-0".into(), zone.into(), DiskId(0));
         let (peer_address, client_url) = (name.clone(), name.clone());
-        let definition =
-            NodeDefinition { name: name.clone(), region, zone, peer_address, client_url, disk, core_count };
+        let definition = NodeDefinition {
+            name: name.clone(),
+            region,
+            zone,
+            peer_address,
+            client_url,
+            disk,
+            core_count,
+            lost_node_ids: [].into(),
+        };
         self.change_membership(&MembershipChange::AddNode(definition));
         self.topology.find_node(&name).unwrap().spec.id
     }

@@ -95,6 +95,7 @@ pub async fn add_node(session: &mut Session, arguments: &JoinArguments) -> Resul
     let settings = NodeSettings::new(host, [*client_port, *peer_port], *memory_mib, *core_count);
     let config = session.founding.render_config(name, &settings, &overrides)?;
     let scheme = if overrides.contains_key("client_tls") { "https" } else { "http" };
+    session.refresh_topology().await?;
     let definition = NodeDefinition {
         name: name.clone(),
         region: arguments.region.clone(),
@@ -106,6 +107,7 @@ pub async fn add_node(session: &mut Session, arguments: &JoinArguments) -> Resul
             session.founding.get_owner(name),
         )?,
         core_count: *core_count,
+        lost_node_ids: session.founding.lost_node_ids.clone(),
     };
     let topology = session.change_membership(&MembershipChange::AddNode(definition)).await?;
     let node = topology.find_node(name).with_context(|| format!("node {name:?} was removed"))?;

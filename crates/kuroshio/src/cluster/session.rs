@@ -94,7 +94,8 @@ impl Session {
 
     /// Adopts the current regions and nodes, which another copy of the directory may have changed.
     pub async fn refresh_topology(&mut self) -> Result<()> {
-        self.founding.spec.later_topology = Some(self.fetch_topology().await?);
+        let topology = self.fetch_topology().await?;
+        self.founding.adopt_topology(topology);
         Ok(())
     }
 
@@ -113,7 +114,7 @@ impl Session {
         let removed_name = if let MembershipChange::RemoveNode(name) = change { Some(name) } else { None };
         let topology: Topology =
             self.call_any_node(CLUSTER_PATH, removed_name, |url| self.http.post(url).json(change)).await?;
-        self.founding.spec.later_topology = Some(topology.clone());
+        self.founding.adopt_topology(topology.clone());
         self.save_files()?;
         Ok(topology)
     }

@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use futures::future::join_all;
+use kuroshio_catalog::Topology;
 use kuroshio_proto::ShardId;
 use kuroshio_verify::copy_directory;
 use serde_json::{Value as Json, json};
 
-use crate::common::{TestCluster, assert_failure, run_program, wait_until};
+use crate::common::{
+    PEER_PORT_OFFSET, TestCluster, assert_failure, reserve_base_port, run_program, wait_until,
+};
 
 /// A cluster whose `old_nodes` go back to images of their data directories.
 struct Scenario {
@@ -268,4 +271,29 @@ async fn backup_refuses_another_history_whose_differing_event_is_trimmed() {
     scenario.expect_success("db update game --feed-retention-ms 3600000");
     scenario.write_value("game", "retained").await;
     assert_failure(&scenario.run_command(&backup), "the source has lost commits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn id_of_a_node_that_the_catalog_has_lost_is_not_issued_again() {
+    let mut scenario = Scenario::start(1, 0).await;
+    let (base_port, _reservation) = reserve_base_port();
+    let run_cluster_command = |scenario: &Scenario, command_line: &str| {
+        let prefix = ["cluster", "--directory", scenario.cluster.directory.path().to_str().unwrap()];
+        let output = run_program(&prefix.into_iter().chain(command_line.split(' ')).collect::<Vec<_>>());
+        assert!(output.status.success(), "{command_line}: {output:?}");
+    };
+    let register_node = async |scenario: &Scenario, name: &str| {
+        let ports = format!("--client-port={base_port} --peer-port={}", base_port + PEER_PORT_OFFSET);
+        let flags = "--region=us-east --zone=a --host=127.0.0.1 --core-count=1 --memory-mib=1024";
+        run_cluster_command(scenario, &format!("add-node {name} {flags} {ports}"));
+        let topology: Topology =
+            serde_json::from_value(scenario.call_api("GET", "cluster", None).await.1).unwrap();
+        topology.find_node(name).unwrap().spec.id
+    };
+    scenario.save_images().await;
+    let lost_id = register_node(&scenario, "lost").await;
+    scenario.resume_from_images().await;
+    // Any command replaces the topology in the directory.
+    run_cluster_command(&scenario, &format!("resume {}", scenario.gateway));
+    assert_ne!(register_node(&scenario, "new").await, lost_id);
 }
