@@ -15,6 +15,7 @@ paths:
     post:
       operationId: commitBundle
       summary: Applies a bundle atomically, at most once per request id.
+      parameters: [$ref: "#/components/parameters/ElapsedMs"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Bundle"}}}
@@ -67,6 +68,7 @@ paths:
     post:
       operationId: cancelRequest
       summary: Returns the recorded outcome. If there is none, records a cancellation.
+      parameters: [$ref: "#/components/parameters/ElapsedMs"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeRequest"}}}
@@ -95,6 +97,7 @@ paths:
     post:
       operationId: runBatch
       summary: Runs up to 1,024 independent calls concurrently.
+      parameters: [$ref: "#/components/parameters/ElapsedMs"]
       requestBody:
         required: true
         description: One call per line, in at most 1 MiB.
@@ -488,6 +491,11 @@ components:
       in: query
       description: The request is a conflict unless the database that had this revision exists. With 0, a PUT only creates.
       schema: {type: integer, minimum: 0}
+    ElapsedMs:
+      name: Kuroshio-Elapsed-Ms
+      in: header
+      description: In a retry, the time since the first attempt of each call. It keeps a string id out of a later database of the name.
+      schema: {type: array, items: {type: integer, minimum: 0}}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 
   headers:

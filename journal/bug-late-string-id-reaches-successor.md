@@ -1,6 +1,25 @@
 # A retry under a string id that reaches the cluster only after its database was deleted and created again executes in the new one
 
-**Open.** Found by model-run tests. It remains after the fix named below. `tests/known-issues/late-string-id-reaches-successor.py` shows it.
+**Open** for plain HTTP and for an application's own repetition of a call. Found by model-run tests. `tests/known-issues/late-string-id-reaches-successor.py` shows it.
 
 - **Cause:** such a retry is identical to a new request for the new database, which may use any string id. A UUIDv7 or a token of one name prevents it.
 - A `PUT` or move without `revision` has the same limit. [Copies that the cluster itself delayed](bug-kb9-string-id-after-recreation.md) are fenced.
+
+## The retries of the SDKs
+
+Both SDKs, and so the command line, had the bug within one call: the reply was lost, and the retry committed in the successor.
+A retry now names the time since its first attempt. The gateway refuses it if it has learned of a deletion within that time.
+
+| Option | Result |
+|---|---|
+| Fetch the incarnation before the first attempt | Rejected. No reply to a commit names it, so it costs a round trip |
+| Send the start as a wall-clock time | Rejected. It depends on the client's clock |
+| Count every deletion of which the gateway learns | Rejected. A node that returns learns of old deletions, and would refuse calls that began long after them |
+| Count those that it learns under a read lease | Chosen. Such a deletion has not returned yet |
+
+A gateway that was down or cut off during the deletion still executes the retry. So may any gateway after a transit of more than 0.5 s.
+**Cost.** A call under a string id that begins before the deletion has returned can end as `unknown`, although none of its attempts executed.
+
+Reading this code showed that a batch skipped the earlier fence too, if the gateway still had the tombstone: it resolved the name with read access.
+
+**Tests.** `late_retries.rs` of the gateway, and `successor.test.ts`.

@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
 use crate::succession::SuccessionLog;
-use crate::{DatabaseRecord, Freshness, TokenHash, TokenRecord, Topology};
+use crate::{DatabaseRecord, DatabaseState, Freshness, TokenHash, TokenRecord, Topology};
 
 pub(crate) struct CatalogCache {
     /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
@@ -141,6 +141,9 @@ impl CatalogCache {
         let build_entry = || CachedDatabase { record: record.clone(), write_sequence };
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(build_entry);
         if current.record.get_version() < record.get_version() {
+            if current.record.state == DatabaseState::Deleting {
+                self.successions.record_confirmed_deletion(record.route.database);
+            }
             *current = build_entry();
         } else if write_sequence == 0 && current.record == *record {
             current.write_sequence = 0;

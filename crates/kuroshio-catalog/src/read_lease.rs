@@ -34,11 +34,15 @@ pub(crate) struct ReadLeases {
 impl Catalog {
     /// Renews the lease that covers all databases. It never returns.
     pub async fn run_lease_renewal(&self) {
+        // The first attempt may precede the catalog's election.
+        let mut interval = RENEWAL_INTERVAL / 32;
         loop {
-            if let Err(error) = self.renew_node_lease().await {
-                tracing::debug!(%error, "cannot renew the read lease");
+            match self.renew_node_lease().await {
+                Ok(()) => interval = RENEWAL_INTERVAL,
+                Err(error) => tracing::debug!(%error, "cannot renew the read lease"),
             }
-            self.client.cluster.sleep_for(RENEWAL_INTERVAL).await;
+            self.client.cluster.sleep_for(interval).await;
+            interval = RENEWAL_INTERVAL.min(2 * interval);
         }
     }
 
@@ -46,6 +50,7 @@ impl Catalog {
         let start = self.client.cluster.read_clock();
         self.wait_for_latest_request().await?;
         *self.read_leases.node.write() = Some(start);
+        self.cache.successions.record_lease(start.monotonic_us + LEASE_DURATION.as_micros() as u64);
         Ok(())
     }
 

@@ -8,23 +8,32 @@
 //!   after that time, so the next call of its caller is not refused.
 //!
 //! A gateway never binds a refused request again, because only the client knows whether it still waits for it.
+//!
+//! A client's retry is a new request, and names the time since the start of its call. It is refused for good if the node has
+//! learned of a deletion since that start, under a read lease. The lease proves that the deletion had not returned then, so
+//! no call that began after the deletion is refused.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use dashmap::DashMap;
 use foldhash::fast::RandomState;
-use kuroshio_proto::{DatabaseId, FencedRoute, OperationResult, Response, Unknown, UnknownReason};
+use kuroshio_proto::{DatabaseId, FencedRoute, Operation, OperationResult, Response, Unknown, UnknownReason};
 
 use crate::{Catalog, DatabaseRecord, Grant, Incarnation};
 
 /// The time within which a running gateway reads the requests that are in its sockets.
 pub(crate) const DRAIN_DURATION: Duration = Duration::from_secs(1);
+/// The transit time of a retry, which its elapsed time omits. It is less than [`DRAIN_DURATION`].
+const MAX_TRANSIT_US: u64 = 500_000;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Succession {
     /// The first incarnation that is not known to be deleted.
     incarnation: Incarnation,
     drain_end_us: u64,
+    /// A call that began before this time was concurrent with a deletion, or preceded it.
+    min_call_start_us: u64,
 }
 
 /// The latest deletion of each name and rotation of each token of which this process has learned.
@@ -32,12 +41,13 @@ pub(crate) struct SuccessionLog {
     read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
     databases: DashMap<DatabaseId, Succession, RandomState>,
     token_drain_ends_us: DashMap<String, u64, RandomState>,
+    lease_end_us: AtomicU64,
 }
 
 impl SuccessionLog {
     pub(crate) fn new(read_monotonic_us: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        let (databases, token_drain_ends_us) = Default::default();
-        Self { read_monotonic_us: Box::new(read_monotonic_us), databases, token_drain_ends_us }
+        let (databases, token_drain_ends_us, lease_end_us) = Default::default();
+        Self { read_monotonic_us: Box::new(read_monotonic_us), databases, token_drain_ends_us, lease_end_us }
     }
 
     fn compute_drain_end_us(&self) -> u64 {
@@ -46,11 +56,28 @@ impl SuccessionLog {
 
     /// Records that every incarnation of `database` before `incarnation` is deleted.
     pub(crate) fn record_deletion(&self, database: DatabaseId, incarnation: Incarnation) {
-        let succession = Succession { incarnation, drain_end_us: self.compute_drain_end_us() };
-        let mut current = self.databases.entry(database).or_insert(succession);
+        let mut current = self.databases.entry(database).or_default();
         if current.incarnation < incarnation {
-            *current = succession;
+            (current.incarnation, current.drain_end_us) = (incarnation, self.compute_drain_end_us());
+            self.fence_earlier_calls(&mut current);
         }
+    }
+
+    /// Records that the shard has confirmed a pending deletion. Until then, other nodes could reach the database.
+    pub(crate) fn record_confirmed_deletion(&self, database: DatabaseId) {
+        self.fence_earlier_calls(&mut self.databases.entry(database).or_default());
+    }
+
+    fn fence_earlier_calls(&self, succession: &mut Succession) {
+        let now_us = (self.read_monotonic_us)();
+        if now_us < self.lease_end_us.load(Ordering::Acquire) {
+            succession.min_call_start_us = now_us + MAX_TRANSIT_US;
+        }
+    }
+
+    /// Records that no deletion which this node does not know can return before `end_us`.
+    pub(crate) fn record_lease(&self, end_us: u64) {
+        self.lease_end_us.store(end_us, Ordering::Release);
     }
 
     /// Forgets the deletions of `incarnation` and of later ones, which the catalog has lost.
@@ -135,6 +162,29 @@ impl Catalog {
         let succession = self.cache.successions.find_succession(record.route.database);
         if succession.is_some_and(|succession| received_us < succession.drain_end_us) {
             return Err(build_succession_error(&format!("deletion of database {:?}", record.name)));
+        }
+        Ok(())
+    }
+
+    /// Refuses a commit or cancellation under a string id, if the name of `database` was deleted during its call. That
+    /// began `elapsed_ms` before `received_us`. It must follow [`Self::authorize_database`].
+    pub fn require_start_after_deletion(
+        &self,
+        database: &AuthorizedDatabase,
+        operation: &Operation,
+        received_us: u64,
+        elapsed_ms: u32,
+    ) -> Result<(), Unknown> {
+        if elapsed_ms > 0
+            && let Operation::Commit { request_id, .. } | Operation::Cancel(request_id) = operation
+            && request_id.get_time_ms().is_none()
+            && let Some(succession) = self.cache.successions.find_succession(database.route.route.database)
+            && received_us.saturating_sub(u64::from(elapsed_ms) * 1000) < succession.min_call_start_us
+        {
+            let message = format!(
+                "a database of this name was deleted within elapsed_ms {elapsed_ms}, and may have executed an earlier attempt"
+            );
+            return Err(Unknown::new(UnknownReason::Conflict, message));
         }
         Ok(())
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
-use kuroshio_grpc::v1::{Consistency, StreamRequest, stream_request};
-use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, Unknown};
+use kuroshio_grpc::v1::{CommitRequest, Consistency, OutcomeRequest, StreamRequest, stream_request};
+use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, RequestId, Unknown};
 use prost::Message;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -16,8 +16,8 @@ use crate::throttle::ThrottleKey;
 use crate::transaction::ValueCache;
 use crate::{ClientConfig, ClientMetrics, Database};
 
-/// The field number and length that precede a request in a batch.
-const BATCH_FRAMING_BYTES: usize = 5;
+/// The field number and length that precede a request in a batch, and the `elapsed_ms` of a retry.
+const BATCH_FRAMING_BYTES: usize = 11;
 /// The size of a request from which its call is a bulk call.
 const MIN_BULK_REQUEST_BYTES: usize = 4096;
 
@@ -123,8 +123,15 @@ impl Client {
             stream_request::Operation::Read(request) => request.keys.len() > 1 || !request.ranges.is_empty(),
             _ => class == RequestClass::Feed,
         };
+        let has_string_id = match &operation {
+            stream_request::Operation::Commit(CommitRequest { request_id, .. })
+            | stream_request::Operation::Cancel(OutcomeRequest { request_id, .. }) => {
+                matches!(request_id.parse(), Ok(RequestId::Permanent(_)))
+            }
+            _ => false,
+        };
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
-        let request = StreamRequest { tag, operation: Some(operation) }.encode_to_vec();
+        let request = StreamRequest { tag, operation: Some(operation), elapsed_ms: 0 }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
         if request.len() > max_bytes {
             let message = format!("the request has {} bytes, expected at most {max_bytes}", request.len());
@@ -139,7 +146,7 @@ impl Client {
             tag,
             ThrottleKey { database: database.clone(), class },
             request.into(),
-            CallOptions { wait_ms, is_bulk, has_deadline },
+            CallOptions { wait_ms, is_bulk, has_deadline, has_string_id },
             sender,
         )?;
         if was_idle {

@@ -46,6 +46,8 @@ struct Envelope {
     tag: u64,
     #[prost(oneof = "EncodedOperation", tags = "2, 3, 4, 5, 6")]
     operation: Option<EncodedOperation>,
+    #[prost(uint32, tag = "7")]
+    elapsed_ms: u32,
 }
 
 #[derive(prost::Oneof)]
@@ -62,16 +64,16 @@ enum EncodedOperation {
     Changes(Bytes),
 }
 
-/// Decodes and validates one element of a [`RequestBatch`], and returns its tag with the result. The outer
+/// Decodes and validates one element of a [`RequestBatch`], and returns its tag, the result and `elapsed_ms`. The outer
 /// error means that the tag is unreadable, so that no reply is possible.
 pub fn decode_stream_request(
     encoded_request: Bytes,
-) -> Result<(u64, Result<DatabaseOperation, InvalidRequest>), InvalidRequest> {
+) -> Result<(u64, Result<DatabaseOperation, InvalidRequest>, u32), InvalidRequest> {
     let envelope: Envelope = decode_bounded(encoded_request.clone())?;
     let operation = v1::StreamRequest::SCHEMA
         .validate_fields(&encoded_request)
         .and_then(|()| require_field(envelope.operation, "operation"));
-    Ok((envelope.tag, operation.and_then(decode_operation)))
+    Ok((envelope.tag, operation.and_then(decode_operation), envelope.elapsed_ms))
 }
 
 fn decode_operation(operation: EncodedOperation) -> Result<DatabaseOperation, InvalidRequest> {

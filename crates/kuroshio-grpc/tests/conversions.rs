@@ -12,11 +12,11 @@ use prost::Message;
 const VERSIONSTAMP: Versionstamp = Versionstamp { sequence: 1 << 40, term: 3 };
 
 fn encode_request(operation: stream_request::Operation) -> Vec<u8> {
-    v1::StreamRequest { tag: 9, operation: Some(operation) }.encode_to_vec()
+    v1::StreamRequest { tag: 9, operation: Some(operation), elapsed_ms: 0 }.encode_to_vec()
 }
 
 fn send_request(operation: stream_request::Operation) -> Result<Operation, InvalidRequest> {
-    let (tag, request) = decode_stream_request(encode_request(operation).into()).unwrap();
+    let (tag, request, _) = decode_stream_request(encode_request(operation).into()).unwrap();
     let DatabaseOperation { database, operation } = request?;
     assert_eq!((tag, &*database), (9, "game"));
     Ok(operation)
@@ -202,7 +202,7 @@ fn invalid_text_and_unknown_operations_keep_their_tag() {
     // Tag 9, then an empty message in field 15.
     let unknown_operation = vec![0x08, 9, 0x7a, 0];
     for encoded_request in [invalid_text, unknown_operation] {
-        assert!(matches!(decode_stream_request(encoded_request.into()), Ok((9, Err(_)))));
+        assert!(matches!(decode_stream_request(encoded_request.into()), Ok((9, Err(_), _))));
     }
 }
 
@@ -267,7 +267,7 @@ proptest! {
         for (index, byte) in edits {
             *index.get_mut(&mut bytes) = byte;
         }
-        if let Ok((_, Ok(DatabaseOperation { operation, .. }))) = decode_stream_request(bytes.into())
+        if let Ok((_, Ok(DatabaseOperation { operation, .. }), _)) = decode_stream_request(bytes.into())
             && let Operation::Commit { request_id, bundle, .. } = operation.clone()
         {
             prop_assert_eq!(send_commit(v1::CommitRequest::new("game".into(), &request_id, bundle)), Ok(operation));

@@ -91,6 +91,7 @@ export class Call {
   previous: Call | undefined;
   next: Call | undefined;
   readonly #context: CallContext;
+  #firstAttemptMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #failureCount = 0;
   #hasTakenToken = false;
@@ -118,11 +119,16 @@ export class Call {
 
   startAttempt(carrier: Carrier): void {
     this.state = "sent";
-    this.attemptCount++;
+    if (this.attemptCount++ === 0) this.#firstAttemptMs = carrier.startMs;
     // `push` would allocate room for 17 elements.
     this.carriers = this.carriers.length === 0 ? [carrier] : [...this.carriers, carrier];
     const { isSingleAttempt, waitMs = 0 } = this.options;
     this.#setTimer(isSingleAttempt ? Infinity : this.#context.config.attemptTimeoutMs + waitMs);
+  }
+
+  /** Returns the time from the first attempt to that in `carrier`, which keeps a retry out of a later database. */
+  getElapsedMs(carrier: Carrier): number {
+    return Math.min(Math.floor(carrier.startMs - this.#firstAttemptMs), 2 ** 32 - 1);
   }
 
   /** Returns the gateways that have an open attempt or an element in `gatewayFailures`. */

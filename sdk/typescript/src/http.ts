@@ -10,6 +10,7 @@ export interface HttpRequest {
   method: "GET" | "POST" | "PUT" | "DELETE";
   path: string;
   body?: string;
+  headers?: Record<string, string>;
 }
 
 export interface HttpResponse {
@@ -102,7 +103,7 @@ function createBodyHandler(
 
 function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: object): StartExchange {
   const agents: Record<string, NodeAgent> = {};
-  return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
+  return ({ url, isUnresponsive }, { method, path, body, headers: requestHeaders }, handleChunk, handleProgress) => {
     const module = modules[Number(url.startsWith("https:"))]!;
     const agent = (agents[url] ??= new module.Agent({
       keepAlive: true,
@@ -112,7 +113,7 @@ function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: ob
     if (isUnresponsive) for (const socket of Object.values(agent.freeSockets).flat()) socket.destroy();
     let request: NodeRequest | undefined;
     const response = new Promise<HttpResponse>((resolve, reject) => {
-      const options = { method, headers: handleChunk ? batchHeaders : headers, agent };
+      const options = { method, headers: { ...(handleChunk ? batchHeaders : headers), ...requestHeaders }, agent };
       request = module.request(url + path, options, (message) => {
         const response = parseHead(message.statusCode, (name) => message.headers[name], handleChunk !== undefined);
         message.setEncoding("utf8");
@@ -141,13 +142,13 @@ export function createSender(config: ClientConfig): StartExchange {
     ? []
     : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
   if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
-  return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
+  return ({ url, isUnresponsive }, { method, path, body, headers: requestHeaders }, handleChunk, handleProgress) => {
     const controller = new AbortController();
     const sendRequest = async () => {
       const init = {
         ...(!config.fetch && (isUnresponsive ? UNPOOLED_FETCH_OPTIONS : POOLED_FETCH_OPTIONS)),
         method,
-        headers: handleChunk ? batchHeaders : headers,
+        headers: { ...(handleChunk ? batchHeaders : headers), ...requestHeaders },
         body,
         redirect: "manual",
         signal: controller.signal,

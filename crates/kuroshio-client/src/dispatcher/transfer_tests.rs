@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use super::*;
 
-const BULK_OPTIONS: CallOptions = CallOptions { wait_ms: 0, is_bulk: true, has_deadline: true };
+const BULK_OPTIONS: CallOptions =
+    CallOptions { wait_ms: 0, is_bulk: true, has_deadline: true, has_string_id: false };
 
 struct Fixture {
     dispatcher: Dispatcher,

@@ -191,7 +191,7 @@ fn open_exchange(
         let mut requests = request.into_inner();
         while let Ok(Some(batch)) = requests.try_next().await {
             for encoded_request in batch.requests {
-                let (tag, request) = decode_stream_request(encoded_request).unwrap();
+                let (tag, request, _) = decode_stream_request(encoded_request).unwrap();
                 let operation = request.unwrap().operation;
                 let _ = attempts.unbounded_send(Attempt {
                     gateway_index,

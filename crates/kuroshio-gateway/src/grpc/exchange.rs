@@ -72,9 +72,9 @@ pub fn open_exchange(
 /// Decodes a copy, because the keys of a waiting call would otherwise retain its whole message.
 fn decode_request(encoded_request: &[u8]) -> Result<Call, Status> {
     let encoded_bytes = encoded_request.len();
-    let (client_tag, request) =
+    let (client_tag, request, elapsed_ms) =
         decode_stream_request(Bytes::copy_from_slice(encoded_request)).map_err(convert_to_status)?;
-    Ok(Call { client_tag, encoded_bytes, request })
+    Ok(Call { client_tag, encoded_bytes, request, elapsed_ms })
 }
 
 /// Divides a message into batches that an event loop can decode without a pause. A larger request is decoded outside it.

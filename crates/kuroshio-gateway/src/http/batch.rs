@@ -20,7 +20,7 @@ use kuroshio_proto::{
 };
 
 use super::data::{OutcomeRequest, require_request_id};
-use super::extract::parse_body;
+use super::extract::{ElapsedTimes, parse_body};
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
 use crate::service::exchange::{
@@ -28,18 +28,27 @@ use crate::service::exchange::{
 };
 use crate::service::{Reservation, Service, Session, check_escape_bytes, convert_result, reserve_escapes};
 
-const MAX_CALL_COUNT: usize = 1024;
+pub const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const EXPECTED_LINE_BYTES: usize = 256;
 const LINE_FIELDS: &[&str] = &["database", "commit", "cancel", "lookup", "read"];
 
-pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
+pub async fn run_batch(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    elapsed_times: ElapsedTimes,
+    body: Body,
+) -> HttpResult {
     // An invalid batch says nothing about its bundles, which may have committed through another request.
-    let ((calls, writer), mut reservation) =
+    let ((mut calls, writer), mut reservation) =
         parse_body(&service, &session, body, MAX_BATCH_BYTES, parse_batch)
             .await
             .map_err(HttpError::into_unknown)?;
+    calls
+        .iter_mut()
+        .enumerate()
+        .for_each(move |(index, call)| call.elapsed_ms = elapsed_times.get_elapsed_ms(index));
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
     let mut exchange = Exchange::<Call>::new(
@@ -140,7 +149,7 @@ fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidReques
             _ => Vec::new(),
         };
         let encoded_bytes = line.len() + size_of_val(&*ranges) + codec::measure_encoding(&ranges);
-        calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request });
+        calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request, elapsed_ms: 0 });
         unanswered_ranges.push(Some(ranges));
     }
     if calls.is_empty() {

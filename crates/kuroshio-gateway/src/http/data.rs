@@ -9,7 +9,7 @@ use kuroshio_catalog::Access;
 use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
 use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, ReadRequest, RequestId};
 
-use super::extract::{PathParameters, read_json};
+use super::extract::{ElapsedTimes, PathParameters, read_json};
 use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
     reply_within_budget,
@@ -36,17 +36,20 @@ pub async fn commit_bundle(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
+    elapsed_times: ElapsedTimes,
     body: Body,
 ) -> HttpResult {
-    let route = service.resolve_database(&session, &name, Access::Write).await?.route;
+    let database = service.resolve_database(&session, &name, Access::Write).await?;
+    let (route, elapsed_ms) = (database.route, elapsed_times.get_elapsed_ms(0));
     let (CommitRequest { request_id, bundle }, reservation) = read_json(&service, &session, body).await?;
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
     let excess_bytes = measure_bundle_excess(&bundle, get_body_bytes(&reservation));
     let _decoded_charge = service.charge_decoded_commit(&session, route, excess_bytes)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
-    let response =
-        reply_with_outcome(&service, &session, route, Operation::new_commit(request_id, bundle)).await?;
+    let operation = Operation::new_commit(request_id, bundle);
+    service.catalog.require_start_after_deletion(&database, &operation, session.received_us, elapsed_ms)?;
+    let response = reply_with_outcome(&service, &session, route, operation).await?;
     Ok(add_gateway_hint(&service, route, response))
 }
 
@@ -76,13 +79,17 @@ pub async fn cancel_request(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
+    elapsed_times: ElapsedTimes,
     body: Body,
 ) -> HttpResult {
-    let route = service.resolve_database(&session, &name, Access::Write).await?.route;
+    let database = service.resolve_database(&session, &name, Access::Write).await?;
+    let (route, elapsed_ms) = (database.route, elapsed_times.get_elapsed_ms(0));
     let (OutcomeRequest { request_id }, reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
-    reply_with_outcome(&service, &session, route, Operation::Cancel(request_id.parse()?)).await
+    let operation = Operation::Cancel(request_id.parse()?);
+    service.catalog.require_start_after_deletion(&database, &operation, session.received_us, elapsed_ms)?;
+    reply_with_outcome(&service, &session, route, operation).await
 }
 
 pub async fn look_up_request(

@@ -10,6 +10,7 @@ use kuroshio_json::{FromJson, parse_json};
 use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::de::DeserializeOwned;
 
+use super::batch::MAX_CALL_COUNT;
 use super::reply::HttpError;
 use crate::service::{MAX_BODY_BYTES, Reservation, Service, Session};
 
@@ -21,6 +22,33 @@ impl FromRequestParts<Arc<Service>> for Session {
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, HttpError> {
         Ok(service.open_session(&parts.headers, &parts.extensions).await?)
+    }
+}
+
+/// For each call of a request, the time since its first attempt. Omitted elements are 0.
+pub struct ElapsedTimes(Vec<u32>);
+
+impl ElapsedTimes {
+    const HEADER: &str = "kuroshio-elapsed-ms";
+
+    pub fn get_elapsed_ms(&self, call_index: usize) -> u32 {
+        self.0.get(call_index).copied().unwrap_or(0)
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for ElapsedTimes {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let Some(header) = parts.headers.get(Self::HEADER) else { return Ok(Self(Vec::new())) };
+        let elements = header.to_str().unwrap_or_default().splitn(MAX_CALL_COUNT, ',');
+        elements.map(|text| text.trim().parse()).collect::<Result<_, _>>().map(Self).map_err(|_| {
+            let message = format!(
+                "the header {} is malformed, expected one 32-bit unsigned integer per call",
+                Self::HEADER
+            );
+            HttpError::from(InvalidRequest::new(message)).into_unknown()
+        })
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Call {
     pub encoded_bytes: usize,
     /// An invalid request fails alone.
     pub request: Result<DatabaseOperation, InvalidRequest>,
+    /// In a retry, the time since the client's first attempt. Otherwise 0.
+    pub elapsed_ms: u32,
 }
 
 /// A request in the form of one protocol. Decoding one at a time bounds the memory of a batch.
@@ -137,7 +139,8 @@ enum Dispatch {
     Read(Box<(String, ReadRequest)>),
     /// A commit that may retry a write of KV Connect, and then needs a second submission.
     KvCommit(Box<(FencedRoute, Operation)>),
-    Unresolved(Box<DatabaseOperation>),
+    /// With [`Call::elapsed_ms`].
+    Unresolved(Box<DatabaseOperation>, u32),
     Feed(Box<(String, ChangesRequest)>),
 }
 
@@ -156,7 +159,7 @@ impl Dispatch {
             Self::Routed(request) | Self::SmallRead(request) => request.route.database.get_counter(),
             Self::Read(request) => hasher.hash_one(&request.0),
             Self::KvCommit(request) => request.0.route.database.get_counter(),
-            Self::Unresolved(request) => hasher.hash_one(&request.database),
+            Self::Unresolved(request, _) => hasher.hash_one(&request.database),
             Self::Feed(request) => hasher.hash_one(&request.0),
         }
     }
@@ -249,13 +252,13 @@ impl<C: EncodedCall> Exchange<C> {
         let (mut previous_database, mut refusals) = (None, Vec::new());
         self.session.received_us = received_us.unwrap_or(self.session.received_us);
         for encoded_call in calls {
-            let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
+            let Call { client_tag, encoded_bytes, request, elapsed_ms } = encoded_call.decode_call()?;
             self.work_count += encoded_bytes / WORK_UNIT_BYTES;
             let is_write =
                 request.as_ref().is_ok_and(|request| get_required_access(&request.operation) > Access::Read);
             match request
                 .map_err(RequestError::from)
-                .and_then(|request| self.plan_dispatch(request, &mut previous_database))
+                .and_then(|request| self.plan_dispatch(request, elapsed_ms, &mut previous_database))
             {
                 Ok(dispatch) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
@@ -263,7 +266,7 @@ impl<C: EncodedCall> Exchange<C> {
                             ROUTED_OVERHEAD_BYTES,
                             affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
                         ),
-                        Dispatch::Unresolved(_) | Dispatch::Read(_) | Dispatch::KvCommit(_) => {
+                        Dispatch::Unresolved(..) | Dispatch::Read(_) | Dispatch::KvCommit(_) => {
                             (TASK_OVERHEAD_BYTES, None)
                         }
                         // `spawn_feed_request` reserves the rest.
@@ -314,6 +317,7 @@ impl<C: EncodedCall> Exchange<C> {
     fn plan_dispatch(
         &self,
         request: DatabaseOperation,
+        elapsed_ms: u32,
         previous_database: &mut Option<(Arc<DatabaseRecord>, Access, AuthorizedDatabase)>,
     ) -> Result<Dispatch, RequestError> {
         if self.shutdown_signal.is_none() {
@@ -334,6 +338,9 @@ impl<C: EncodedCall> Exchange<C> {
             }
         }
         let record = previous_database.as_ref().map(|(.., authorized)| *authorized);
+        if let Some(record) = &record {
+            catalog.require_start_after_deletion(record, &operation, self.session.received_us, elapsed_ms)?;
+        }
         Ok(match (operation, record) {
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
             (Operation::Read(read), Some(record)) if !can_be_large(&read) => Dispatch::Routed(
@@ -348,7 +355,9 @@ impl<C: EncodedCall> Exchange<C> {
                 Dispatch::KvCommit(Box::new((record.route, operation)))
             }
             (operation, Some(record)) => Dispatch::Routed(ShardRequest::new(record.route, &operation)),
-            (operation, None) => Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation })),
+            (operation, None) => {
+                Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation }), elapsed_ms)
+            }
         })
     }
 
@@ -368,9 +377,9 @@ impl<C: EncodedCall> Exchange<C> {
                         run_kv_commit(&service, &session, &queue, request.0, (tag, request.1), timeout).await;
                     });
                 }
-                Dispatch::Unresolved(request) => {
+                Dispatch::Unresolved(request, elapsed_ms) => {
                     let DatabaseOperation { database, operation } = *request;
-                    unresolved_operations.entry(database).or_default().push((tag, operation));
+                    unresolved_operations.entry(database).or_default().push((tag, operation, elapsed_ms));
                 }
                 Dispatch::Feed(request) => self.spawn_feed_request(tag, request.0, request.1),
             }
@@ -443,24 +452,37 @@ impl<C: EncodedCall> Exchange<C> {
         });
     }
 
-    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>, timeout: Duration) {
+    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation, u32)>, timeout: Duration) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         self.tasks.spawn_task(async move {
-            match service.resolve_database(&session, &name, Access::Read).await {
+            let accesses = operations.iter().map(|(_, operation, _)| get_required_access(operation));
+            match service.resolve_database(&session, &name, accesses.fold(Access::Read, Ord::max)).await {
                 Ok(record) => {
+                    let operations = operations.into_iter().filter_map(|(tag, operation, elapsed_ms)| {
+                        (service.catalog)
+                            .require_start_after_deletion(
+                                &record,
+                                &operation,
+                                session.received_us,
+                                elapsed_ms,
+                            )
+                            .map_err(|error| deliver_error(&*queue, [tag].into_iter(), error.into()))
+                            .ok()?;
+                        Some((tag, operation))
+                    });
                     let build_submission = |(tag, operation)| Submission {
                         tag,
                         request: ShardRequest::new(record.route, &operation),
                     };
                     let (kv_commits, operations): (Vec<_>, Vec<_>) =
-                        operations.into_iter().partition(|(_, operation)| has_request_id_check(operation));
+                        operations.partition(|(_, operation)| has_request_id_check(operation));
                     let submissions = operations.into_iter().map(build_submission).collect();
                     service.submit_requests(&session, submissions, timeout, queue.clone());
                     let run_commit =
                         |commit| run_kv_commit(&service, &session, &queue, record.route, commit, timeout);
                     join_all(kv_commits.into_iter().map(run_commit)).await;
                 }
-                Err(error) => deliver_error(&*queue, operations.iter().map(|(tag, _)| *tag), error),
+                Err(error) => deliver_error(&*queue, operations.iter().map(|(tag, ..)| *tag), error),
             }
         });
     }

@@ -56,8 +56,9 @@ impl RawStream {
     }
 
     pub fn try_send_batch(&self, operations: impl IntoIterator<Item = Operation>) -> bool {
-        let encode_request =
-            |(tag, operation)| v1::StreamRequest { tag, operation: Some(operation) }.encode_to_vec().into();
+        let encode_request = |(tag, operation)| {
+            v1::StreamRequest { tag, operation: Some(operation), elapsed_ms: 0 }.encode_to_vec().into()
+        };
         self.batches
             .unbounded_send(RequestBatch {
                 requests: (0..).zip(operations).map(encode_request).collect(),

@@ -12,6 +12,7 @@ mod incarnations;
 mod incomplete_heads;
 mod kv_connect;
 mod kv_retries;
+mod late_retries;
 mod local_cluster;
 mod lost_changes;
 mod memory;

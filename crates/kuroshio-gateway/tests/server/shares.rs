@@ -58,8 +58,11 @@ async fn declared_bodies_stay_within_the_share_and_release_it() {
 async fn unread_refusals_of_exchanges_exclude_no_other_token() {
     let (gateway, memory) = start_gateway().await;
     let token = gateway.create_token("other", "read").await;
-    let request =
-        v1::StreamRequest { tag: 1, operation: Some(v1::stream_request::Operation::Lookup(build_lookup())) };
+    let request = v1::StreamRequest {
+        tag: 1,
+        operation: Some(v1::stream_request::Operation::Lookup(build_lookup())),
+        elapsed_ms: 0,
+    };
     let batch = RequestBatch { requests: vec![request.encode_to_vec().into(); 16_384], timeout_ms: None };
     let message = add_grpc_prefix(&batch.encode_to_vec());
     let (client, mut streams) = (Http2Client::connect(&gateway, 1000).await, Vec::new());
@@ -193,8 +196,11 @@ async fn idle_streams_of_several_tokens_exclude_no_commit() {
     let set = Mutation::Set { key: key!["a"], value: Value::Bytes(vec![0; 60_000].into()), expiry: None };
     let bundle = Bundle { checks: vec![], mutations: vec![set; 15] };
     let commit = v1::CommitRequest::new("game".into(), &"large".parse().unwrap(), bundle);
-    let request =
-        v1::StreamRequest { tag: 1, operation: Some(v1::stream_request::Operation::Commit(commit)) };
+    let request = v1::StreamRequest {
+        tag: 1,
+        operation: Some(v1::stream_request::Operation::Commit(commit)),
+        elapsed_ms: 0,
+    };
     let batch = RequestBatch { requests: vec![request.encode_to_vec().into()], timeout_ms: None };
     let (response, _) =
         client.send_post(EXCHANGE_PATH, &tokens[0], add_grpc_prefix(&batch.encode_to_vec()), true).await;

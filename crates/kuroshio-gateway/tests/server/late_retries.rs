@@ -1,0 +1,99 @@
+//! Retries that a client sends after their database was deleted and created again.
+
+use std::time::Duration;
+
+use kuroshio_catalog::{DatabaseDefinition, Grant};
+use kuroshio_client::{BundleBuilder, Client, ClientConfig, CommitOutcome, key};
+use kuroshio_proto::UnknownReason;
+use kuroshio_routing::ClusterClient;
+use reqwest::Method;
+use serde_json::{Value as Json, json};
+
+use crate::harness::*;
+use crate::successors::{create_other_node, recreate_through_other_node};
+
+fn has_lease(TestGateway { catalog, .. }: &TestGateway) -> bool {
+    let record = catalog.get_cached_database("game").unwrap();
+    catalog.has_read_lease(&catalog.authorize_database(&Grant::ClusterAdmin, &record).unwrap())
+}
+
+async fn start_with_lease() -> TestGateway {
+    let gateway = TestGateway::start().await;
+    wait_until("the node has a lease", async || has_lease(&gateway)).await;
+    gateway
+}
+
+/// Returns the status code of a commit on the batch route.
+async fn send_batched_commit(gateway: &TestGateway, elapsed_ms: u32) -> Json {
+    let call = json!({"database": "game", "commit": {"request_id": "reward/1", "mutations": []}});
+    let request = gateway.build_request(Method::POST, "/v1/batch").header("kuroshio-elapsed-ms", elapsed_ms);
+    fetch_json(request.json(&call)).await.1["status_code"].clone()
+}
+
+#[tokio::test]
+async fn retry_of_the_sdk_does_not_execute_in_the_successor() {
+    let gateway = start_with_lease().await;
+    let config = ClientConfig::new([format!("http://{}", gateway.address)], ADMIN_TOKEN);
+    let client = Client::connect(ClientConfig { attempt_timeout: WAIT_TIMEOUT, ..config }).await.unwrap();
+    let database = client.get_database("game");
+    let commit_increment = || {
+        database
+            .commit_with_id("reward/1".parse().unwrap(), BundleBuilder::new().add_to_counter(key!["gold"], 1))
+    };
+    gateway.cluster.state.lock().commit_failures = vec![UnknownReason::Unavailable];
+    gateway.cluster.set_paused(true);
+    let recreate_database = async {
+        wait_until("the first attempt has committed", async || gateway.cluster.count_held_results() > 0)
+            .await;
+        let deliver_results = gateway.cluster.detach_held_results();
+        // On a busy machine, the retry's transit time can exceed the gateway's margin.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        gateway.recreate_database().await;
+        deliver_results();
+    };
+    let (outcome, ()) = tokio::join!(commit_increment(), recreate_database);
+    assert!(
+        matches!(&outcome, CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::Conflict),
+        "outcome is {outcome:?}"
+    );
+    assert_eq!(database.get_entry(key!["gold"]).await, Ok(None));
+
+    gateway.cluster.state.lock().commit_failures = vec![UnknownReason::Unavailable];
+    assert!(matches!(commit_increment().await, CommitOutcome::Committed(_)));
+}
+
+#[tokio::test]
+async fn node_that_learns_of_a_deletion_without_a_lease_accepts_retries() {
+    let gateway = start_with_lease().await;
+    gateway.replication.abort();
+    recreate_through_other_node(&gateway).await;
+    gateway.cluster.state.lock().is_catalog_unavailable = true;
+    wait_until("the lease has expired", async || !has_lease(&gateway)).await;
+    let status_code = wait_until("the answer is final", async || {
+        Some(send_batched_commit(&gateway, 60_000).await).filter(|status_code| status_code != 503)
+    });
+    assert_eq!(status_code.await, 200);
+}
+
+#[tokio::test]
+async fn batch_is_fenced_although_the_node_has_yet_to_learn_of_the_successor() {
+    for (is_retry, expected_status_code) in [(false, 503), (true, 409)] {
+        let gateway = start_with_lease().await;
+        gateway.cluster.set_clock_frozen(true);
+        gateway.catalog.delete_database("game", None).await.unwrap();
+        gateway.replication.abort();
+        create_other_node(&gateway)
+            .create_databases(vec![DatabaseDefinition::new("game", "home")])
+            .await
+            .unwrap();
+        let (start_us, mut elapsed_ms) = (gateway.cluster.read_clock().monotonic_us, 0);
+        if is_retry {
+            gateway.cluster.set_clock_frozen(false);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            gateway.cluster.set_clock_frozen(true);
+            let transit_ms = 400;
+            elapsed_ms = ((gateway.cluster.read_clock().monotonic_us - start_us) / 1000) as u32 - transit_ms;
+        }
+        assert_eq!(send_batched_commit(&gateway, elapsed_ms).await, expected_status_code);
+    }
+}
