@@ -351,6 +351,7 @@ impl Replica {
             self.context.metrics.quorum_recovery_count += 1;
         }
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
+        self.skip_lost_terms(&round);
         if self.context.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
             self.context.raft.vote = self.context.raft.id;

@@ -102,6 +102,13 @@ impl Scenario {
         assert_eq!(reply.0, 200, "{name}: {reply:?}");
     }
 
+    /// Writes `value` to `game`, and returns the term in its versionstamp.
+    async fn fetch_write_term(&self, value: &str) -> u16 {
+        self.write_value("game", value).await;
+        let (_, reply) = self.call_api("POST", "databases/game/read", Some(json!({"keys": [["key"]]}))).await;
+        u16::from_str_radix(&reply["entries"][0]["versionstamp"].as_str().unwrap()[16..], 16).unwrap()
+    }
+
     /// Returns the value, which may be null, or the status code of the error.
     async fn read_value(&self, name: &str) -> Json {
         match self.call_api("POST", &format!("databases/{name}/read"), Some(json!({"keys": [["key"]]}))).await
@@ -296,4 +303,57 @@ async fn id_of_a_node_that_the_catalog_has_lost_is_not_issued_again() {
     // Any command replaces the topology in the directory.
     run_cluster_command(&scenario, &format!("resume {}", scenario.gateway));
     assert_ne!(register_node(&scenario, "new").await, lost_id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_without_watermarks_skips_the_terms_of_lost_versionstamps() {
+    let mut scenario = Scenario::start(1, 0).await;
+    scenario.create_database("game", 0);
+    scenario.save_images().await;
+    // The lost history has more elections than a resumption takes.
+    for _ in 0..2 {
+        scenario.restart_old_nodes(|_, _| {}).await;
+        scenario.cluster.wait_until_ready().await;
+    }
+    let lost_term = scenario.fetch_write_term("lost").await;
+    scenario.resume_from_images().await;
+    let term = scenario.fetch_write_term("new").await;
+    assert!(term > lost_term, "term is {term}, expected more than {lost_term}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lagging_survivor_skips_the_terms_of_lost_versionstamps() {
+    let mut scenario = Scenario::start(1, 0).await;
+    scenario.create_database("game", 0);
+    scenario.gateway = scenario.old_nodes.pop().unwrap();
+    scenario.cluster.kill_node(&scenario.gateway).await;
+    wait_until("the other nodes are the only voters", async || {
+        let statuses =
+            join_all(scenario.old_nodes.iter().map(|node| scenario.cluster.read_status(node))).await;
+        let mut replicas = statuses.iter().flat_map(|status| &status.replicas);
+        replicas.all(|replica| replica.voters.len() == 2 && replica.commit_index == replica.last_entry.1)
+    })
+    .await;
+    let mut lost_term = 0;
+    for index in 0..4 {
+        scenario.restart_old_nodes(|_, _| {}).await;
+        for node in &scenario.old_nodes {
+            wait_until("the node is ready", async || scenario.cluster.is_node_ready(node).await).await;
+        }
+        std::mem::swap(&mut scenario.gateway, &mut scenario.old_nodes[0]);
+        lost_term = scenario.fetch_write_term(&format!("lost-{index}")).await;
+        std::mem::swap(&mut scenario.gateway, &mut scenario.old_nodes[0]);
+    }
+    join_all(scenario.old_nodes.iter().map(|node| scenario.cluster.kill_node(node))).await;
+    scenario.cluster.restart_node(&scenario.gateway);
+    let command_line = format!("force-recovery --accept-data-loss --absent {}", scenario.old_nodes.join(","));
+    wait_until("the survivor is ready", async || {
+        scenario.run_command(&command_line);
+        scenario.cluster.is_node_ready(&scenario.gateway).await
+    })
+    .await;
+    // The survivor may lack the creation too.
+    scenario.create_database("game", 0);
+    let term = scenario.fetch_write_term("new").await;
+    assert!(term > lost_term, "term is {term}, expected more than {lost_term}");
 }

@@ -8,11 +8,18 @@
 //! | May continue as a minority, because the operator accepts the loss of commits | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
+use std::ops::Range;
+
 use kuroshio_proto::NodeId;
+use rand::Rng;
 
 use super::Round;
 use crate::entry_log::EntryPosition;
 use crate::{CatalogView, Placement, Replica, Watermark};
+
+/// More than the elections of a lost history, and far less than the 2^16 terms that versionstamps distinguish. The number
+/// is random, because the same disks may be resumed twice.
+const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
 /// It outlives the replica's ids.
 #[derive(Default)]
@@ -21,6 +28,8 @@ pub(in crate::replica) struct RollbackGuard {
     committed_position: EntryPosition,
     /// The position up to which the operator has accepted the loss of commits.
     waived_position: EntryPosition,
+    /// Whether the replica started with a log but without a watermark, and has not completed a round since.
+    lacks_watermark: bool,
     /// The newest record that the host or an answer has reported.
     pub placement: Placement,
     awaited_catalog_nodes: Vec<NodeId>,
@@ -32,6 +41,8 @@ impl Replica {
     /// Its membership is not adopted: that could retire the id on an old disk, which the operator may want to resume.
     pub fn restore_watermark(&mut self, watermark: &Watermark) {
         self.record_committed_position(watermark.position);
+        self.rollback_guard.lacks_watermark =
+            watermark.position.index == 0 && self.context.get_last_position().index > 0;
     }
 
     /// Raises `watermark` to what this replica knows, and returns whether it has changed.
@@ -57,6 +68,15 @@ impl Replica {
         self.rollback_guard.waived_position = position;
         // The entries of the next term then exceed the watermarks of all nodes.
         self.adopt_term(position.term);
+    }
+
+    /// Skips the terms that a lost history may have used. The shard issues the lost sequence numbers again, and a check of
+    /// a lost versionstamp must not pass for another write.
+    pub(super) fn skip_lost_terms(&mut self, round: &Round) {
+        if std::mem::take(&mut self.rollback_guard.lacks_watermark) || round.accepts_data_loss {
+            let term = self.context.raft.term + self.random.random_range(SKIPPED_TERM_COUNTS);
+            self.adopt_term(term);
+        }
     }
 
     pub(super) fn require_missing_commits(&mut self) {
