@@ -204,7 +204,13 @@ impl FeedReader {
         if source.feed_trimmed_time_ms.is_none_or(|time_ms| time_ms == point.time_ms) {
             return Ok(true);
         }
-        self.fetch_events(point.sequence, 1).await.map(|_| false)
+        // Only the leader's refusal tells which event has that time. A follower may still have later ones.
+        match self.fetch_events(point.sequence - 1, 1).await {
+            Err(RequestError::Unknown(cause)) if cause.oldest_sequence == Some(point.sequence + 1) => {
+                Ok(false)
+            }
+            result => Ok(result?.first().map(Point::from) == Some(point)),
+        }
     }
 
     /// Queues the events up to the source's latest sequence number. It goes on to the end of a millisecond, so that

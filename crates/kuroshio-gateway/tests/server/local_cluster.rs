@@ -34,6 +34,8 @@ pub struct ClusterState {
     pub is_catalog_unavailable: bool,
     /// The same for tenant databases.
     pub are_tenants_unavailable: bool,
+    /// An event that a lagging follower still serves.
+    pub follower_event: Option<FeedEvent>,
     pipelines: BTreeMap<ShardId, (Pipeline, Applier, Arc<MemoryStore>)>,
     waiters: HashMap<u64, Waiter>,
     next_token: u64,
@@ -159,6 +161,16 @@ impl ClusterClient for LocalCluster {
         for Submission { tag, request } in submissions {
             let Route { shard, database } = request.route;
             let operation: Operation = codec::decode(&request.operation).unwrap();
+            if let (Operation::Changes(changes), Some(event)) = (&operation, &state.follower_event)
+                && !database.is_system()
+                && changes.after == Some(event.versionstamp.sequence - 1)
+            {
+                let page =
+                    ChangesResponse { events: vec![event.clone()], next_after: event.versionstamp.sequence };
+                let result = codec::encode(&OperationResult::Ok(Response::Changes(page)));
+                sink.deliver_results(vec![Delivery::new(tag, result)]);
+                continue;
+            }
             let mut failure = None;
             if !database.is_system() {
                 state.operations.push(operation.clone());

@@ -1,5 +1,6 @@
 //! The gateway on a real socket, in front of unreplicated in-memory shards whose requests the tests observe.
 
+mod backup;
 mod batch;
 mod connection;
 mod creation_limits;
