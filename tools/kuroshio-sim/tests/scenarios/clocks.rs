@@ -198,3 +198,25 @@ fn clocks_that_are_fast_more_than_a_second_apart_expire_nothing_on_an_idle_shard
         scenario.finish();
     }
 }
+
+/// A commit time that advanced during either step back of the clocks would pass the deadline early.
+#[test]
+fn step_back_of_all_clocks_expires_no_key_early() {
+    for (lead_ms, lag_ms) in [(30_000, 0), (0, 30_000)] {
+        let mut scenario = Scenario::start(|_| {});
+        let commit_with_offset = |scenario: &mut Scenario, offset_ms| {
+            [A, B, C].into_iter().for_each(|node| scenario.simulation.set_clock_offset(node, offset_ms));
+            scenario.simulation.run_for(3 * SECOND);
+            scenario.commit_mutations(Vec::new());
+        };
+        commit_with_offset(&mut scenario, 0);
+        commit_with_offset(&mut scenario, -lag_ms);
+        set_expiring_gold(&mut scenario);
+        commit_with_offset(&mut scenario, lead_ms);
+        commit_with_offset(&mut scenario, 0);
+        scenario.simulation.run_for(48 * SECOND);
+        assert_eq!(scenario.read_gold(), 7, "lead_ms is {lead_ms}");
+        scenario.simulation.run_for(7 * SECOND);
+        assert_eq!(scenario.read_gold(), 0, "lead_ms is {lead_ms}");
+    }
+}
