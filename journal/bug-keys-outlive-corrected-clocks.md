@@ -1,14 +1,23 @@
 # After a commit while a majority's clocks were ahead, nothing in that database expires until real time catches up
 
-**Open.** Found by model-run tests. It remains after the fix named below. `tests/known-issues/keys-outlive-corrected-clocks.py` shows it.
+**Open.** Found by model-run tests. `tests/known-issues/keys-outlive-corrected-clocks.py` shows it.
 
 - **Cause:** commit times never decrease, and deadlines count from them.
-- [The refusal of new ids](bug-corrected-clocks-refuse-commits.md) is fixed, unless the fault outlasted `request_retention_ms`. The rest needs a change of the format.
+- [The refusal of new ids](bug-corrected-clocks-refuse-commits.md) is fixed, unless the fault outlasted `request_retention_ms`.
+- `status` names such a database, and fails (`status_names_a_database_whose_commit_time_is_ahead_of_the_clocks`).
 
-No design was found that keeps the other promises. These were only reasoned about:
+## Attempts
 
-| Option | Why not |
+Two prototypes kept the time of the correction in the leader's memory. Both passed the script, and both failed
+`step_back_of_all_clocks_expires_no_key_early`, which the present code passes. Its key has a TTL of 60 s, and is read after 54 s.
+
+| Option | Result |
 |---|---|
-| Lower the commit time | Commit times would decrease, and a key that was absent but not yet removed would reappear |
-| Count new TTLs from the real time | The deadline is then before the commit time, so the key is absent at once |
-| Advance the commit time with a stored offset | It stays ahead for ever, and passes absolute deadlines, such as those of Deno's `expireIn`, early by that offset |
+| Advance the commit time at the real rate, with an offset | Built. A key from before a lead of 30 s was gone. The commit time also stays ahead for ever |
+| Advance it at 1/100 of the real rate until the clocks reach it, and scale new deadlines likewise | Built. A key that was written while all clocks were 30 s *behind* was gone |
+| Count new TTLs from the real time, with a second time for expiry | Not built. It has the second failure, and keys would be present at commit times after their deadlines |
+| Lower the commit time | Not built. A key that was absent but not yet removed would reappear |
+
+The failures have two causes. A shard cannot tell the correction of fast clocks from the start of slow ones. And a deadline just after the
+commit time may belong to an old key with a long TTL, so no commit time may pass it before the real time does. Trimming by elapsed time would
+likewise need each record's real age, which is not stored. A late expiry loses no data, so it was kept.

@@ -26,7 +26,7 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 
 - A database id takes 9 bytes in messages and entries, instead of 3. A commit to the catalog has two more mutations.
 - A new leader describes each of its databases once, at 1,000 per second.
-- A move, a creation after a deletion, and a creation that changes nothing each take one more round trip to a shard. The last two wait at most 2 s for each silent shard.
+- A move, a creation after a deletion, and a creation that changes nothing each take one more round trip to a shard. The last waits at most 2 s for each silent shard.
 - A pass of a backup that finds events sends two more requests.
 
 ## What remains
@@ -34,11 +34,10 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 | Holder or identifier | State |
 |---|---|
 | Token ids and secrets | Random. A lost revocation is lost, and must be repeated |
-| Node, region and shard ids | Kept by the node that finds the mismatch. They can repeat if no node with those records runs within the catalog's feed retention |
-| Sequence numbers and versionstamps of a tenant | They repeat. Clients' cursors and versionstamps, and a gateway's shared feed pages, are not invalidated |
+| Node, region and shard ids | Kept by the node that finds the mismatch. Region and shard ids can repeat if no node with those records runs within the catalog's feed retention. [Node ids](bug-resumed-catalog-reuses-node-id.md) repeat only if the cluster directory is old too |
+| Sequence numbers of a tenant | They repeat. Clients' feed positions, and a gateway's shared feed pages, are not invalidated. [Versionstamps](bug-resumed-shard-repeats-versionstamps.md) repeat only after a start on images of whole machines |
 | A node that has not compared its copy yet | It uses lost routes for about a second, or while it is cut off, so a commit can reach the unused copy of a lost move |
 | A lost record that a node knew only from a strong read, stored, and loaded after a restart | It stays until the next snapshot, if no other node finds a mismatch |
 | Disks from the middle of a move that later finished | The source serves gateways that have the old route |
 | A target that resumes from between a departure and a return | Both shards forward to each other, and the database is unavailable |
 | Unused copies, and databases whose first creation the catalog lost | They keep their disk space |
-| A missing database | It is logged, and `status` stays healthy |
