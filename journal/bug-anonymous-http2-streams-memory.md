@@ -13,7 +13,7 @@ known token share 4 MiB. One small request per connection needs no reservation, 
 | Memory in `h2` | Bound |
 |---|---|
 | Streams that it decodes before it returns the first | `frame_limiter.rs` ends its input after each header block |
-| Its tables, which never shrink | `stream_table.rs` keeps their peak reserved, and closes an idle connection while the budget is scarce |
+| Its tables, which never shrink | `stream_table.rs` keeps their peak reserved, and [retires](bug-past-bursts-fill-request-share.md) a connection whose unused part exceeds a limit |
 | Frames for a socket that accepts nothing | They count toward those tables. Reading stops when they do not fit |
 | Unread bodies and trailers | `request_body.rs` moves bodies to a reserved buffer, and discards trailers |
 

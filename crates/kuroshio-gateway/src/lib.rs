@@ -164,7 +164,7 @@ pub async fn serve_clients(
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     // This converts the handlers to routes once, instead of once per request.
     let router = http::add_error_fallbacks(router).with_state(());
-    let handler = Arc::new(connection::RequestHandler::new(router, service.clone()));
+    let handler = Arc::new(connection::RequestHandler::new(router, service.clone(), &limits.memory));
     let server = connection::serve_connections(listener, handler, tls, &service.shutdown, &limits);
     let signal_shutdown = async {
         shutdown.await;

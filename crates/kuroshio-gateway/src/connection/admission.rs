@@ -11,16 +11,18 @@ use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use kuroshio_budget::Reservation;
+use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_proto::Unknown;
 use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
 use super::refusal_pacer::{RefusalPacer, is_refusal};
-use crate::HttpError;
+use crate::grpc::EXCHANGE_PATH;
+use crate::http::accepts_event_stream;
 use crate::kv_connect::KvError;
 use crate::service::Service;
 use crate::service::exchange::describe_discarded_result;
+use crate::{GatewayMemory, HttpError};
 
 /// The task of a request, the future of its handler and a reply of up to `MAX_UNRESERVED_REPLY_BYTES`.
 const REQUEST_BYTES: usize = 4096;
@@ -32,6 +34,8 @@ const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
 pub const MAX_UNRESERVED_REPLY_BYTES: usize = 2048;
 /// New feed requests leave one part in this many of their budget to the input and the replies of admitted ones.
 const HEADROOM_DIVISOR: usize = 10;
+/// Unused stream tables may keep one part in this many of the budget of open requests.
+const UNUSED_TABLE_DIVISOR: usize = 4;
 
 /// The extension of a response whose body holds a reservation already.
 #[derive(Clone)]
@@ -40,6 +44,8 @@ pub struct ReservedReply;
 pub struct RequestHandler {
     router: Router,
     pub service: Arc<Service>,
+    /// Limits the part of the other budgets that the unused tables of HTTP/2 connections hold.
+    pub(super) unused_stream_tables: Arc<ByteBudget>,
     pub(super) refusal_pacer: RefusalPacer,
 }
 
@@ -85,9 +91,19 @@ pub(super) fn is_feed_route(path: &str) -> bool {
     }
 }
 
+/// Returns whether the request of `head` can stay open indefinitely, even if its connection is retired.
+pub(super) fn is_permanent_stream(head: &Parts) -> bool {
+    match head.uri.path() {
+        EXCHANGE_PATH | "/kuroshio.v1.Kuroshio/WatchChanges" => true,
+        path => path.ends_with("/changes") && accepts_event_stream(&head.headers),
+    }
+}
+
 impl RequestHandler {
-    pub fn new(router: Router, service: Arc<Service>) -> Self {
-        Self { router, service, refusal_pacer: RefusalPacer::default() }
+    pub fn new(router: Router, service: Arc<Service>, memory: &GatewayMemory) -> Self {
+        let max_bytes = memory.open_requests.get_max_bytes() / UNUSED_TABLE_DIVISOR;
+        let unused_stream_tables = ByteBudget::new("the unused stream tables", max_bytes);
+        Self { router, service, unused_stream_tables, refusal_pacer: RefusalPacer::default() }
     }
 
     /// Returns the reservation to hold until the response to `head` ends.

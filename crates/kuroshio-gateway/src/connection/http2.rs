@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::admission::{Protocol, is_feed_route};
+use super::admission::{Protocol, is_feed_route, is_permanent_stream};
 use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
@@ -62,7 +62,11 @@ pub async fn serve_http2(
     let window = SendWindow::new();
     let writer = tracker.observe_writer(writer, window.clone());
     let counters = Mutex::default();
-    let mut table = StreamTable::new(handler.service.identify_sender(&HeaderMap::new(), false));
+    let mut table = StreamTable::new(
+        handler.service.identify_sender(&HeaderMap::new(), false),
+        handler.unused_stream_tables.create_reservation(None),
+        window.get_retirement_token(),
+    );
     let (reader, writer) =
         tokio::io::split(FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window));
     let handshake = h2::server::Builder::new()
@@ -134,7 +138,7 @@ fn poll_stream(
             return result.map_err(io::Error::other);
         }
         if permitted_frame_count > 0 {
-            if connection.has_streams() || !table.begin_release() {
+            if table.poll_retirement(connection.has_streams(), context).is_pending() {
                 return Poll::Pending;
             }
             connection.graceful_shutdown();
@@ -152,9 +156,9 @@ fn start_stream(
     let (mut head, stream) = request.into_parts();
     // gRPC libraries disable Nagle's algorithm.
     needs_quick_ack.store(!matches!(Protocol::from_head(&head), Protocol::Grpc), Ordering::Relaxed);
-    let admission = handler
-        .admit_request(&head, table.count_open_streams() == 0)
-        .and_then(|reservation| Ok((table.add_stream(&reservation)?, reservation)));
+    let admission = handler.admit_request(&head, table.count_open_streams() == 0).and_then(|reservation| {
+        Ok((table.add_stream(&reservation, is_permanent_stream(&head))?, reservation))
+    });
     let (table_entry, reservation) = match admission {
         Ok(admission) => admission,
         Err(refusal) => {
@@ -315,7 +319,8 @@ mod tests {
         let window = SendWindow::new();
         let socket = FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window);
         let mut connection = h2::server::handshake(socket).await.unwrap();
-        let mut table = StreamTable::new(ByteBudget::new("tests", 100 << 10).create_reservation(None));
+        let share = ByteBudget::new("tests", 100 << 10).create_reservation(None);
+        let mut table = StreamTable::new(share.create_sibling(), share, CancellationToken::new());
         let mut refuse_stream = async || {
             let accepted = poll_fn(|context| poll_stream(&mut connection, &counters, &mut table, context));
             tokio::task::unconstrained(accepted).await.unwrap().unwrap().1.send_reset(Reason::REFUSED_STREAM);

@@ -1,17 +1,23 @@
 //! The memory of the tables in which `h2` keeps the streams and the queued frames of one connection. They never
-//! shrink, so their peak size stays reserved until the connection closes.
+//! shrink, so their peak size stays reserved until the connection closes. Once the unused parts of all tables exceed their
+//! limit, a connection is retired. That must be rare: its watches pause, and Node.js fails a request that it is just starting.
 //!
 //! A stream that is reset while it waits for the connection's window stays in a FIFO queue of `h2`. If its handles are
 //! gone when `h2` dequeues it, its entry is never freed. So the table keeps a handle until the stream has left the queue.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::SendStream;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::Unknown;
 use parking_lot::Mutex;
+use tokio::time::{Sleep, sleep};
+use tokio_util::sync::CancellationToken;
 
 /// The state of one stream, and its slots in the frame queues.
 const ENTRY_BYTES: usize = 1024;
@@ -20,8 +26,12 @@ const BLOCK_ENTRY_COUNT: usize = 16;
 /// The frames that are read while the client accepts no output. A full connection window of DATA fits, because some
 /// clients read only between their writes.
 const MAX_BACKLOG_FRAME_COUNT: usize = 2048;
-/// An idle connection keeps its blocks while less than one part in this many of their budget is reserved.
-const RETENTION_DIVISOR: usize = 4;
+/// The interval between two measurements of the unused blocks.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The consecutive checks above the limit after which a connection without new requests is retired.
+const IDLE_CHECK_COUNT: usize = 5;
+/// The same for any other connection.
+const BUSY_CHECK_COUNT: usize = 15;
 
 /// The streams that were reset while they waited for the client's window.
 #[derive(Default)]
@@ -48,7 +58,17 @@ pub struct StreamTable {
     blocks: Vec<Reservation>,
     /// An empty reservation of the sender of the latest request, to whom further blocks count.
     pub latest_share: Reservation,
-    is_released: bool,
+    /// Counts the unused blocks toward the limit of the node.
+    unused_blocks: Reservation,
+    retirement: CancellationToken,
+    /// Has a clone for each stream that a retirement would not end.
+    permanent_streams: Arc<()>,
+    check_timer: Option<Pin<Box<Sleep>>>,
+    /// The highest entry count at the arrival of a request since the latest check.
+    peak_entry_count: usize,
+    /// The consecutive checks without a request, and those above the limit.
+    idle_check_count: usize,
+    excess_check_count: usize,
 }
 
 /// One open stream.
@@ -58,6 +78,7 @@ pub struct TableEntry {
     is_waiting: bool,
     /// The total count of abandoned streams at the stream's first request for capacity. They precede it in the queue.
     predecessor_count: Option<usize>,
+    _permanent_stream: Option<Arc<()>>,
 }
 
 impl TableEntry {
@@ -95,12 +116,22 @@ impl TableEntry {
 }
 
 impl StreamTable {
-    pub fn new(anonymous_share: Reservation) -> Self {
+    pub fn new(
+        anonymous_share: Reservation,
+        unused_blocks: Reservation,
+        retirement: CancellationToken,
+    ) -> Self {
         Self {
             abandoned: Arc::default(),
             blocks: Vec::new(),
             latest_share: anonymous_share,
-            is_released: false,
+            unused_blocks,
+            retirement,
+            permanent_streams: Arc::default(),
+            check_timer: None,
+            peak_entry_count: 0,
+            idle_check_count: 0,
+            excess_check_count: 0,
         }
     }
 
@@ -113,10 +144,17 @@ impl StreamTable {
     }
 
     /// Adds a stream of the holder of `reservation`. It is open until the result is dropped.
-    pub fn add_stream(&mut self, reservation: &Reservation) -> Result<TableEntry, Unknown> {
+    pub fn add_stream(
+        &mut self,
+        reservation: &Reservation,
+        is_permanent: bool,
+    ) -> Result<TableEntry, Unknown> {
         self.latest_share = reservation.create_sibling();
         self.reserve_entries(1)?;
-        Ok(self.create_entry())
+        Ok(TableEntry {
+            _permanent_stream: is_permanent.then(|| self.permanent_streams.clone()),
+            ..self.create_entry()
+        })
     }
 
     /// Adds a stream for a refusal, unless an abandoned stream can still be queued for the client's window.
@@ -125,7 +163,12 @@ impl StreamTable {
     }
 
     fn create_entry(&self) -> TableEntry {
-        TableEntry { abandoned: self.abandoned.clone(), is_waiting: false, predecessor_count: None }
+        TableEntry {
+            abandoned: self.abandoned.clone(),
+            is_waiting: false,
+            predecessor_count: None,
+            _permanent_stream: None,
+        }
     }
 
     /// Returns whether further frames may be read after `frame_count` whose answers could not be written.
@@ -133,18 +176,51 @@ impl StreamTable {
         frame_count < MAX_BACKLOG_FRAME_COUNT && self.reserve_entries(frame_count).is_ok()
     }
 
-    /// Returns `true`, at most once, if the idle connection should close to free its tables.
-    pub fn begin_release(&mut self) -> bool {
-        let is_scarce = |block: &Reservation| {
-            block.get_budget().get_reserved_bytes() > block.get_budget().get_max_bytes() / RETENTION_DIVISOR
-        };
-        (self.blocks.iter().skip(1).next_back().is_some_and(is_scarce)
-            || self.count_abandoned_streams() >= BLOCK_ENTRY_COUNT)
-            && !std::mem::replace(&mut self.is_released, true)
+    /// Ends the watches and is ready, at most once, if the connection should close to free its tables.
+    pub fn poll_retirement(&mut self, has_streams: bool, context: &mut Context<'_>) -> Poll<()> {
+        if has_streams || self.count_abandoned_streams() < BLOCK_ENTRY_COUNT {
+            ready!(self.poll_excess(context));
+        }
+        if self.retirement.is_cancelled() {
+            return Poll::Pending;
+        }
+        self.retirement.cancel();
+        Poll::Ready(())
+    }
+
+    fn poll_excess(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while self.blocks.len() > 1 {
+            ready!(
+                self.check_timer
+                    .get_or_insert_with(|| Box::pin(sleep(CHECK_INTERVAL)))
+                    .as_mut()
+                    .poll(context)
+            );
+            self.check_timer = None;
+            if self.check_unused_blocks() && Arc::strong_count(&self.permanent_streams) == 1 {
+                return Poll::Ready(());
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Returns whether most blocks have been unused, and above the limit, for long enough.
+    fn check_unused_blocks(&mut self) -> bool {
+        let peak_count = std::mem::take(&mut self.peak_entry_count);
+        let used_count = peak_count.max(self.count_open_streams()) / BLOCK_ENTRY_COUNT;
+        let unused_count = self.blocks.len().saturating_sub(used_count);
+        self.unused_blocks.take_all();
+        let is_excess = unused_count > used_count
+            && self.unused_blocks.add_bytes(unused_count * BLOCK_ENTRY_COUNT * ENTRY_BYTES).is_err();
+        self.idle_check_count = if peak_count == 0 { self.idle_check_count + 1 } else { 0 };
+        self.excess_check_count = if is_excess { self.excess_check_count + 1 } else { 0 };
+        self.excess_check_count.min(self.idle_check_count) >= IDLE_CHECK_COUNT
+            || self.excess_check_count >= BUSY_CHECK_COUNT
     }
 
     fn reserve_entries(&mut self, additional_count: usize) -> Result<(), Unknown> {
         let entry_count = self.count_open_streams() + self.count_abandoned_streams() + additional_count;
+        self.peak_entry_count = self.peak_entry_count.max(entry_count);
         while entry_count > (self.blocks.len() + 1) * BLOCK_ENTRY_COUNT {
             let mut block = self.latest_share.create_sibling();
             block.add_bytes(BLOCK_ENTRY_COUNT * ENTRY_BYTES)?;

@@ -32,7 +32,7 @@ use crate::service::{
 };
 
 /// The only call with a stream of requests, which it admits in batches.
-const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
+pub const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
 type CallResult<T> = Result<Response<T>, Status>;
 

@@ -51,7 +51,7 @@ pub async fn get_changes(
     headers: HeaderMap,
 ) -> HttpResult {
     let get_header = |name: &str| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
-    let is_stream = get_header(ACCEPT.as_str()).is_some_and(|types| types.contains(EVENT_STREAM_TYPE));
+    let is_stream = accepts_event_stream(&headers);
     let last_event_id = get_header("last-event-id").filter(|id| is_stream && !id.is_empty());
     let after = match &last_event_id {
         Some(id) => parse_position("Last-Event-ID", id)?,
@@ -131,4 +131,10 @@ fn format_error(error: RequestError) -> Bytes {
     ErrorReply::from(error).write_json(&mut chunk);
     chunk.extend_from_slice(b"\n\n");
     chunk.into()
+}
+
+pub fn accepts_event_stream(headers: &HeaderMap) -> bool {
+    headers
+        .get(ACCEPT)
+        .is_some_and(|types| String::from_utf8_lossy(types.as_bytes()).contains(EVENT_STREAM_TYPE))
 }

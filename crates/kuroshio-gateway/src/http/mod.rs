@@ -23,6 +23,7 @@ use kuroshio_catalog::Access;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
+pub use self::changes::accepts_event_stream;
 use self::extract::require_empty_query;
 pub use self::reply::HttpError;
 use self::reply::{HttpResult, reply_with_object};

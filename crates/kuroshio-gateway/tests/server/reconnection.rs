@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use denokv_proto::datapath::{Watch, WatchKey};
+use futures::future::join_all;
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_proto::key;
 use prost::Message;
@@ -11,7 +12,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::harness::*;
-use crate::open_requests::Http2Client;
+use crate::open_requests::{Http2Client, start_gateway};
 use crate::shared_connections::read_to_end;
 
 const WATCH_PATH: &str = "/kv/game/watch";
@@ -61,4 +62,46 @@ async fn client_leaves_a_connection_before_its_watches_take_every_stream() {
     let (response, mut request) = watches.pop().unwrap();
     request.send_data(encode_watch().into(), true).unwrap();
     assert_eq!(response.await.unwrap().status(), 200);
+}
+
+/// Makes `call_count` calls that are all open at the same time.
+async fn run_burst(gateway: &TestGateway, client: &Http2Client, call_count: usize) {
+    gateway.cluster.set_paused(true);
+    let mut responses = Vec::new();
+    for _ in 0..call_count {
+        responses.push(client.send_get("/v1/databases/game/requests/a", ADMIN_TOKEN, 0).await);
+    }
+    wait_until("all calls are open", async || gateway.cluster.count_held_results() >= call_count).await;
+    gateway.cluster.set_paused(false);
+    assert!(join_all(responses).await.into_iter().all(|response| response.unwrap().status() == 404));
+}
+
+#[tokio::test]
+async fn only_tables_beyond_their_limit_retire_a_connection_even_with_a_watch() {
+    let (gateway, memory) = start_gateway().await;
+    let mut clients = Vec::new();
+    for _ in 0..3 {
+        let client = Http2Client::connect(&gateway, 1 << 20).await;
+        let watch = client.send_post(WATCH_PATH, ADMIN_TOKEN, encode_watch().into(), true).await.0.await;
+        run_burst(&gateway, &client, 3000).await;
+        clients.push((client, tokio::spawn(read_to_end(watch.unwrap().into_body()))));
+    }
+    let count_ended_watches = || clients.iter().filter(|(_, watch)| watch.is_finished()).count();
+    wait_until("one table is released", async || {
+        memory.open_requests.get_reserved_bytes() < 8 << 20 && count_ended_watches() == 1
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn busy_node_keeps_a_connection_between_its_bursts() {
+    let (gateway, memory) = start_gateway().await;
+    let mut other_requests = memory.open_requests.create_reservation(None);
+    other_requests.force_bytes(memory.open_requests.get_max_bytes() / 2);
+    let client = Http2Client::connect(&gateway, 1 << 20).await;
+    for _ in 0..5 {
+        run_burst(&gateway, &client, 200).await;
+        gateway.set_key(json!(["a"]), "").await;
+        assert!(client.can_send_request().await);
+    }
 }
