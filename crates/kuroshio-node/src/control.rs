@@ -25,15 +25,23 @@ impl Node {
         if removed_nodes.contains(&self.id) {
             self.get_catalog().record_own_removal();
         }
-        transport.set_revoked_peers(removed_nodes);
+        transport.set_revoked_peers(removed_nodes.clone());
         for (id, address) in self.get_catalog().list_contacts(&view.topology) {
             transport.set_peer_address(id, address);
         }
         for (&id, record) in &view.topology.nodes {
             transport.set_peer_address(id, record.spec.peer_address.clone());
         }
-        transport
-            .set_warm_peers(&self.update_core(|core, now, outputs| core.apply_topology(now, view, outputs)));
+        // Any node of the region may lead the database of a request, so the status must know whether it is reachable.
+        let local_peers = view
+            .topology
+            .nodes
+            .keys()
+            .filter(|&&id| id != self.id && id.get_region() == self.id.get_region());
+        let local_peers: Vec<_> = local_peers.filter(|id| !removed_nodes.contains(id)).copied().collect();
+        let mut warm_peers = self.update_core(|core, now, outputs| core.apply_topology(now, view, outputs));
+        warm_peers.extend(local_peers);
+        transport.set_warm_peers(&warm_peers);
     }
 
     pub(crate) async fn follow_topology(&self) {

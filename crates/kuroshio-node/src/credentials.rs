@@ -80,11 +80,11 @@ fn load_client_key(config: &ClientTlsConfig) -> Result<((Arc<CertifiedKey>, Stri
     Ok(((Arc::new(key), CredentialsDigest::hash_certificate(&pem)), expiry_s))
 }
 
-/// Refuses a replacement that is expired or not valid yet. An unchanged certificate must not block the other files.
-fn validate_replacement(previous: &CertificateDer<'_>, next: &CertificateDer<'_>) -> Result<()> {
-    let validity = x509_parser::parse_x509_certificate(next)?.1.validity().clone();
+/// Refuses a certificate that is expired or not valid yet.
+fn require_current_certificate(certificate: &CertificateDer<'_>) -> Result<()> {
+    let validity = x509_parser::parse_x509_certificate(certificate)?.1.validity().clone();
     ensure!(
-        next == previous || validity.is_valid(),
+        validity.is_valid(),
         "certificate_file is valid only from {} to {}",
         validity.not_before,
         validity.not_after
@@ -141,10 +141,14 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub fn load_files(config: &NodeConfig, spec: &ClusterSpec) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self {
-            certificates: RwLock::new(Certificates::load_files(config, spec)?),
-            reload_error: None.into(),
-        }))
+        let certificates = Certificates::load_files(config, spec)?;
+        // A start has no previous set to keep. A refusal would stop the node's replicas, possibly only for its wrong clock.
+        for (section, certificate, _) in &certificates.sections {
+            if let Err(error) = require_current_certificate(certificate) {
+                tracing::warn!(section, %error, "starting with a certificate that is not valid now");
+            }
+        }
+        Ok(Arc::new(Self { certificates: RwLock::new(certificates), reload_error: None.into() }))
     }
 
     pub fn get_peer_credentials(&self) -> NodeCredentials {
@@ -210,7 +214,10 @@ impl Node {
         for ((section, previous, _), (_, next, _)) in
             self.credentials.certificates.read().sections.iter().zip(&certificates.sections)
         {
-            validate_replacement(previous, next).with_context(|| format!("[{section}] is invalid"))?;
+            // An unchanged certificate must not block the other files.
+            if next != previous {
+                require_current_certificate(next).with_context(|| format!("[{section}] is invalid"))?;
+            }
         }
         let transport = self.get_transport();
         transport

@@ -171,6 +171,13 @@ impl Node {
             > self.peer_contact_s.load(Ordering::Relaxed) + ISOLATION_TIMEOUT_S
     }
 
+    /// The control shard declares a node dead only while it has a quorum, so the death of the others cannot cause this.
+    fn is_cut_off_from_region(&self, topology: &Topology) -> bool {
+        topology.nodes.get(&self.id).is_some_and(|node| node.is_dead)
+            && !(self.get_transport().list_links().iter())
+                .any(|(peer, link)| peer.get_region() == self.id.get_region() && link.is_connected)
+    }
+
     fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
         let reports = self.core.list_shard_reports();
         reports
@@ -205,6 +212,8 @@ impl Node {
         if replicas.is_empty() && self.is_isolated() {
             problems
                 .push(format!("the node has received nothing from another node for {ISOLATION_TIMEOUT_S} s"));
+        } else if replicas.is_empty() && self.is_cut_off_from_region(topology) {
+            problems.push("the node reaches no other node of its region, which has declared it dead".into());
         }
         problems.extend(self.get_catalog().require_membership().err().map(|error| error.message));
         if self.is_stopping.load(Ordering::Relaxed) {

@@ -36,7 +36,7 @@ pub struct NodeStatus {
     pub credentials_digest: crate::CredentialsDigest,
     /// The replicas that the node hosts.
     pub replicas: Vec<ReplicaReport>,
-    /// The links to its ingresses in other regions.
+    /// The links to the other nodes of its region, and to its ingresses in other regions.
     pub links: Vec<LinkReport>,
     /// The recent commits of its clients, by home region.
     pub latencies: Vec<LatencyReport>,
@@ -104,7 +104,7 @@ pub struct ReplicaReport {
     pub applied_index: u64,
 }
 
-/// The state of a link to another region.
+/// The state of a link to another node.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LinkReport {
@@ -114,7 +114,7 @@ pub struct LinkReport {
     pub region: String,
     /// Whether it acknowledges packets.
     pub is_connected: bool,
-    /// The measured round-trip time.
+    /// The measured round-trip time, or 0 within a region.
     pub rtt_ms: f64,
     /// The recent fraction of lost packets.
     pub loss_ratio: f64,

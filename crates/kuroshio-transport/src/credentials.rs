@@ -18,6 +18,7 @@ use crate::TransportError;
 use crate::name_constraints::{build_name_constraints, parse_dns_constraints};
 use crate::tls::is_valid_server_certificate;
 
+const AUTHORITY_NAME_PREFIX: &str = "Kuroshio authority ";
 /// The time by which a server certificate is backdated, for clients whose clock is slow.
 const BACKDATING_TIME: Duration = Duration::from_secs(24 * 3600);
 
@@ -170,11 +171,24 @@ fn sign_authority_certificate(
     Ok(parameters.self_signed(key)?.pem())
 }
 
+/// Returns the sections of `bundle_pem`, except the certificates that a [`ClusterAuthority`] has generated for itself.
+pub fn list_external_authorities(bundle_pem: &str) -> Result<Vec<String>, TransportError> {
+    let mut sections =
+        pem::parse_many(bundle_pem).map_err(TransportError::map_credentials_error("authority_pem"))?;
+    sections.retain(|section| {
+        !x509_parser::parse_x509_certificate(section.contents())
+            .is_ok_and(|(_, certificate)| certificate.subject().to_string().contains(AUTHORITY_NAME_PREFIX))
+    });
+    Ok(sections.iter().map(pem::encode).collect())
+}
+
 /// The name depends on `key`, so that a verifier that trusts several authorities selects the right one.
 fn build_authority_parameters(key: &KeyPair) -> CertificateParams {
     let key_suffix = key.public_key_raw().last_chunk().map_or(0, |suffix| u64::from_be_bytes(*suffix));
     let mut parameters = CertificateParams::default();
-    parameters.distinguished_name.push(DnType::CommonName, format!("Kuroshio authority {key_suffix:016x}"));
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, format!("{AUTHORITY_NAME_PREFIX}{key_suffix:016x}"));
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters

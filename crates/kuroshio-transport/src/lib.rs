@@ -31,7 +31,7 @@ mod transport;
 mod wan;
 
 pub use config::{Emulation, RedundancyConfig, RedundancyMode, TransportConfig};
-pub use credentials::{ClusterAuthority, IssuedCertificate, NodeCredentials};
+pub use credentials::{ClusterAuthority, IssuedCertificate, NodeCredentials, list_external_authorities};
 pub use error::TransportError;
 pub use peer::LinkStatus;
 pub use transport::{MessageHandler, Priority, Transport};

@@ -1,5 +1,6 @@
 //! Calls the administrative HTTP routes of the nodes in a cluster file.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -7,8 +8,10 @@ use futures::{StreamExt, stream};
 use kuroshio_catalog::RegionSpec;
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::{ClusterStatus, NodeAnswer, NodeStatus};
+use kuroshio_progress::print_notice;
 use reqwest::{Certificate, ClientBuilder, RequestBuilder};
 use serde::Deserialize;
+use serde_json::{Map, Value as Json};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node answers these routes from memory.
@@ -35,6 +38,34 @@ pub fn build_http_client(cluster: &ClusterFile, timeout: Duration) -> Result<req
     let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(timeout);
     let builder = builder.pool_max_idle_per_host(0).tls_built_in_root_certs(authorities.is_empty());
     Ok(authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?)
+}
+
+/// Like [`ClusterFile::load`], and warns of unknown fields. A later release may have written them, so they are no error.
+pub fn load_cluster_file(path: impl AsRef<Path>) -> Result<ClusterFile> {
+    let (path, cluster) = (path.as_ref(), ClusterFile::load(&path)?);
+    // A pipe can be read only once.
+    let text = if path.is_file() { std::fs::read_to_string(path).unwrap_or_default() } else { String::new() };
+    let fields: Map<_, _> = serde_json::from_str(text.trim_start_matches('\u{feff}')).unwrap_or_default();
+    let all_fields =
+        ClusterFile { authority_pem: Some(String::new()), allow_plaintext: true, ..ClusterFile::default() };
+    let all_fields: Json = serde_json::to_value(all_fields)?;
+    for field in fields.keys().filter(|field| all_fields.get(field).is_none()) {
+        print_notice!("warning: ignoring the unknown field {field:?} of {}", path.display());
+    }
+    Ok(cluster)
+}
+
+/// Fails if the node refused the token or has an invalid certificate. It then runs, although it gave no status.
+pub fn require_no_refusal(answer: &NodeAnswer) -> Result<()> {
+    const REFUSALS: [&str; 4] = ["HTTP 401", "HTTP 403", "HTTP 429", "invalid peer certificate"];
+    match &answer.error {
+        Some(error) if REFUSALS.iter().any(|refusal| error.contains(refusal)) => bail!(
+            "node {:?} answers, expected a node that is down: {error}. If another server has its address now, change \
+             its url in the cluster file",
+            answer.name
+        ),
+        _ => Ok(()),
+    }
 }
 
 pub struct AdminClient<'a> {

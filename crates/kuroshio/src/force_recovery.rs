@@ -9,7 +9,7 @@ use kuroshio_client::ClusterFile;
 use kuroshio_node::{NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
 
-use crate::admin_client::{AdminClient, block_on};
+use crate::admin_client::{AdminClient, block_on, load_cluster_file, require_no_refusal};
 
 /// The time without a further shard's election after which the command fails.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -149,6 +149,25 @@ fn list_former_members(answers: &[NodeAnswer], absent: &[String]) -> BTreeMap<St
     waiting_shards
 }
 
+/// Tells whether the `absent` nodes may be erased. Their disks may also hold shards that the override has not resumed.
+fn describe_absent_disks(answers: &[NodeAnswer], absent: &[String]) -> String {
+    let statuses = answers.iter().flat_map(|answer| &answer.status);
+    let mut shards: BTreeSet<_> =
+        statuses.flat_map(|status| status.cluster_shards.values().flatten().cloned()).collect();
+    let is_list_known = !shards.is_empty();
+    shards.extend(answers.iter().flat_map(iter_replicas).map(|replica| replica.shard.clone()));
+    let (names, led_shards) = (absent.join(", "), Diagnosis::new(answers, absent).led_shards);
+    let shards = match Vec::from_iter(&shards - &led_shards).join(", ") {
+        _ if !is_list_known => "that no running node lists".into(),
+        shards if shards.is_empty() => return format!("Every shard has a leader without {names}."),
+        shards => shards,
+    };
+    format!(
+        "Do not erase {names}: they may hold the only copy of shards {shards}. Start them on their disks, and erase \
+         none until `kuroshio status` shows a leader for every shard."
+    )
+}
+
 /// Sends the override to the waiting nodes until their shards have leaders. A replica may begin to wait, or name a further
 /// absent node, only after the first override. Returns the last answers.
 async fn resume_shards(
@@ -211,7 +230,7 @@ async fn resume_shards(
 }
 
 async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
-    let cluster = ClusterFile::load(&arguments.cluster)?;
+    let cluster = load_cluster_file(&arguments.cluster)?;
     let client = AdminClient::new(&cluster)?;
     let answers = client.fetch_cluster_status().await.nodes;
     for name in &arguments.absent {
@@ -224,6 +243,7 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
             answers.iter().all(|answer| answer.name != *name || answer.status.is_none()),
             "--absent contains {name:?}, which answers; expected a node that is down"
         );
+        answers.iter().filter(|answer| answer.name == *name).try_for_each(require_no_refusal)?;
     }
     let Diagnosis { outdated_shards, waiting_shards, .. } = Diagnosis::new(&answers, &arguments.absent);
     for (name, shards) in &waiting_shards {
@@ -250,7 +270,8 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         // The operator may start a node as soon as the command has failed.
         tokio::time::sleep(OVERRIDE_LIFETIME).await;
     }
-    let former_members = list_former_members(&result?, &arguments.absent);
+    let answers = result?;
+    let former_members = list_former_members(&answers, &arguments.absent);
     for name in waiting_shards.keys().filter(|&name| !former_members.contains_key(name)) {
         print_message!("Node {name} no longer waits for {absent_names}.");
     }
@@ -260,6 +281,15 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
              ready, erase it like an absent node.",
             shards.join(", ")
         );
+    }
+    if !arguments.absent.is_empty() {
+        if arguments.accept_data_loss {
+            print_message!(
+                "Before an absent node starts on its disk, reboot its machine or delete /dev/shm/kuroshio-*.stop there. \
+                 Otherwise the absent nodes can resume a second history of a shard."
+            );
+        }
+        print_message!("{}", describe_absent_disks(&answers, &arguments.absent));
     }
     Ok(())
 }
@@ -287,6 +317,22 @@ mod tests {
         let status =
             NodeStatus { id: format!("0.{index}"), replicas: vec![replica], ..NodeStatus::default() };
         NodeAnswer::new(format!("n{index}"), "east".into(), Ok(status))
+    }
+
+    #[test]
+    fn absent_nodes_are_kept_while_a_shard_may_need_them() {
+        for (shards, expected_text) in [
+            (vec![], "Do not erase n0"),
+            (vec![SHARD.into(), "1.1".into()], "Do not erase n0: they may hold the only copy of shards 1.1."),
+            (vec![SHARD.into()], "Every shard has a leader"),
+        ] {
+            let mut answer = build_answer(1, &["n1"]);
+            let status = answer.status.as_mut().unwrap();
+            (status.replicas[0].role, status.cluster_shards) =
+                ("leader".into(), [("east".into(), shards)].into());
+            let text = describe_absent_disks(&[answer], &["n0".into()]);
+            assert!(text.starts_with(expected_text), "{text}");
+        }
     }
 
     #[test]

@@ -307,6 +307,21 @@ impl Founding {
         ))
     }
 
+    /// Returns the results of [`Self::hash_secrets`] now and before earlier steps.
+    pub fn list_known_secret_hashes(&self) -> Result<BTreeSet<String>> {
+        let mut hashes = self.earlier_secret_hashes.clone();
+        // Earlier releases recorded no hash for their steps.
+        for admin_token in [self.admin_token.clone(), self.admin_token.revert_step()] {
+            for peer_authority in [self.peer_authority.clone(), self.peer_authority.revert_step()] {
+                hashes.insert(
+                    Self { admin_token: admin_token.clone(), peer_authority, ..self.clone() }
+                        .hash_secrets()?,
+                );
+            }
+        }
+        Ok(hashes)
+    }
+
     /// Returns whether a node with `digest` has loaded the current secrets, and the certificates in its directory.
     pub fn is_digest_current(
         &self,

@@ -47,6 +47,16 @@ impl RotatingSecret {
         [self.active.as_str()].into_iter().chain(self.get_standby_secret())
     }
 
+    /// Returns the state before the latest `prepare` or `switch`, or an equal one if no rotation is unfinished.
+    pub fn revert_step(&self) -> Self {
+        match &self.standby {
+            Some(Standby::Previous(previous)) => {
+                Self { active: previous.clone(), standby: Some(Standby::Next(self.active.clone())) }
+            }
+            _ => Self::new(self.active.clone()),
+        }
+    }
+
     /// Performs `step`, and returns `false` if it repeats the previous step and so changes nothing.
     pub fn apply_step(
         &mut self,

@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
-use kuroshio_client::ClusterFile;
 use kuroshio_node::{ClusterStatus, NodeAnswer};
 
-use crate::admin_client::{AdminClient, block_on};
+use crate::admin_client::{AdminClient, block_on, load_cluster_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HEADINGS: [&str; 10] = [
@@ -72,7 +71,7 @@ fn format_status(status: &ClusterStatus) -> String {
 }
 
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitCode> {
-    let (cluster, start_time) = (ClusterFile::load(&arguments.cluster)?, Instant::now());
+    let (cluster, start_time) = (load_cluster_file(&arguments.cluster)?, Instant::now());
     let status = block_on(async {
         let client = AdminClient::new(&cluster)?;
         loop {

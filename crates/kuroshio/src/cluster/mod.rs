@@ -102,7 +102,10 @@ fn print_topology(topology: &Topology) -> Result<()> {
             ShardPurpose::Dedicated(name) => format!("only {name}"),
         };
         let state = format!("{:?}", shard.state).to_lowercase();
-        let members: Vec<_> = shard.members.iter().map(|&node| topology.get_node_name(node)).collect();
+        let mut members: Vec<_> = shard.members.iter().map(|&node| topology.get_node_name(node)).collect();
+        members.extend(
+            shard.departing_nodes.iter().map(|&node| format!("departing:{}", topology.get_node_name(node))),
+        );
         let (id, survive) = (shard.id.to_string(), shard.survive.to_string());
         writeln!(output, "{id:<8} {survive:<8} {state:<10} {purpose:<20} {}", members.join(" "))?;
     }
@@ -177,6 +180,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             rotation::verify_nodes(&session, &session.cluster, &[]).await?;
             session.confirm_catalog(|_| false).await?;
             print_message!("All {} nodes have confirmed.", session.cluster.nodes.len());
+            rotation::warn_of_unfinished_rotations(&session.founding);
         }
     }
     Ok(())

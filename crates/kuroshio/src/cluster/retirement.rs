@@ -9,7 +9,7 @@ use kuroshio_client::{Client, ClusterFile};
 use kuroshio_progress::print_message;
 
 use super::session::Session;
-use crate::admin_client::AdminClient;
+use crate::admin_client::{AdminClient, require_no_refusal};
 
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time in which the remaining shard of a move ends it, unless that shard is unavailable too.
@@ -35,7 +35,7 @@ async fn require_stopped_nodes(cluster: &ClusterFile, region: &str) -> Result<()
     let answers = AdminClient::new(&cluster)?.fetch_cluster_status().await.nodes;
     match answers.iter().find(|answer| answer.status.is_some()) {
         Some(answer) => bail!(describe_running_region(region, &answer.name)),
-        None => Ok(()),
+        None => answers.iter().try_for_each(require_no_refusal),
     }
 }
 

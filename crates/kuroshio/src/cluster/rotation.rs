@@ -115,12 +115,23 @@ pub async fn verify_nodes(session: &Session, cluster: &ClusterFile, absent_names
     Ok(())
 }
 
+pub fn warn_of_unfinished_rotations(founding: &Founding) {
+    for (subject, secret) in [("authority", &founding.peer_authority), ("admin-token", &founding.admin_token)]
+    {
+        if secret.get_standby_secret().is_some() {
+            print_notice!(
+                "warning: the old {subject} is still valid, until `cluster rotate {subject} finish`"
+            );
+        }
+    }
+}
+
 pub async fn rotate_secrets(session: &mut Session, arguments: &RotationArguments) -> Result<()> {
     let refresh_result = session.refresh_topology().await;
     let mut founding = session.founding.clone();
     if arguments.subject.change_secrets(&mut founding)? {
         refresh_result?;
-        verify_nodes(session, &founding.build_cluster_file()?, &arguments.absent).await?;
+        verify_nodes(session, &session.merge_cluster_file(&founding)?, &arguments.absent).await?;
     } else if let Err(error) = refresh_result {
         // Expired certificates are replaced without the cluster. The next step and `confirm` name any node that was missed.
         print_notice!("warning: writing files only for the nodes that this directory lists: {error:#}");

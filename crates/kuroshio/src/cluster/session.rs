@@ -9,11 +9,12 @@ use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::files::write_json_file;
 use kuroshio_progress::print_notice;
+use kuroshio_transport::list_external_authorities;
 use rustls::CertificateError;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::admin_client::{AdminClient, ErrorBody, build_http_client};
+use crate::admin_client::{AdminClient, ErrorBody, build_http_client, load_cluster_file};
 use crate::founding::{CLUSTER_FILE, ClientCertificates, Founding, lock_directory};
 
 /// Longer than a node takes to report that the catalog is unavailable.
@@ -47,7 +48,7 @@ impl Session {
         })?;
         let cluster_path = directory.join(CLUSTER_FILE);
         let cluster = if cluster_path.exists() {
-            ClusterFile::load(cluster_path)?
+            load_cluster_file(cluster_path)?
         } else {
             founding.build_cluster_file()?
         };
@@ -69,9 +70,7 @@ impl Session {
     /// Fails if the nodes show that another copy of the directory has rotated a secret. Files from this copy would
     /// make the old secret valid again.
     pub async fn require_current_secrets(&self) -> Result<()> {
-        let current_hash = self.founding.hash_secrets()?;
-        let is_known =
-            |hash: &String| *hash == current_hash || self.founding.earlier_secret_hashes.contains(hash);
+        let known_hashes = self.founding.list_known_secret_hashes()?;
         let answers = AdminClient::new(&self.cluster)?.fetch_cluster_status().await.nodes;
         let mut refusals = vec![format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED)];
         if !matches!(self.founding.client_certificates, ClientCertificates::External { .. }) {
@@ -82,11 +81,12 @@ impl Session {
             errors.filter(|error| refusals.iter().any(|refusal| error.contains(refusal))).count();
         let statuses = answers.iter().flat_map(|answer| &answer.status);
         let (known, unknown): (Vec<_>, Vec<_>) =
-            statuses.partition(|status| is_known(&status.credentials_digest.secrets));
+            statuses.partition(|status| known_hashes.contains(&status.credentials_digest.secrets));
         // A minority may have missed a rotation.
         ensure!(
             unknown.len() + refusal_count < known.len().max(1),
-            "the nodes have other secrets than --directory {}, expected its latest copy",
+            "the nodes have other secrets than --directory {}, expected its latest copy; if it is the latest, \
+             distribute the files in its nodes/ first",
             self.directory.display()
         );
         Ok(())
@@ -139,7 +139,20 @@ impl Session {
     pub fn save_files(&mut self) -> Result<()> {
         assert!(self.lock.is_some(), "{} is not locked", self.directory.display());
         self.founding.save_founding(&self.directory)?;
-        let mut cluster = self.founding.build_cluster_file()?;
+        self.cluster = self.merge_cluster_file(&self.founding)?;
+        write_json_file(&self.directory.join(CLUSTER_FILE), &self.cluster)
+    }
+
+    /// Returns the cluster file of `founding`, with the operator's additions to the current one.
+    pub fn merge_cluster_file(&self, founding: &Founding) -> Result<ClusterFile> {
+        let mut cluster = founding.build_cluster_file()?;
+        cluster.allow_plaintext |= self.cluster.allow_plaintext;
+        let list_authorities =
+            |file: &ClusterFile| list_external_authorities(file.authority_pem.as_deref().unwrap_or_default());
+        let founding_authorities = list_authorities(&cluster)?;
+        for pem in list_authorities(&self.cluster)?.iter().filter(|pem| !founding_authorities.contains(pem)) {
+            cluster.authority_pem.get_or_insert_default().extend(["\n", pem]);
+        }
         let is_local = self.cluster.nodes.iter().any(|node| node.command.is_some());
         for node in &mut cluster.nodes {
             match self.cluster.nodes.iter().find(|known| known.name == node.name) {
@@ -148,9 +161,7 @@ impl Session {
                 None => {}
             }
         }
-        write_json_file(&self.directory.join(CLUSTER_FILE), &cluster)?;
-        self.cluster = cluster;
-        Ok(())
+        Ok(cluster)
     }
 
     async fn call_any_node<T: DeserializeOwned>(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use kuroshio_backup::Connection;
-use kuroshio_client::{Client, ClientConfig, ClusterFile};
+use kuroshio_client::{Client, ClientConfig};
 
 const DEFAULT_CLUSTER_PATH: &str = ".kuroshio/cluster.json";
 /// The time for which a transfer waits for one request, unless `--timeout-s` is given. It is below the default
@@ -94,7 +94,7 @@ impl CommonArguments {
             return Ok(vec![ClientConfig::new(urls.split(',').map(str::trim), token)]);
         }
         let path = self.cluster.clone().or(read_variable("KUROSHIO_CLUSTER").map(PathBuf::from));
-        let cluster = ClusterFile::load(path.unwrap_or(DEFAULT_CLUSTER_PATH.into()))
+        let cluster = crate::admin_client::load_cluster_file(path.unwrap_or(DEFAULT_CLUSTER_PATH.into()))
             .context("expected --cluster FILE, or --url and --token")?;
         let mut regions = cluster.regions.clone();
         if let Some(region) = &self.region {

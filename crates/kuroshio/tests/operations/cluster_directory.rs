@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Command, Output};
 
 use kuroshio_backup::{Location, Manifest};
-use kuroshio_node::files::read_json_file;
+use kuroshio_node::files::{read_json_file, write_json_file};
 use rustix::process::Signal;
 
 use crate::common::{PEER_PORT_OFFSET, PROGRAM, assert_failure, reserve_base_port, run_program, wait_until};
@@ -19,6 +19,16 @@ impl Deployment {
 
     fn run_in_directory(&self, directory: &str, arguments: &str) -> Output {
         self.build_cluster_command(directory, arguments).output().unwrap()
+    }
+
+    fn read_json(&self, path: &str) -> serde_json::Value {
+        read_json_file(self.resolve_path(path).as_ref()).unwrap()
+    }
+
+    fn edit_json(&self, path: &str, edit: impl FnOnce(&mut serde_json::Value)) {
+        let mut content = self.read_json(path);
+        edit(&mut content);
+        write_json_file(self.resolve_path(path).as_ref(), &content).unwrap();
     }
 
     fn copy_cluster_directory(&self, name: &str) {
@@ -230,4 +240,76 @@ async fn dev_leaves_a_deployed_cluster_unchanged_and_a_command_restores_its_clus
 async fn extreme_round_trip_time_is_refused() {
     let output = start_single_node().await.run_in_directory("cluster", "add-region west --rtt-ms=150000");
     assert_failure(&output, "contains 150000, expected 0..=5000");
+}
+
+#[tokio::test]
+async fn node_that_refuses_the_token_is_neither_retired_nor_absent() {
+    let mut deployment = Deployment::found_cluster(&["east", "east", "east", "west"], "");
+    deployment.start_cluster().await;
+    let other_spec = Deployment::found_cluster(&["east"], "").read_json("machines/n0/spec.json");
+    deployment.edit_json("machines/n3/spec.json", |spec| {
+        spec["admin_token_hash"] = other_spec["admin_token_hash"].clone()
+    });
+    deployment.signal_node(3, Signal::HUP);
+    deployment.wait_for_problem("HTTP 401").await;
+    assert_failure(&deployment.run_in_directory("cluster", "retire-region west --new-home=east"), "HTTP 401");
+    assert_failure(&deployment.run_client_command(&["force-recovery", "--absent=n3"]), "HTTP 401");
+}
+
+#[tokio::test]
+async fn rotation_keeps_an_added_authority_and_drops_the_old_one() {
+    let deployment = start_single_node().await;
+    let added_pem = rcgen::generate_simple_self_signed(["authority.test".into()]).unwrap().cert.pem();
+    let old_pem = deployment.load_cluster_file().authority_pem.unwrap();
+    deployment.edit_json("cluster/cluster.json", |cluster| {
+        cluster["authority_pem"] = format!("{old_pem}{added_pem}").into()
+    });
+    deployment.rotate_secret("authority").await;
+    assert_success(&deployment.run_in_directory("cluster", "confirm"));
+    let bundle = deployment.load_cluster_file().authority_pem.unwrap();
+    // That line is part of the signature.
+    let counts = [added_pem, old_pem].map(|pem| bundle.matches(pem.lines().nth_back(2).unwrap()).count());
+    assert_eq!(counts, [1, 0], "{bundle}");
+}
+
+#[tokio::test]
+async fn confirmation_warns_of_an_unfinished_rotation_and_of_an_unknown_field() {
+    let deployment = start_single_node().await;
+    for step in ["prepare", "switch", "finish"] {
+        deployment.rotate_and_reload(&format!("admin-token {step}"), "none").await;
+        deployment.edit_json("cluster/cluster.json", |cluster| cluster["authorty_pem"] = "".into());
+        let warnings = String::from_utf8(deployment.run_in_directory("cluster", "confirm").stderr).unwrap();
+        assert_eq!(warnings.contains("the old admin-token is still valid"), step != "finish", "{warnings}");
+        assert!(warnings.contains("unknown field \"authorty_pem\""), "{warnings}");
+    }
+}
+
+/// Writes each step as an earlier release did, and repeats it before its files are distributed.
+async fn repeat_steps_of_an_earlier_release(steps: &[&str]) {
+    let deployment = start_single_node().await;
+    for step in steps {
+        assert_success(&deployment.run_in_directory("cluster", &format!("rotate {step}")));
+        deployment.edit_json("cluster/founding.json", |founding| {
+            founding.as_object_mut().unwrap().remove("earlier_secret_hashes").unwrap();
+        });
+        deployment.rotate_and_reload(step, "none").await;
+    }
+}
+
+#[tokio::test]
+async fn undistributed_step_of_an_earlier_release_can_be_repeated() {
+    repeat_steps_of_an_earlier_release(&[
+        "admin-token prepare",
+        "admin-token switch",
+        "authority prepare",
+        "authority switch",
+    ])
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "distribute the files in its nodes/ first")]
+async fn undistributed_finish_of_an_earlier_release_can_be_repeated() {
+    repeat_steps_of_an_earlier_release(&["admin-token prepare", "admin-token switch", "admin-token finish"])
+        .await;
 }

@@ -11,6 +11,7 @@ mod foreign_data;
 mod formats;
 mod full_disk;
 mod load;
+mod local_links;
 mod log_output;
 mod memory;
 mod outcome_records;

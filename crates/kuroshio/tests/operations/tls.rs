@@ -200,6 +200,17 @@ async fn own_certificate_is_served_and_its_expiry_and_a_failed_reload_are_report
     fs::write(&key_path, expired.key_pem).unwrap();
     deployment.signal_node(0, Signal::HUP);
     deployment.wait_for_problem("[client_tls] is invalid: certificate_file is valid only from").await;
+    deployment.stop_node(0).await;
+    deployment.start_node(0);
+    wait_until("the start warns", async || {
+        deployment.read_log(0).contains("a certificate that is not valid now")
+    })
+    .await;
+    deployment.wait_for_problem("invalid peer certificate").await;
+    assert_failure(
+        &deployment.run_client_command(&["force-recovery", "--absent=n0"]),
+        "expected a node that is down",
+    );
 }
 
 #[test]
