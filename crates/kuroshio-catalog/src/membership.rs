@@ -301,6 +301,7 @@ mod tests {
         assert_eq!(topology.list_open_shards(RegionId(2), Survive::Zone), []);
 
         // Neither another disk of the founder nor another node may replace it before its removal.
+        assert_eq!(topology.plan_control_shard(second_node, DiskId(9)), None);
         apply_change(&mut topology, &DrainNode("second".into()));
         for node in [first_node, second_node] {
             assert_eq!(topology.plan_control_shard(node, DiskId(9)), None);

@@ -60,7 +60,7 @@ impl Placement<'_> {
         while self.is_controller() {
             delay = self.config.get_interval().min(2 * delay);
             let topology = self.catalog.get_topology();
-            let result = self.observe_region(&topology, region, &mut observer).await;
+            let result = self.observe_region(&topology, region, &mut observer, &hysteresis).await;
             failed_round_count = if result.is_ok() { 0 } else { failed_round_count + 1 };
             if failed_round_count == MAX_FAILED_ROUND_COUNT {
                 return result.map(drop);
@@ -98,6 +98,7 @@ impl Placement<'_> {
         topology: &Topology,
         region: RegionId,
         observer: &mut Observer,
+        hysteresis: &Hysteresis,
     ) -> Result<Option<Observation>, RequestError> {
         let shards = topology.iter_region_shards(region).filter(|shard| shard.state != ShardState::Abandoned);
         let mut statuses = self.call_shards(shards.map(|shard| (shard.id, ShardOperation::Describe))).await;
@@ -119,7 +120,7 @@ impl Placement<'_> {
         statuses.extend(self.call_shards(calls.into_iter()).await);
         let databases = Inventory::from_catalog(self.catalog, topology, region, &reports);
         let mut observation = Observation { reports, has_remote_reports: false, statuses, databases };
-        if requires_remote_reports(topology, region, &self.config, &observation) {
+        if requires_remote_reports(topology, region, &self.config, &observation, hysteresis) {
             let other_regions = topology.iter_current_regions().filter(|&other| other != region);
             let reads = other_regions.map(|other| self.read_reports(other, SHARD_TIMEOUT));
             // The nodes of a region that does not answer are silent.

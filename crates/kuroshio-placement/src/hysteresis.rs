@@ -36,6 +36,8 @@ pub(super) enum Condition {
     RegionShardShortage,
     /// The database of the dedicated shard is neither hot nor large.
     IdleDedicatedShard(ShardId),
+    /// A database could move to a shard with members in other regions, whose reports show their space.
+    MoveAcrossRegions,
 }
 
 /// What the planner repeats only with exponential backoff.
@@ -62,6 +64,8 @@ pub(super) struct Hysteresis {
     move_backoffs: BTreeMap<Attempt, MoveBackoff>,
     /// For each receiver and shard, the time until which the receiver's report may omit the space of that replica.
     transfer_expiries_ms: BTreeMap<(NodeId, ShardId), u64>,
+    /// For each target shard and database, its stored bytes and the time until which a report may omit them.
+    incoming_databases: BTreeMap<(ShardId, DatabaseId), (u64, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +82,7 @@ impl Hysteresis {
         (self.now_ms, self.previous) = (now_ms, std::mem::take(&mut self.current));
         self.move_backoffs.retain(|_, backoff| backoff.expiry_ms > now_ms);
         self.transfer_expiries_ms.retain(|_, expiry_ms| *expiry_ms > now_ms);
+        self.incoming_databases.retain(|_, (_, expiry_ms)| *expiry_ms > now_ms);
     }
 
     /// Records that `condition` holds, and returns whether it has held in every round for `delay_ms`.
@@ -111,6 +116,22 @@ impl Hysteresis {
         let transfers =
             self.transfer_expiries_ms.range((receiver, ShardId(0))..=(receiver, ShardId(u32::MAX)));
         transfers.map(|(&(_, shard), _)| shard)
+    }
+
+    /// Records that a database with `stored_bytes` is moving to `target`, and remembers it for `retention_ms`.
+    pub fn record_incoming_database(&mut self, target: Route, stored_bytes: u64, retention_ms: u64) {
+        self.incoming_databases
+            .insert((target.shard, target.database), (stored_bytes, self.now_ms + retention_ms));
+    }
+
+    /// Iterates over the target shard and the stored bytes of each unfinished or recent move.
+    pub fn iter_incoming_databases(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.incoming_databases.iter().map(|(&(shard, _), &(stored_bytes, _))| (shard, stored_bytes))
+    }
+
+    /// Returns whether the latest round observed `condition`.
+    pub fn has_condition(&self, condition: Condition) -> bool {
+        self.current.contains_key(&condition)
     }
 
     /// Makes `condition` last for its whole delay again.

@@ -47,7 +47,7 @@ impl<'a> Planner<'a> {
 
     /// Returns whether `node` can keep a replica of `shard` even if its reserve grows by the whole size.
     fn accepts_optional_replica(&self, node: NodeId, shard: ShardId) -> bool {
-        self.observation.reports[&node].spare_bytes > 2 * self.sum_incoming_bytes(node, shard)
+        self.observation.reports[&node].spare_bytes > 2 * self.sum_incoming_bytes(node, Some(shard))
             && !self.is_receiver_in_backoff(node)
     }
 
@@ -90,8 +90,11 @@ impl<'a> Planner<'a> {
                 } else {
                     Condition::ReplicaSurplus(source)
                 };
+                let cost = self.compute_domain_cost(shard, source, &other_members);
+                let preserves_domains =
+                    candidates.cost.get_shared_domain_counts() <= cost.get_shared_domain_counts();
                 if !candidates.nodes.is_empty()
-                    && candidates.cost <= self.compute_domain_cost(shard, source, &other_members)
+                    && (candidates.cost <= cost || (is_full(source) && preserves_domains))
                     && self.hysteresis.confirm_condition(condition, self.config.balance_delay_ms)
                     && self.start_transfer(shard, status, Some(source), &candidates.nodes, 1)
                 {

@@ -51,8 +51,14 @@ impl<'a> Planner<'a> {
             && Self::is_fully_healthy(&self.topology.shards[&shard], &self.observation.statuses[&shard])
     }
 
-    fn find_lightest_shared_shard(&self, like: &ShardRecord) -> Option<ShardId> {
-        let shards = iter_shared_shards(self.topology, self.region, like.survive);
+    fn has_space_for_database(&self, shard: ShardId, database: &DatabaseRecord) -> bool {
+        let capacity_bytes = self.compute_move_capacity_bytes(&self.topology.shards[&shard].members);
+        self.estimate_stored_bytes(database).is_some_and(|stored_bytes| stored_bytes <= capacity_bytes)
+    }
+
+    fn find_lightest_shared_shard(&self, like: &ShardRecord, database: &DatabaseRecord) -> Option<ShardId> {
+        let shards = iter_shared_shards(self.topology, self.region, like.survive)
+            .filter(|shard| self.has_space_for_database(shard.id, database));
         let ready_shards =
             shards.map(|shard| shard.id).filter(|&shard| shard != like.id && self.is_ready_for_move(shard));
         ready_shards.min_by(|&a, &b| {
@@ -68,6 +74,7 @@ impl<'a> Planner<'a> {
                 self.hysteresis.restart_condition(Condition::SettledShard(shard));
             }
             self.hysteresis.record_move(database.route, self.config.balance_delay_ms);
+            self.reserve_move_space(database, target);
             self.plan.moves.push((database.name.clone(), database.route.shard, target));
         }
     }
@@ -86,12 +93,14 @@ impl<'a> Planner<'a> {
             let target = match self.find_dedicated_shard(database) {
                 Some(dedicated) => Some(dedicated.id),
                 None if source.purpose == ShardPurpose::Shared => None,
-                None => self.find_lightest_shared_shard(source),
+                None => self.find_lightest_shared_shard(source, database),
             };
             if let Some(target) = target.filter(|&target| target != source.id)
                 && self.hysteresis.permits_move(database.route)
                 && self.is_ready_for_move(source.id)
                 && self.is_ready_for_move(target)
+                && self.request_member_reports(target)
+                && self.has_space_for_database(target, database)
             {
                 self.start_moves(&[database], target);
             }
@@ -142,17 +151,18 @@ impl<'a> Planner<'a> {
             }
             let purpose = ShardPurpose::Dedicated(database.name.clone());
             let is_vacant = |other: &&ShardRecord| {
-                other.purpose == ShardPurpose::Vacant && other.survive == shard.survive
+                other.purpose == ShardPurpose::Vacant
+                    && other.survive == shard.survive
+                    && self.has_space_for_database(other.id, database)
             };
-            let mut vacant_shards = self.iter_shards().filter(is_vacant);
-            if let Some(vacant) = vacant_shards
-                .find(|other| self.is_ready_for_move(other.id) && !databases.counts.contains_key(&other.id))
-            {
+            let vacant_shard = (self.iter_shards().filter(is_vacant))
+                .find(|other| self.is_ready_for_move(other.id) && !databases.counts.contains_key(&other.id));
+            if let Some(vacant) = vacant_shard {
                 self.defer_node_balance(shard.id);
                 self.write_shard(ShardRecord { purpose, ..vacant.clone() });
             } else if claimed_shards.len() <= self.count_unreserved_shards() {
                 self.defer_node_balance(shard.id);
-                self.create_shard(shard.survive, purpose);
+                self.create_shard(shard.survive, purpose, load.stored_bytes);
             }
         }
     }

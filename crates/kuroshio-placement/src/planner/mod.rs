@@ -12,6 +12,7 @@
 
 mod balance;
 mod databases;
+mod move_space;
 mod replicas;
 mod shared_shards;
 #[cfg(test)]
@@ -89,13 +90,14 @@ pub(super) struct Plan {
     pub moves: Vec<(String, ShardId, ShardId)>,
 }
 
-/// Returns whether the round may have to place a replica in another region. In a healthy cluster it does not,
+/// Returns whether the round may have to place data in another region. In a healthy, balanced cluster it does not,
 /// so controllers exchange no traffic.
 pub(super) fn requires_remote_reports(
     topology: &Topology,
     region: RegionId,
     config: &PlacementConfig,
     observation: &Observation,
+    hysteresis: &Hysteresis,
 ) -> bool {
     let Observation { statuses, databases, .. } = observation;
     let nearest_regions = topology.list_nearest_current_regions(region);
@@ -123,6 +125,7 @@ pub(super) fn requires_remote_reports(
                 .is_some_and(|report| has_dominant_database(config, report))
     };
     statuses.keys().any(|shard| shard.get_region() != region)
+        || hysteresis.has_condition(Condition::MoveAcrossRegions)
         || lacks_region_shard(topology, region)
         || has_region_shard_shortage(topology, region, config, observation)
         || iter_shared_shards(topology, region, Survive::Region).any(may_isolate_database)
@@ -162,6 +165,7 @@ pub(super) fn plan_round(
     hysteresis: &mut Hysteresis,
 ) -> Plan {
     let mut planner = Planner::new(topology, region, config, observation, hysteresis);
+    planner.count_unfinished_moves();
     planner.mark_dead_nodes();
     for shard in topology.iter_region_shards(region).chain(planner.list_adopted_shards()) {
         planner.advance_shard(shard);
@@ -176,7 +180,7 @@ pub(super) fn plan_round(
     planner.balance_replicas();
     planner.balance_leaders();
     planner.return_leaderships();
-    let retention_ms = TRANSFER_RETENTION_INTERVAL_COUNT * u64::from(config.interval_ms);
+    let retention_ms = planner.get_transfer_retention_ms();
     for transfer in &planner.transfers {
         planner.hysteresis.record_transfer(transfer.receiver, transfer.shard, retention_ms);
     }
@@ -202,6 +206,8 @@ struct Planner<'a> {
     /// The nodes that have been silent for the repair delay.
     dead_nodes: BTreeSet<NodeId>,
     transfers: Vec<Transfer>,
+    /// For each node, the stored bytes of the planned, unfinished and recent moves to its shards.
+    move_bytes: BTreeMap<NodeId, u64>,
     /// The members that are no voters, and whose catch-up is not worth waiting for.
     stalled_members: BTreeSet<(ShardId, NodeId)>,
     /// The nodes that are leaving a shard.
@@ -230,6 +236,7 @@ impl<'a> Planner<'a> {
             loads: topology.nodes.keys().map(|&node| (node, NodeLoad::default())).collect(),
             dead_nodes: BTreeSet::new(),
             transfers: Vec::new(),
+            move_bytes: BTreeMap::new(),
             stalled_members: BTreeSet::new(),
             departing_nodes: topology
                 .shards
@@ -269,6 +276,10 @@ impl<'a> Planner<'a> {
             load.replica_weight += factor * weights.replica_weight;
             load.leader_weight += if index == 0 { factor * weights.leader_weight } else { 0.0 };
         }
+    }
+
+    fn get_transfer_retention_ms(&self) -> u64 {
+        TRANSFER_RETENTION_INTERVAL_COUNT * u64::from(self.config.interval_ms)
     }
 
     fn divide_by_cores(&self, node: NodeId, weight: f64) -> f64 {

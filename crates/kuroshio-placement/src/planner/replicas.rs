@@ -32,6 +32,13 @@ pub(super) struct DomainCost {
     home_rtt_us: u64,
 }
 
+impl DomainCost {
+    /// Returns the part that concerns failure domains, without the distance.
+    pub fn get_shared_domain_counts(self) -> (usize, usize) {
+        (self.same_region_count, self.same_zone_count)
+    }
+}
+
 /// The nodes in the best available failure domain for a replica, least loaded first.
 pub(super) struct Candidates {
     pub cost: DomainCost,
@@ -50,14 +57,12 @@ impl Planner<'_> {
         self.transfers.iter().filter(move |transfer| transfer.receiver == node).map(|transfer| transfer.shard)
     }
 
-    /// Returns the size of `shard`, and of the other replicas whose space the report of `node` may omit.
-    pub(super) fn sum_incoming_bytes(&self, node: NodeId, shard: ShardId) -> u64 {
+    /// Returns the size of `shard`, and of the other replicas and the databases whose space the report of `node` may omit.
+    pub(super) fn sum_incoming_bytes(&self, node: NodeId, shard: Option<ShardId>) -> u64 {
         let shards = self.iter_incoming_shards(node).chain(self.hysteresis.iter_recent_transfers(node));
-        let shards = BTreeSet::from_iter(shards.filter(|&other| other != shard)).into_iter().chain([shard]);
-        shards
-            .filter_map(|shard| self.observation.get_shard_report(shard))
-            .map(|report| report.size_bytes)
-            .sum()
+        let shards = BTreeSet::from_iter(shards.chain(shard)).into_iter();
+        let reports = shards.filter_map(|shard| self.observation.get_shard_report(shard));
+        reports.map(|report| report.size_bytes).chain(self.move_bytes.get(&node).copied()).sum()
     }
 
     /// Makes `node` the last choice for replicas, and no choice for balance, during a backoff.
@@ -106,7 +111,7 @@ impl Planner<'_> {
         let allows_other_region = shard.spans_regions()
             && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
         let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
-            let incoming_bytes = self.sum_incoming_bytes(node, shard.id);
+            let incoming_bytes = self.sum_incoming_bytes(node, Some(shard.id));
             (allows_other_region || node.get_region() == home)
                 && report.spare_bytes > incoming_bytes + incoming_bytes.min(MAX_RESERVE_GROWTH_BYTES)
                 && !shard.members.contains(&node)
@@ -350,7 +355,7 @@ impl Planner<'_> {
         let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
         let shards = iter_shared_shards(self.topology, self.region, Survive::Zone);
         for _ in shards.count()..node_count * shards_per_node {
-            self.create_shard(Survive::Zone, ShardPurpose::Shared);
+            self.create_shard(Survive::Zone, ShardPurpose::Shared, 0);
         }
         let has_shortage =
             has_region_shard_shortage(self.topology, self.region, self.config, self.observation)
@@ -358,13 +363,13 @@ impl Planner<'_> {
                     .hysteresis
                     .confirm_condition(Condition::RegionShardShortage, self.config.balance_delay_ms);
         if has_shortage || lacks_region_shard(self.topology, self.region) {
-            self.create_shard(Survive::Region, ShardPurpose::Shared);
+            self.create_shard(Survive::Region, ShardPurpose::Shared, 0);
         }
     }
 
     /// Records a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
-    /// It waits for a zone whose nodes are silent but not yet dead, or have no free disk space.
-    pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose) {
+    /// It waits for a zone whose nodes are silent but not yet dead, or have no disk space for `stored_bytes`.
+    pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose, stored_bytes: u64) {
         let Some(index) = self.last_shard_index.checked_add(1) else { return };
         let mut shard =
             ShardRecord::from_founders(ShardId::new(self.region, index), survive, purpose, Vec::new());
@@ -372,6 +377,10 @@ impl Planner<'_> {
             && let Some(Candidates { mut nodes, cost }) = self.find_candidates(&shard, &shard.members)
             && (survive == Survive::Zone || cost.same_region_count == 0)
         {
+            nodes.retain(|&node| self.compute_move_capacity_bytes(&[node]) >= stored_bytes);
+            if nodes.is_empty() {
+                return;
+            }
             if shard.members.is_empty() {
                 let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + 1.0);
                 nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));

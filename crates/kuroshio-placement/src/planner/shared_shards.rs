@@ -71,8 +71,6 @@ struct Participant<'a> {
     max_load: Load,
     /// The reported databases, heaviest first, with their loads and stored bytes.
     databases: Vec<(&'a DatabaseRecord, Load, u64)>,
-    /// The bytes that fit on every member.
-    spare_bytes: u64,
     /// Whether the leader's node is saturated.
     is_saturated: bool,
     /// Whether the shard's report reflects all of its moves.
@@ -87,7 +85,12 @@ struct Step<'a> {
     gain: f64,
 }
 
-fn plan_step<'a>(source: &Participant<'a>, target: &'a Participant<'a>, mean: Load) -> Option<Step<'a>> {
+fn plan_step<'a>(
+    planner: &Planner,
+    source: &Participant<'a>,
+    target: &'a Participant<'a>,
+    mean: Load,
+) -> Option<Step<'a>> {
     let (mut source_load, mut target_load) = (source.min_load, target.max_load);
     let Load { rate, size } = source_load - target_load;
     if rate.max(size) <= TOLERANCE || target.is_saturated {
@@ -95,8 +98,8 @@ fn plan_step<'a>(source: &Participant<'a>, target: &'a Participant<'a>, mean: Lo
     }
     let get_excess = |load: Load| if rate > size { (load - mean).rate } else { (load - mean).size };
     let mut step = Step { target, databases: Vec::new(), gain: 0.0 };
-    // The move log and the compactions of the copy need space too.
-    let (mut movable_load, mut spare_bytes) = (source_load, target.spare_bytes / 2);
+    let mut spare_bytes = planner.compute_move_capacity_bytes(&planner.topology.shards[&target.id].members);
+    let mut movable_load = source_load;
     for &(record, load, stored_bytes) in &source.databases {
         let product = load.compute_dot_product(source_load - target_load);
         let square = load.compute_dot_product(load);
@@ -168,7 +171,7 @@ impl<'a> Planner<'a> {
         report: &ShardReport,
         [unit_rate, unit_bytes]: [f64; 2],
     ) -> Participant<'a> {
-        let Observation { reports, statuses, databases: inventory, .. } = self.observation;
+        let Observation { statuses, databases: inventory, .. } = self.observation;
         let build_load = |requests_per_s: f64, stored_bytes: u64| Load {
             rate: requests_per_s / unit_rate,
             size: stored_bytes as f64 / unit_bytes,
@@ -182,14 +185,12 @@ impl<'a> Planner<'a> {
         let mut databases: Vec<_> = databases.collect();
         databases.retain(|(record, ..)| self.hysteresis.permits_move(record.route));
         databases.sort_by(|(_, a, _), (_, b, _)| b.get_max_component().total_cmp(&a.get_max_component()));
-        let member_reports = shard.members.iter().filter_map(|member| reports.get(member));
         let settling_ms = SETTLING_INTERVAL_COUNT.saturating_mul(self.config.interval_ms);
         Participant {
             id: shard.id,
             min_load: build_load(requests_per_s.min(latest_requests_per_s), stored_bytes),
             max_load: build_load(requests_per_s.max(latest_requests_per_s), stored_bytes),
             databases,
-            spare_bytes: member_reports.map(|report| report.spare_bytes).min().unwrap_or(0),
             is_saturated: self.is_saturated(statuses[&shard.id].leader),
             is_settled: !inventory.moving_shards.contains(&shard.id)
                 && self.hysteresis.confirm_condition(Condition::SettledShard(shard.id), settling_ms),
@@ -203,7 +204,7 @@ impl<'a> Planner<'a> {
             .sort_by(|a, b| b.min_load.get_max_component().total_cmp(&a.min_load.get_max_component()));
         for source in &participants {
             let steps: Vec<_> =
-                participants.iter().filter_map(|target| plan_step(source, target, mean)).collect();
+                participants.iter().filter_map(|target| plan_step(self, source, target, mean)).collect();
             let condition = Condition::DatabaseSurplus(source.id);
             if steps.is_empty() || !self.hysteresis.confirm_condition(condition, self.config.balance_delay_ms)
             {
@@ -216,6 +217,7 @@ impl<'a> Planner<'a> {
             if let Some(step) = ready_steps.max_by(|a, b| a.gain.total_cmp(&b.gain))
                 && is_ready(source)
                 && self.plan.moves.len() < MAX_MOVE_COUNT
+                && self.request_member_reports(step.target.id)
             {
                 self.start_moves(&step.databases, step.target.id);
             }

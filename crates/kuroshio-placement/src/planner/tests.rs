@@ -168,15 +168,24 @@ impl Model {
                 if !status.healthy_nodes.contains(&status.leader) {
                     status.leader = *status.healthy_nodes.last().unwrap();
                 }
-                if [shard.id.get_region(), status.leader.get_region()].contains(&self.region) {
+                let is_full =
+                    |node: &NodeId| node.get_region() == self.region && self.full_nodes.contains(node);
+                if [shard.id.get_region(), status.leader.get_region()].contains(&self.region)
+                    || shard.members.iter().any(is_full)
+                {
                     observation.statuses.insert(shard.id, status.clone());
                 }
             }
         }
         self.observe_databases(&mut observation.databases);
         self.add_reports(&mut observation, |node| node.get_region() == self.region);
-        observation.has_remote_reports =
-            requires_remote_reports(&self.topology, self.region, &self.config, &observation);
+        observation.has_remote_reports = requires_remote_reports(
+            &self.topology,
+            self.region,
+            &self.config,
+            &observation,
+            &self.hysteresis,
+        );
         if observation.has_remote_reports {
             self.add_reports(&mut observation, |node| node.get_region() != self.region);
         }

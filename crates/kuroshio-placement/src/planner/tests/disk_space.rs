@@ -46,3 +46,75 @@ fn node_that_was_full_receives_replicas_again_only_after_a_backoff() {
     model.run_for(3_600_000);
     assert!(model.count_replicas(node) >= shards.len());
 }
+
+/// Gives `node` `spare_bytes` beyond what its replicas take.
+fn limit_spare_bytes(model: &mut Model, node: NodeId, spare_bytes: u64) {
+    let is_stored =
+        |record: &DatabaseRecord| model.topology.shards[&record.route.shard].members.contains(&node);
+    let databases = model.databases.iter().filter(|(record, ..)| is_stored(record));
+    let stored_bytes: u64 = databases.map(|(.., size_bytes)| size_bytes).sum();
+    model.capacities_bytes.insert(node, 2 * stored_bytes + spare_bytes);
+}
+
+#[test]
+fn large_database_moves_only_once_its_copy_fits() {
+    let mut model = Model::new(&[3]);
+    let (size_bytes, shard_count) = (model.config.get_large_database_bytes(), model.topology.shards.len());
+    let index = iter_shared_shards(&model.topology, HOME, Survive::Zone).next().unwrap().id.get_index();
+    [size_bytes, 1].into_iter().for_each(|size_bytes| model.add_database(index, 0.0, size_bytes));
+    limit_spare_bytes(&mut model, NodeId(2), size_bytes);
+    model.run_for(600_000);
+    assert_eq!((model.move_count, model.topology.shards.len()), (0, shard_count));
+
+    // The space disappears again after the founding.
+    model.capacities_bytes.clear();
+    model.run_round();
+    limit_spare_bytes(&mut model, NodeId(2), size_bytes);
+    model.run_for(600_000);
+    assert_eq!((model.move_count, model.topology.shards.len()), (0, shard_count + 1));
+
+    model.capacities_bytes.clear();
+    model.run_for(10_000);
+    assert!(matches!(model.get_shard(0).purpose, ShardPurpose::Dedicated(_)));
+}
+
+#[test]
+fn moves_to_several_shards_share_the_space_of_their_node() {
+    const DATABASE_BYTES: u64 = 100 << 20;
+    let mut model = Model::new(&[6]);
+    let shards = iter_shared_shards(&model.topology, HOME, Survive::Zone);
+    let sources: Vec<_> = shards
+        .filter(|shard| !shard.members.contains(&NodeId(0)))
+        .map(|shard| shard.id.get_index())
+        .collect();
+    sources.repeat(20).into_iter().for_each(|index| model.add_database(index, 0.0, DATABASE_BYTES));
+    model.capacities_bytes.insert(NodeId(0), 10 * DATABASE_BYTES);
+    // No report shows the space of an aborted move.
+    model.aborts_moves = true;
+    assert!((0..100).any(|_| model.run_round() && model.move_count > 0));
+    model.run_for(3 * ROUND_MS);
+    assert_eq!(model.move_count, 5);
+}
+
+#[test]
+fn balance_moves_respect_the_space_of_members_in_other_regions() {
+    for (spare_bytes, expects_moves) in [(100 << 20, false), (1 << 40, true)] {
+        let mut model = Model::new(&[3, 3, 3]);
+        let index = iter_shared_shards(&model.topology, HOME, Survive::Region).next().unwrap().id.get_index();
+        (0..15).for_each(|_| model.add_database(index, 0.0, 100 << 20));
+        (0..3).for_each(|index| limit_spare_bytes(&mut model, NodeId::new(RegionId(1), index), spare_bytes));
+        model.run_for(600_000);
+        assert_eq!(iter_shared_shards(&model.topology, HOME, Survive::Region).count(), 2);
+        assert_eq!(model.move_count > 0, expects_moves);
+    }
+}
+
+#[test]
+fn full_region_gives_a_replica_to_a_farther_one() {
+    let mut model = Model::new(&[3, 3, 3, 3]);
+    let shard = iter_shared_shards(&model.topology, HOME, Survive::Region).next().unwrap().id;
+    assert_eq!(model.list_member_regions(shard), [0, 1, 2]);
+    model.full_nodes.extend((0..3).map(|index| NodeId::new(RegionId(1), index)));
+    model.run_controllers(&[1, 0]);
+    assert_eq!(model.list_member_regions(shard), [0, 2, 3]);
+}
