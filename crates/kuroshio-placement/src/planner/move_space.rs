@@ -6,6 +6,9 @@ use kuroshio_proto::{NodeId, Route, ShardId};
 use super::Planner;
 use crate::hysteresis::Condition;
 
+/// A moved byte is in the store and in the log, and raises the disk reserve.
+const MOVE_SPACE_FACTOR: u64 = 3;
+
 impl Planner<'_> {
     /// Returns an upper bound of the stored bytes of `database`, if its shard has a report.
     pub(super) fn estimate_stored_bytes(&self, database: &DatabaseRecord) -> Option<u64> {
@@ -48,12 +51,11 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns the stored bytes that may still move to all of `nodes` that have a report. Half of a node's spare space
-    /// is for the growth of its reserve.
+    /// Returns the stored bytes that may still move to all of `nodes` that have a report.
     pub(super) fn compute_move_capacity_bytes(&self, nodes: &[NodeId]) -> u64 {
         let capacities = nodes.iter().filter_map(|&node| {
             let spare_bytes = self.observation.reports.get(&node)?.spare_bytes;
-            Some((spare_bytes / 2).saturating_sub(self.sum_incoming_bytes(node, None)))
+            Some((spare_bytes / MOVE_SPACE_FACTOR).saturating_sub(self.sum_incoming_bytes(node, None)))
         });
         capacities.min().unwrap_or(0)
     }

@@ -88,7 +88,7 @@ fn moves_to_several_shards_share_the_space_of_their_node() {
         .map(|shard| shard.id.get_index())
         .collect();
     sources.repeat(20).into_iter().for_each(|index| model.add_database(index, 0.0, DATABASE_BYTES));
-    model.capacities_bytes.insert(NodeId(0), 10 * DATABASE_BYTES);
+    model.capacities_bytes.insert(NodeId(0), 15 * DATABASE_BYTES);
     // No report shows the space of an aborted move.
     model.aborts_moves = true;
     assert!((0..100).any(|_| model.run_round() && model.move_count > 0));
