@@ -201,8 +201,9 @@ impl Simulation {
         self.poll_until(|simulation| {
             simulation.change_membership(change.clone()).map(drop).map_err(|error| error.to_string())
         });
-        for shard in self.fetch_topology().iter_region_shards(region) {
-            self.environment.auditor.record_shard(shard);
+        let topology = self.fetch_topology();
+        for shard in topology.iter_region_shards(region) {
+            self.environment.auditor.record_shard(&topology, shard);
         }
         self.environment.coverage.record_path(RarePath::RegionRetired);
     }

@@ -17,7 +17,7 @@ mod shard;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_catalog::{ClusterSpec, ShardRecord, ShardState};
+use kuroshio_catalog::{ClusterSpec, ShardRecord, ShardState, Topology, get_control_shard};
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 
 pub(crate) use self::log::LogAudit;
@@ -48,13 +48,20 @@ impl Auditor {
     }
 
     /// Records a shard that a controller may have founded, or that is abandoned or lost, and returns whether it is new.
-    pub fn record_shard(&mut self, shard: &ShardRecord) -> bool {
+    pub fn record_shard(&mut self, topology: &Topology, shard: &ShardRecord) -> bool {
         // A control shard whose founder was removed during the founding begins another history.
         if shard.state == ShardState::Founding
             && shard.revision > 0
             && self.refoundings.insert((shard.id, shard.revision))
+            && let Some(audit) = self.shards.remove(&shard.id)
         {
-            self.shards.remove(&shard.id);
+            assert_eq!(shard.id, get_control_shard(shard.id.get_region()), "a shard is founded twice");
+            assert!(
+                !audit.voters.iter().any(|node| topology.nodes.contains_key(node))
+                    && !audit.has_tenant_commit(),
+                "shard {} is founded again although it has a tenant's commit or a registered voter",
+                shard.id
+            );
         }
         let is_new = !self.shards.contains_key(&shard.id);
         let list_founders = || shard.founders.iter().map(|&(node, _)| node).collect();

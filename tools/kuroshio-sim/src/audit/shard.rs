@@ -67,6 +67,10 @@ pub(crate) fn list_voter_sets(content: &EntryContent) -> Vec<Vec<NodeId>> {
 }
 
 impl ShardAudit {
+    pub fn has_tenant_commit(&self) -> bool {
+        self.known_sequences.keys().any(|database| !database.is_system())
+    }
+
     pub fn new(shard: ShardId, founders: Vec<NodeId>) -> Self {
         Self {
             shard,

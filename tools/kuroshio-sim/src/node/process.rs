@@ -571,7 +571,7 @@ impl Process {
             .topology
             .shards
             .get(&shard)
-            .is_some_and(|record| environment.auditor.record_shard(record))
+            .is_some_and(|record| environment.auditor.record_shard(&opening.view.topology, record))
         {
             environment.fault_model.extend_damage(shard);
         }
@@ -612,7 +612,7 @@ impl Process {
         let is_discarded =
             |record: &&ShardRecord| record.select_replica_action(self.id.node) == ReplicaAction::Discard;
         for record in view.topology.shards.values().filter(is_discarded) {
-            environment.auditor.record_shard(record);
+            environment.auditor.record_shard(&view.topology, record);
         }
         view
     }
