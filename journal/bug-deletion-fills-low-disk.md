@@ -14,8 +14,7 @@ do, so that they cause no `disk_full`.
 A review found a related fault: once a snapshot retained the sources of eight copies, all rewrites stopped, and trimmed events accumulated. The limit now applies
 only to the segments that a snapshot retains.
 
-**Cost:** deleted data whose rewrite does not fit stays on the disk. **Limits:** the output of a range compaction is an estimate, and RocksDB's automatic
-compactions still rely on the reserve.
+**Cost:** deleted data whose rewrite does not fit stays on the disk. **Limit:** the output of a range compaction is an estimate.
 
 **Tests:** `rewrites_use_only_the_free_space`, `copies_count_against_the_reserve_until_their_sources_are_removed`,
 `snapshot_does_not_stop_the_rewrites_of_later_segments`, `relocation_waits_until_the_disk_has_space_for_the_copies`,

@@ -151,6 +151,9 @@ impl Node {
     fn measure_disk(&self) -> anyhow::Result<DiskReport> {
         let compaction_bytes = self.store.estimate_compaction_bytes()?;
         let (free_bytes, total_bytes) = self.directory.measure_space()?;
+        if let Err(error) = self.store.rocksdb.limit_compactions(free_bytes) {
+            tracing::warn!(%error, "cannot pause or resume the compactions");
+        }
         let default_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
         let fixed_bytes = self.config.disk_reserve_mib.map_or(default_bytes, |mib| u64::from(mib) << 20);
         Ok(DiskReport {

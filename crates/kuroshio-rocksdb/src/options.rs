@@ -146,6 +146,8 @@ impl RocksOptions {
         let mut options = Options::default();
         options.set_block_based_table_factory(&build_block_options(table, cache));
         options.set_compression_type(DBCompressionType::None);
+        // `RocksStore::limit_compactions` enables them.
+        options.set_disable_auto_compactions(true);
         options.set_write_buffer_size(memtable_bytes);
         options.set_max_write_buffer_number(4);
         options.set_arena_block_size(256 << 10);
@@ -167,8 +169,6 @@ impl RocksOptions {
             }
             Table::Requests | Table::History => {
                 options.set_compaction_style(DBCompactionStyle::Universal);
-                // Until `RocksStore::open` has found no pending migration, or the migration has ended.
-                options.set_disable_auto_compactions(true);
                 // Every read of the history's index seeks in each sorted run, and the index is small.
                 options.set_level_zero_file_num_compaction_trigger(if table == Table::History {
                     6

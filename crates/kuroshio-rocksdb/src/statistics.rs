@@ -42,24 +42,27 @@ const LIVE_BLOB_FILE_SIZE: &str = "rocksdb.live-blob-file-size";
 
 impl RocksStore {
     /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. A compaction
-    /// writes its output before it deletes its input, and a universal one can rewrite a whole table. It blocks.
+    /// writes its output before it deletes its input. It blocks.
     pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
         let RocksStatistics { table_file_bytes, memtable_bytes, .. } = self.get_statistics()?;
         let blob_bytes = self.get_property(Table::Data, LIVE_BLOB_FILE_SIZE)?;
-        let rewritten_bytes =
-            Table::ALL.into_iter().zip(table_file_bytes).map(|(table, size_bytes)| match table {
-                Table::Requests | Table::History => size_bytes,
-                Table::Data => {
-                    size_bytes.saturating_sub(blob_bytes).min(MAX_LEVELED_COMPACTION_BYTES)
-                        + compute_collection_bytes(blob_bytes)
-                }
-                Table::Replica | Table::Metadata => size_bytes.min(MAX_LEVELED_COMPACTION_BYTES),
-            });
+        let input_bytes: u64 =
+            Table::ALL.into_iter().map(|table| self.get_max_input_bytes(table)).sum::<Result<_, _>>()?;
         // A file that a compaction deletes during the scan counts as empty.
         let files = self.database.path().read_dir().into_iter().flatten().flatten();
         let directory_bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
         let written_bytes = directory_bytes.saturating_sub(table_file_bytes.iter().sum());
-        Ok((rewritten_bytes.sum::<u64>() + memtable_bytes).saturating_sub(written_bytes))
+        Ok((input_bytes + compute_collection_bytes(blob_bytes) + memtable_bytes)
+            .saturating_sub(written_bytes))
+    }
+
+    /// Returns the most that an automatic compaction of `table` reads. A universal one can rewrite the whole table.
+    pub(crate) fn get_max_input_bytes(&self, table: Table) -> Result<u64, StorageError> {
+        let size_bytes = self.get_property(table, properties::LIVE_SST_FILES_SIZE)?;
+        Ok(match table {
+            Table::Requests | Table::History => size_bytes,
+            Table::Data | Table::Replica | Table::Metadata => size_bytes.min(MAX_LEVELED_COMPACTION_BYTES),
+        })
     }
 
     pub(crate) fn get_property(&self, table: Table, name: impl CStrLike) -> Result<u64, StorageError> {

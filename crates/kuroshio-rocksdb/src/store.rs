@@ -1,5 +1,6 @@
 //! Opens the database, writes to it and flushes it.
 
+mod compaction_space;
 mod format_version;
 
 use std::path::Path;
@@ -50,6 +51,8 @@ pub struct RocksStore {
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
     flush_listener: Arc<FlushListener>,
+    /// By table: whether its automatic compactions are enabled.
+    compaction_states: Mutex<[bool; Table::ALL.len()]>,
     pub(crate) pacers: Arc<StorePacers>,
 }
 
@@ -82,11 +85,12 @@ impl RocksStore {
             reclamation: Arc::default(),
             flushed_write_count: Mutex::new(0),
             flush_listener,
+            compaction_states: Mutex::default(),
             pacers,
         };
         store.check_format_version()?;
         store.load_pending_deletions()?;
-        store.enable_compactions()?;
+        store.limit_compactions(kuroshio_storage::measure_free_bytes(store.database.path())?)?;
         Ok(store)
     }
 }

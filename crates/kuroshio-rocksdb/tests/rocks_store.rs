@@ -329,3 +329,24 @@ fn inaccessible_file_is_not_reported_as_corruption() {
         assert!(matches!(error, Some(StorageError::Io(_))), "error of {prefix} is {error:?}");
     }
 }
+
+#[test]
+fn automatic_compactions_wait_for_free_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    let get_file_bytes = || store.get_statistics().unwrap().table_file_bytes[Table::Data as usize];
+    let mut batch = WriteBatch::default();
+    (0..100u32).for_each(|index| batch.put_key(Table::Data, &index.to_be_bytes(), &[1; 1000]));
+    for _ in 0..30 {
+        store.limit_compactions(50_000).unwrap();
+        store.write_batch(&batch).and_then(|()| store.flush_writes()).unwrap();
+    }
+    assert!(get_file_bytes() > 3_000_000, "a compaction has left {} bytes", get_file_bytes());
+
+    store.limit_compactions(1 << 30).unwrap();
+    let is_compacted = (0..6000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        get_file_bytes() < 1_000_000
+    });
+    assert!(is_compacted, "the compactions have not resumed");
+}

@@ -13,7 +13,7 @@ const UNSEGMENTED_VERSION: &str = "1";
 /// This key of the default column family exists from an upgrade until the migrated records have left the table files.
 const PENDING_COMPACTION_KEY: &str = "pending_upgrade_compaction";
 /// The tables that a migration reads. Compacting them meanwhile would need the space of a third copy.
-const MIGRATED_TABLES: [Table; 2] = [Table::History, Table::Requests];
+pub(super) const MIGRATED_TABLES: [Table; 2] = [Table::History, Table::Requests];
 /// The free space that a migration needs beyond one copy of those tables.
 const MIGRATION_MARGIN_BYTES: u64 = 16 << 20;
 
@@ -54,21 +54,8 @@ impl RocksStore {
         Ok(())
     }
 
-    fn has_pending_upgrade(&self) -> Result<bool, StorageError> {
+    pub(super) fn has_pending_upgrade(&self) -> Result<bool, StorageError> {
         Ok(self.database.get(PENDING_COMPACTION_KEY).map_err(convert_error)?.is_some())
-    }
-
-    /// Starts the automatic compactions of `MIGRATED_TABLES`, unless an upgrade is unfinished.
-    pub(super) fn enable_compactions(&self) -> Result<(), StorageError> {
-        if self.has_pending_upgrade()? {
-            return Ok(());
-        }
-        MIGRATED_TABLES.into_iter().try_for_each(|table| {
-            let family = get_family(&self.database, table);
-            self.database
-                .set_options_cf(family, &[("disable_auto_compactions", "false")])
-                .map_err(convert_error)
-        })
     }
 
     /// Frees the space of the migrated history, once per upgrade. Call it after the migration. It blocks.
@@ -85,7 +72,7 @@ impl RocksStore {
         let mut batch = rocksdb::WriteBatch::default();
         batch.delete(PENDING_COMPACTION_KEY);
         self.write_default_family(batch)?;
-        self.enable_compactions()
+        self.limit_compactions(measure_free_bytes(self.database.path())?)
     }
 
     fn write_default_family(&self, batch: rocksdb::WriteBatch) -> Result<(), StorageError> {
