@@ -6,7 +6,7 @@ mod domains;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, ShardId};
-use kuroshio_routing::{GatewayAffinity, Router};
+use kuroshio_routing::{GatewayAffinity, Router, get_first_ingress_index};
 use serde::{Deserialize, Serialize};
 
 pub use self::domains::*;
@@ -299,8 +299,8 @@ impl Topology {
             .collect()
     }
 
-    /// Returns the active nodes of `region`, or all if none is active. Consecutive ones are in different
-    /// zones, so that the loss of a zone leaves every gateway an ingress.
+    /// Returns the active nodes of `region`, or all if none is active. They alternate between the zones that have
+    /// further nodes.
     pub(crate) fn list_ingress_nodes(&self, region: RegionId) -> Vec<NodeId> {
         let has_active_node = self.iter_region_nodes(region).any(NodeRecord::is_active);
         let mut zone_counts = BTreeMap::new();
@@ -314,13 +314,27 @@ impl Topology {
         ranked_nodes.into_iter().map(|(_, _, id)| id).collect()
     }
 
+    /// Like [`Self::list_ingress_nodes`], and the first ingress of `gateway` is followed by one node of each other zone. So
+    /// the loss of a zone leaves it an ingress, whatever the sizes of the zones.
+    fn order_ingress_nodes(&self, region: RegionId, gateway: NodeId) -> Vec<NodeId> {
+        let mut nodes = self.list_ingress_nodes(region);
+        let first_index = get_first_ingress_index(gateway, nodes.len());
+        nodes.rotate_left(first_index);
+        let mut zones = BTreeSet::new();
+        let (mut nodes, further_nodes): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|node| zones.insert(&self.nodes[node].spec.zone));
+        nodes.extend(further_nodes);
+        nodes.rotate_right(first_index);
+        nodes
+    }
+
     /// Tells the `router` of `node` about the regions and shards. Returns the peers that need a warm link.
     pub fn configure_router<C>(&self, node: NodeId, router: &mut Router<C>) -> BTreeSet<NodeId> {
         let local_region = node.get_region();
         let mut warm_peers = BTreeSet::new();
         for &region in self.regions.keys() {
             let rtt_us = (self.get_rtt_ms(local_region, region) * 1000.0) as u64;
-            warm_peers.extend(router.set_region(region, rtt_us, &self.list_ingress_nodes(region)));
+            warm_peers.extend(router.set_region(region, rtt_us, &self.order_ingress_nodes(region, node)));
         }
         for shard in self.shards.values() {
             if shard.id.get_region() == local_region || shard.spans_regions() {

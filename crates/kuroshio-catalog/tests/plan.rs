@@ -106,6 +106,21 @@ fn preferred_gateway_is_the_leader_or_sends_directly_to_it() {
 }
 
 #[test]
+fn every_gateway_has_an_ingress_in_each_of_three_unequal_zones() {
+    let mut spec = plan_test_cluster(2, 7, 3);
+    for node in spec.nodes.iter_mut().filter(|node| node.id.get_index() >= 3) {
+        node.zone = "zone-0".into();
+    }
+    let topology = Topology::from_spec(&spec);
+    for gateway in spec.nodes.iter().map(|node| node.id) {
+        let mut router = Router::<()>::new(gateway, RouterConfig::default(), 0);
+        let ingresses = topology.configure_router(gateway, &mut router);
+        let zones: BTreeSet<_> = ingresses.iter().map(|node| &topology.nodes[node].spec.zone).collect();
+        assert_eq!((ingresses.len(), zones.len()), (3, 3), "gateway {gateway} has ingresses {ingresses:?}");
+    }
+}
+
+#[test]
 fn shards_of_a_small_region_have_a_preferred_gateway_only_in_other_regions() {
     let topology = Topology::from_spec(&plan_test_cluster(3, 3, 3));
     let node = NodeId::new(RegionId(0), 0);

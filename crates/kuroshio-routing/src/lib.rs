@@ -21,6 +21,7 @@ mod token_map;
 
 pub use affinity::GatewayAffinity;
 pub use client::*;
+pub use ingress_table::get_first_ingress_index;
 pub use message::*;
 pub use router::*;
 

@@ -272,6 +272,40 @@ fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
     }
 }
 
+/// Returns `node_count` further nodes of the home region, which answer nothing, followed by the members.
+fn register_stopped_nodes(network: &mut Network, node_count: u16) -> Vec<NodeId> {
+    let stopped_nodes = (0..node_count).rev().map(|index| NodeId::new(HOME, 10 + index));
+    network.silent_nodes.extend(stopped_nodes.clone());
+    stopped_nodes.chain(MEMBERS).collect()
+}
+
+#[test]
+fn healthy_ingress_stays_in_use_through_the_registration_of_many_stopped_nodes() {
+    let mut network = Network::new(RouterConfig::default());
+    network.get_router(GATEWAY).set_shard_members(SHARD, &[]);
+    for node_count in 1..=6 {
+        let nodes = register_stopped_nodes(&mut network, node_count);
+        network.get_router(GATEWAY).set_region(HOME, RTT_US, &nodes);
+    }
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(200);
+    assert_eq!(network.get_completion_ms(1), 152);
+}
+
+#[test]
+fn gateway_whose_ingresses_are_all_silent_finds_a_further_node() {
+    let mut network = Network::new(RouterConfig::default());
+    let mut router = Router::new(GATEWAY, RouterConfig::default(), 0);
+    router.set_region(HOME, RTT_US, &register_stopped_nodes(&mut network, 6));
+    network.routers.insert(GATEWAY, router);
+    for caller in [1, 2] {
+        network.submit_request(GATEWAY, caller, false);
+        network.run_for_ms(4000);
+    }
+    assert!(network.get_completion_ms(1) < 4000);
+    assert_eq!(network.get_completion_ms(2), 4152);
+}
+
 #[test]
 fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
     let mut network = Network::new(RouterConfig::default());

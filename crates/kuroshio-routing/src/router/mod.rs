@@ -267,7 +267,7 @@ impl<C> Router<C> {
     ) {
         let now_us = now.monotonic_us;
         let peer = self.ingresses.get_peer(sender);
-        (peer.last_message_us, peer.is_suspect) = (now_us, false);
+        (peer.last_message_us, peer.is_suspect, peer.is_probed) = (now_us, false, false);
         match header {
             Header::Request { relay, route, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
@@ -303,7 +303,8 @@ impl<C> Router<C> {
             Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
             Header::Ping => self.send_header(sender, &Header::Pong),
-            Header::Pong | Header::Replica(_) | Header::Control | Header::Status => {}
+            Header::Pong => self.ingresses.record_pong(sender),
+            Header::Replica(_) | Header::Control | Header::Status => {}
         }
     }
 
@@ -317,7 +318,10 @@ impl<C> Router<C> {
             self.pending.get_mut(&token).expect("found above").announcement = None;
             self.schedule_check(now_us, token);
         }
-        if peer.get_region() != self.node.get_region() {
+        // A suspect peer gets pings until it answers, which would exceed the rate of probes.
+        let is_failed_probe = self.ingresses.get_peer(peer).is_probed
+            && self.find_tokens(|pending| pending.target == Target::Ingress(peer)).is_empty();
+        if peer.get_region() != self.node.get_region() && !is_failed_probe {
             self.suspect_ingress(now_us, peer);
         }
         let tokens = self.find_tokens(|pending| pending.target == Target::Replica(peer));
