@@ -75,6 +75,12 @@ impl ByteBudget {
         self.reserved_bytes.load(Relaxed)
     }
 
+    /// Returns [`compute_free_bytes`] for the holder with `share_index`, which is the same in every budget.
+    pub fn get_free_bytes(&self, share_index: Option<usize>) -> usize {
+        let holder_bytes = share_index.map_or(0, |index| self.share_bytes[index].load(Relaxed));
+        compute_free_bytes(self.max_bytes, self.get_reserved_bytes(), holder_bytes)
+    }
+
     /// Returns the limit.
     pub fn get_max_bytes(&self) -> usize {
         self.max_bytes

@@ -91,13 +91,20 @@ impl NodeCore {
     ) {
         let get_index =
             |submission: &Submission| self.routers.get_shard_index(submission.request.route.shard);
+        let caller_memory = sink.get_caller_memory();
         for (index, submissions) in group_by_index(submissions, get_index) {
             self.update_router(now, index, outputs, |router, now| {
                 for Submission { tag, request } in submissions {
                     let commit_start = (request.class == RequestClass::Commit)
                         .then_some((request.route.shard.get_region(), now.monotonic_us));
                     let caller = Caller { sink: sink.clone(), tag, commit_start };
-                    router.submit_request(now, caller, request, timeout.as_micros() as u64);
+                    router.submit_limited_request(
+                        now,
+                        caller,
+                        request,
+                        timeout.as_micros() as u64,
+                        caller_memory,
+                    );
                 }
             });
         }

@@ -78,6 +78,8 @@ pub enum Shortage {
     Queue,
     /// That of results and other buffers.
     Buffers,
+    /// That which the callers of a gateway's router hold for silent shards. The request must end to release it.
+    Caller,
 }
 
 /// A request without a final answer.

@@ -41,6 +41,23 @@ impl Delivery {
     }
 }
 
+/// The memory that requests hold at their caller while they are pending. Those for silent shards get only a share of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CallerMemory {
+    /// The bytes of each request besides its operation.
+    pub overhead_bytes: usize,
+    /// The bytes that are still free for the caller.
+    pub free_bytes: usize,
+    /// The number of further requests that the caller can keep open, whatever their size.
+    pub free_request_count: usize,
+}
+
+impl CallerMemory {
+    /// The memory of a caller that bounds its requests itself.
+    pub const UNLIMITED: Self =
+        Self { overhead_bytes: 0, free_bytes: usize::MAX, free_request_count: usize::MAX };
+}
+
 /// Receives the results of submissions. The router calls it from its event loop, so it must not block.
 pub trait ResultSink: Send + Sync {
     /// Takes the results of some submissions.
@@ -49,6 +66,11 @@ pub trait ResultSink: Send + Sync {
     /// Returns whether nobody awaits the results any more, so that large ones need not be transferred.
     fn is_cancelled(&self) -> bool {
         false
+    }
+
+    /// Returns the caller's memory at the time of the submission.
+    fn get_caller_memory(&self) -> CallerMemory {
+        CallerMemory::UNLIMITED
     }
 }
 
@@ -85,7 +107,9 @@ impl dyn ClusterClient {
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {
-        decode_result(&self.fetch_delivery(route.into(), operation, timeout).await.result)
+        decode_result(
+            &self.fetch_delivery(route.into(), operation, timeout, CallerMemory::UNLIMITED).await.result,
+        )
     }
 
     /// Like [`Self::call_operation`], and leaves the result encoded.
@@ -94,8 +118,9 @@ impl dyn ClusterClient {
         route: FencedRoute,
         operation: &Operation,
         timeout: Duration,
+        caller_memory: CallerMemory,
     ) -> Delivery {
-        let (sink, delivery) = create_oneshot_sink();
+        let (sink, delivery) = create_oneshot_sink(caller_memory);
         let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
         self.submit_requests(vec![submission], timeout, sink);
         delivery.await
@@ -103,13 +128,15 @@ impl dyn ClusterClient {
 }
 
 /// Returns a sink for one submission, and its result.
-pub fn create_oneshot_sink() -> (Arc<dyn ResultSink>, impl Future<Output = Delivery>) {
+pub fn create_oneshot_sink(
+    caller_memory: CallerMemory,
+) -> (Arc<dyn ResultSink>, impl Future<Output = Delivery>) {
     let (sender, receiver) = oneshot::channel();
     let delivery = receiver.unwrap_or_else(|_| {
         let error = Unknown::new(UnknownReason::Unavailable, "the node is shutting down");
         Delivery::new(0, codec::encode::<OperationResult>(&Err(error.into())))
     });
-    (Arc::new(OneshotSink(Mutex::new(Some(sender)))), delivery)
+    (Arc::new(OneshotSink(Mutex::new(Some(sender)), caller_memory)), delivery)
 }
 
 /// Decodes a result that a [`ResultSink`] received. An undecodable result leaves the outcome unknown.
@@ -124,7 +151,7 @@ pub fn is_ok_result(encoded_result: &[u8]) -> bool {
     matches!(codec::decode_prefix::<Result<(), ()>>(encoded_result), Ok((Ok(()), _)))
 }
 
-struct OneshotSink(Mutex<Option<oneshot::Sender<Delivery>>>);
+struct OneshotSink(Mutex<Option<oneshot::Sender<Delivery>>>, CallerMemory);
 
 impl ResultSink for OneshotSink {
     fn deliver_results(&self, mut results: Vec<Delivery>) {
@@ -141,5 +168,9 @@ impl ResultSink for OneshotSink {
             .expect("no panic occurs under this lock")
             .as_ref()
             .is_none_or(oneshot::Sender::is_canceled)
+    }
+
+    fn get_caller_memory(&self) -> CallerMemory {
+        self.1
     }
 }

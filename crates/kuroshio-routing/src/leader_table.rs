@@ -1,6 +1,6 @@
 //! A router's cache of the members and the leader of each shard. A stale entry costs time only.
 
-use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_proto::{NodeId, RequestClass, ShardId};
 
 use crate::DeterministicMap;
 use crate::message::GroupView;
@@ -29,7 +29,7 @@ pub(crate) struct ShardState {
     pub next_query_us: u64,
     /// The time of the first `QueryGroup` since the leader last answered or changed.
     pub first_query_us: Option<u64>,
-    pub deferred_backlog: DeferredBacklog,
+    pub deferred_backlogs: DeterministicMap<RequestClass, DeferredBacklog>,
     pub feed_offload: FeedOffload,
     pub member_relay: Option<MemberRelay>,
     /// The time at which an ingress last returned a successful result that only the leader can give.

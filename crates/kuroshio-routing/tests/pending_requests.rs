@@ -48,6 +48,90 @@ fn databases_of_a_silent_shard_together_leave_memory_for_others() {
     assert!(submit_request(&mut router, 5000, route, &Operation::Describe));
 }
 
+fn answer_last_request(router: &mut Router<()>, time_ms: u64, result: OperationResult) {
+    let Some(RouterOutput::Request(address, _)) = router.take_outputs().pop() else {
+        panic!("the last request was not sent")
+    };
+    router.handle_local_reply(build_time(time_ms), address.token, ShardReply::from_result(&result));
+}
+
+fn build_rate_limit_error() -> OperationResult {
+    Err(Unknown::new(UnknownReason::RateLimited, "from the test").into())
+}
+
+#[test]
+fn reads_and_errors_of_a_stalled_shard_do_not_end_the_silence_of_its_commits() {
+    let mut router = create_router();
+    let commit = Operation::new_commit("a".parse().unwrap(), Bundle::default());
+    let lookup = Operation::Lookup("a".parse().unwrap());
+    for index in 1..=1000 {
+        let (time_ms, route) = (5 * index, build_route(SILENT_SHARD, index));
+        for (operation, result) in
+            [(&commit, build_rate_limit_error()), (&lookup, Ok(Response::ResultTooLarge))]
+        {
+            if submit_request(&mut router, time_ms, route, operation) {
+                answer_last_request(&mut router, time_ms, result);
+            }
+        }
+        submit_request(&mut router, time_ms, route, &commit);
+    }
+    assert!(admits_healthy_requests(&mut router, 5000));
+}
+
+fn fill_silent_share(router: &mut Router<()>, start_ms: u64) {
+    assert!((1..=1000).any(|index| {
+        !submit_request(router, start_ms + 5 * index, build_route(SILENT_SHARD, index), &Operation::Describe)
+    }));
+}
+
+#[test]
+fn shard_that_answers_with_an_error_is_not_silent() {
+    let mut router = create_router();
+    fill_silent_share(&mut router, 0);
+    submit_request(&mut router, 5000, build_route(HEALTHY_SHARD, 0), &Operation::Describe);
+    answer_last_request(&mut router, 5001, build_rate_limit_error());
+    assert!(admits_healthy_requests(&mut router, 5600));
+}
+
+#[test]
+fn silent_shard_without_a_pending_request_gets_one_request_and_later_all() {
+    for (time_ms, expected_count) in [(10_500, 1), (11_000, 20)] {
+        let (mut router, route) = (create_router(), build_route(HEALTHY_SHARD, 0));
+        submit_request(&mut router, 0, route, &Operation::Describe);
+        fill_silent_share(&mut router, 5000);
+        router.handle_timeout(build_time(10_000));
+        let admissions =
+            (0..20).filter(|_| submit_request(&mut router, time_ms, route, &Operation::Describe));
+        assert_eq!(admissions.count(), expected_count);
+    }
+}
+
+#[test]
+fn silent_shards_hold_most_of_the_memory_of_their_caller_in_a_pause_and_a_third_in_an_outage() {
+    const MAX_REQUEST_COUNT: usize = 130;
+    const OVERHEAD_BYTES: usize = 4096;
+    for is_limited_by_bytes in [true, false] {
+        let mut router = create_router();
+        let mut pending_counts = Vec::new();
+        for index in 0..600 {
+            let now = build_time(50 * index);
+            router.handle_timeout(now);
+            let free_count = MAX_REQUEST_COUNT.saturating_sub(router.get_metrics().pending_count as usize);
+            let mut memory = CallerMemory { overhead_bytes: OVERHEAD_BYTES, ..CallerMemory::UNLIMITED };
+            match is_limited_by_bytes {
+                true => memory.free_bytes = free_count * OVERHEAD_BYTES,
+                false => memory.free_request_count = free_count,
+            }
+            let request = ShardRequest::new(build_route(SILENT_SHARD, index), &Operation::Describe);
+            router.submit_limited_request(now, (), request, 10_000_000, memory);
+            pending_counts.push(router.get_metrics().pending_count);
+        }
+        let max_counts =
+            [&pending_counts[..200], &pending_counts[400..]].map(|counts| *counts.iter().max().unwrap());
+        assert!(matches!(max_counts, [126..=128, 43..=45]), "max_counts {max_counts:?}");
+    }
+}
+
 #[test]
 fn steps_of_a_move_take_no_memory_from_other_requests() {
     let mut router = create_router();

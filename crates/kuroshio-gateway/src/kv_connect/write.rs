@@ -25,6 +25,7 @@ use futures::stream;
 use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
+    Shortage,
 };
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
@@ -155,6 +156,7 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     /// Repeats the idempotent `send_request` until its result is final, the deadline has passed or the database is deleted.
+    /// It also ends if the memory that the waiting write holds is itself the cause of a refusal.
     async fn retry_request<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         send_request: impl Fn() -> F,
@@ -164,6 +166,7 @@ impl Writer<'_> {
             match send_request().await {
                 Err(RequestError::Unknown(unknown))
                     if unknown.reason.is_retryable()
+                        && unknown.shortage != Some(Shortage::Caller)
                         && Instant::now() + delay < self.deadline
                         && !self.service.catalog.is_database_deleted(self.database) => {}
                 result => return result,

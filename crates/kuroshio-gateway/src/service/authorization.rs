@@ -8,19 +8,25 @@ use std::time::Duration;
 
 use kuroshio_catalog::ChangePermit;
 use kuroshio_proto::{OperationResult, RequestError, codec};
-use kuroshio_routing::{Delivery, ResultSink, Submission};
+use kuroshio_routing::{CallerMemory, Delivery, ResultSink, Submission};
 
+use super::exchange::MIN_REPLY_BYTES;
 use super::{Service, Session};
 
 /// The router holds it until it has delivered the last result, even if the client has disconnected.
 struct PermittedSink {
     sink: Arc<dyn ResultSink>,
+    caller_memory: CallerMemory,
     _permit: ChangePermit,
 }
 
 impl ResultSink for PermittedSink {
     fn deliver_results(&self, results: Vec<Delivery>) {
         self.sink.deliver_results(results);
+    }
+
+    fn get_caller_memory(&self) -> CallerMemory {
+        self.caller_memory
     }
 }
 
@@ -31,7 +37,7 @@ pub(super) fn deliver_error(sink: &dyn ResultSink, tags: impl Iterator<Item = u6
 }
 
 impl Service {
-    /// Routes `submissions`, which may change a database, or refuses each if the token has become invalid.
+    /// Like [`Self::submit_limited_requests`], for the calls of a batch.
     pub(super) fn submit_requests(
         &self,
         session: &Session,
@@ -39,11 +45,26 @@ impl Service {
         timeout: Duration,
         sink: Arc<dyn ResultSink>,
     ) {
+        let caller_memory = self.measure_session_memory(session, MIN_REPLY_BYTES);
+        self.submit_limited_requests(session, submissions, timeout, sink, caller_memory);
+    }
+
+    /// Routes `submissions`, which may change a database, or refuses each if the token has become invalid.
+    pub(super) fn submit_limited_requests(
+        &self,
+        session: &Session,
+        submissions: Vec<Submission>,
+        timeout: Duration,
+        sink: Arc<dyn ResultSink>,
+        caller_memory: CallerMemory,
+    ) {
         let _permit = self.catalog.acquire_change_permit(&session.credential);
         match self.verify_session(session) {
-            Ok(()) => {
-                self.cluster.submit_requests(submissions, timeout, Arc::new(PermittedSink { sink, _permit }))
-            }
+            Ok(()) => self.cluster.submit_requests(
+                submissions,
+                timeout,
+                Arc::new(PermittedSink { sink, caller_memory, _permit }),
+            ),
             Err(error) => {
                 deliver_error(&*sink, submissions.iter().map(|submission| submission.tag), error.into())
             }

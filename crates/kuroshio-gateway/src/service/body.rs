@@ -20,7 +20,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for which the part of a body that has not arrived is reserved.
 const ADVANCE_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory that a request holds besides its body.
-const REQUEST_OVERHEAD_BYTES: usize = 4096;
+pub(super) const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
 /// Counts a unary request toward its database, in the budgets of requests in flight and of open requests.
 pub type DatabaseCharge = [Option<PartitionCharge>; 2];

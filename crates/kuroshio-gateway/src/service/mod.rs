@@ -8,6 +8,7 @@
 mod admin;
 mod authorization;
 mod body;
+mod caller_memory;
 mod conversion;
 mod creation_limits;
 mod decoded_size;

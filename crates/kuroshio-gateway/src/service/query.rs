@@ -15,10 +15,11 @@ use kuroshio_proto::{
     ChangesRequest, ChangesResponse, Consistency, FencedRoute, Operation, OperationResult, ReadRequest,
     ReadResponse, RequestError, Response, Unknown, codec,
 };
-use kuroshio_routing::{Delivery, decode_result};
+use kuroshio_routing::{CallerMemory, Delivery, decode_result};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::body::REQUEST_OVERHEAD_BYTES;
 use super::{Service, Session, convert_result, describe_unexpected_response};
 
 /// The number of entries from which a read is probably large.
@@ -130,9 +131,19 @@ impl Service {
         }
     }
 
-    async fn send_attempt(&self, attempts: &mut QueryAttempts, operation: &Operation) -> OperationResult {
+    async fn send_attempt(
+        &self,
+        attempts: &mut QueryAttempts,
+        operation: &Operation,
+        reservation: &Reservation,
+    ) -> OperationResult {
+        let caller_memory = match operation {
+            // Feed requests wait by design, and have a budget of their own.
+            Operation::Changes(_) | Operation::SmallChanges(_) => CallerMemory::UNLIMITED,
+            _ => self.measure_share_memory(reservation.get_share_index(), REQUEST_OVERHEAD_BYTES),
+        };
         let Delivery { result, credit_count, .. } =
-            self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout).await;
+            self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;
         attempts.credit_count = credit_count;
         self.catalog.resolve_fenced_result(convert_result(result.len(), move || decode_result(&result)).await)
     }
@@ -158,7 +169,7 @@ impl Service {
         {
             return self.fetch_reserved_result(attempts, operation, reservation).await;
         }
-        match self.send_attempt(attempts, &operation).await? {
+        match self.send_attempt(attempts, &operation, reservation).await? {
             Response::ResultTooLarge => self.fetch_large_result(attempts, operation, reservation).await,
             response => fit_reservation(reservation, response),
         }
@@ -200,7 +211,8 @@ impl Service {
             Operation::SmallChanges(request) => Operation::Changes(ChangesRequest { wait_ms: 0, ..request }),
             operation => operation,
         };
-        fit_reservation(reservation, self.send_attempt(attempts, &operation).await?)
+        let response = self.send_attempt(attempts, &operation, reservation).await?;
+        fit_reservation(reservation, response)
     }
 }
 

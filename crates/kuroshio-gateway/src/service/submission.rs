@@ -5,6 +5,7 @@ use std::time::Duration;
 use kuroshio_proto::{FencedRoute, Operation, RequestError, ShardRequest, UnknownReason};
 use kuroshio_routing::{Delivery, Submission, create_oneshot_sink, decode_result};
 
+use super::body::REQUEST_OVERHEAD_BYTES;
 use super::{Service, Session};
 use crate::kv_connect::{has_request_id_check, switch_bundle_hash};
 
@@ -21,9 +22,10 @@ impl Service {
         timeout: Duration,
     ) -> Delivery {
         let submit_operation = |operation: &Operation| {
-            let (sink, delivery) = create_oneshot_sink();
+            let caller_memory = self.measure_session_memory(session, REQUEST_OVERHEAD_BYTES);
+            let (sink, delivery) = create_oneshot_sink(caller_memory);
             let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
-            self.submit_requests(session, vec![submission], timeout, sink);
+            self.submit_limited_requests(session, vec![submission], timeout, sink, caller_memory);
             delivery
         };
         let delivery = submit_operation(operation).await;

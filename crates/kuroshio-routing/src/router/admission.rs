@@ -8,14 +8,27 @@ use kuroshio_proto::{
 use super::memory::FullShare;
 use super::scheduling::{Permits, REFUSAL, is_scheduled};
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
+use crate::CallerMemory;
 use crate::message::{Header, Relay};
 
 impl<C> Router<C> {
     /// Accepts a request of a local `caller`, which gets exactly one [`RouterOutput::Result`].
     pub fn submit_request(&mut self, now: Now, caller: C, request: ShardRequest, timeout_us: u64) {
+        self.submit_limited_request(now, caller, request, timeout_us, CallerMemory::UNLIMITED);
+    }
+
+    /// Like [`Self::submit_request`], for a request that also holds a part of `caller_memory`.
+    pub fn submit_limited_request(
+        &mut self,
+        now: Now,
+        caller: C,
+        request: ShardRequest,
+        timeout_us: u64,
+        caller_memory: CallerMemory,
+    ) {
         self.metrics.submitted_count += 1;
         let timeout_us = timeout_us + u64::from(request.wait_ms) * 1000;
-        self.admit_request(now.monotonic_us, Origin::Caller(caller), request, timeout_us, 0);
+        self.admit_request(now.monotonic_us, Origin::Caller(caller), request, timeout_us, 0, caller_memory);
     }
 
     pub(super) fn handle_request(
@@ -39,7 +52,14 @@ impl<C> Router<C> {
         if hop_count <= MAX_HOP_COUNT && self.relayed_addresses.insert(address) {
             self.metrics.relayed_count += 1;
             let timeout_us = u64::from(request.timeout_ms) * 1000;
-            self.admit_request(now_us, Origin::Gateway(address), request, timeout_us, hop_count);
+            self.admit_request(
+                now_us,
+                Origin::Gateway(address),
+                request,
+                timeout_us,
+                hop_count,
+                CallerMemory::UNLIMITED,
+            );
         }
     }
 
@@ -50,9 +70,10 @@ impl<C> Router<C> {
         request: ShardRequest,
         timeout_us: u64,
         hop_count: u8,
+        caller_memory: CallerMemory,
     ) {
         let target = self.choose_target(request.route.shard, request.allows_follower, 0);
-        let charge = match self.memory.charge_request(now_us, &request) {
+        let charge = match self.memory.charge_request(now_us, &request, caller_memory) {
             Ok(charge) => charge,
             Err(share) => {
                 self.metrics.refused_count += 1;
@@ -68,6 +89,7 @@ impl<C> Router<C> {
         }
         let token = self.next_token;
         self.next_token += 1;
+        self.memory.silences.add_request(now_us, token, &request);
         self.retry_budget.record_request(request.operation.len());
         let deadline_us = now_us + timeout_us;
         let (send_count, resend_at_us, check_at_us) = (0, 0, u64::MAX);
@@ -99,25 +121,36 @@ impl<C> Router<C> {
 
     fn encode_memory_refusal(&self, request: &ShardRequest, target: Target, share: FullShare) -> Bytes {
         let database_bytes = self.memory.get_database_bytes(request);
-        let (reason, cause) = match share {
+        let (node, node_bytes, max_bytes) =
+            (self.node, self.memory.get_node_bytes(), self.config.max_pending_bytes);
+        let (reason, shortage, cause) = match share {
             FullShare::Database => (
                 // A gateway must not take the backlog of a failover for an overload of the database.
                 if target == Target::Parked { UnknownReason::Unavailable } else { UnknownReason::Overloaded },
-                format!("the database's {database_bytes} are its whole share"),
+                Shortage::Queue,
+                format!(
+                    "the database's {database_bytes} are its whole share of max_pending_bytes {max_bytes}"
+                ),
             ),
             FullShare::SilentShards => (
                 UnknownReason::Unavailable,
-                format!("silent shards such as {} have their whole share", request.route.shard),
+                Shortage::Queue,
+                format!(
+                    "silent shards such as {} have their whole share of max_pending_bytes {max_bytes}",
+                    request.route.shard
+                ),
+            ),
+            FullShare::SilentShardsOfCaller => (
+                UnknownReason::Unavailable,
+                Shortage::Caller,
+                format!(
+                    "silent shards such as {} have their whole share of the gateway's memory",
+                    request.route.shard
+                ),
             ),
         };
-        let (node, node_bytes, max_bytes) =
-            (self.node, self.memory.get_node_bytes(), self.config.max_pending_bytes);
-        let message = format!(
-            "node {node} holds {node_bytes} bytes of pending requests, and {cause} of max_pending_bytes {max_bytes}"
-        );
-        codec::encode(&OperationResult::Err(
-            Unknown::new(reason, message).mark_shortage(Shortage::Queue).into(),
-        ))
+        let message = format!("node {node} holds {node_bytes} bytes of pending requests, and {cause}");
+        codec::encode(&OperationResult::Err(Unknown::new(reason, message).mark_shortage(shortage).into()))
     }
 
     /// Removes the pending request `token`, and returns `result` to its origin.
@@ -125,6 +158,7 @@ impl<C> Router<C> {
         let mut pending = self.pending.remove(&token).expect("the request is pending");
         self.outputs.extend(pending.withdraw_request(token));
         self.memory.release_charge(&pending.request, &pending.charge);
+        self.memory.silences.remove_request(now_us, token, &pending.request);
         self.finish_deferral(now_us, &pending);
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);

@@ -1,6 +1,6 @@
 //! Holds a request for which a later queue had no memory, and sends it again after a backoff.
 //!
-//! This serves the requests that cannot return to the queue of their flow. Those of one shard are a backlog like that of a
+//! This serves the requests that cannot return to the queue of their flow. Those of one shard and class are a backlog like that of a
 //! queue: if it keeps growing while it is served, refusals are final.
 
 use kuroshio_proto::ShardId;
@@ -23,7 +23,7 @@ pub(super) struct Deferral {
     shard: ShardId,
 }
 
-/// The pending requests of one shard that have a [`Deferral`].
+/// The pending requests of one shard and class that have a [`Deferral`].
 #[derive(Default)]
 pub(crate) struct DeferredBacklog {
     request_count: usize,
@@ -38,8 +38,9 @@ impl<C> Router<C> {
             return false;
         }
         let shard = pending.request.route.shard;
-        let backlog = &mut self.shards.entry(shard).or_default().deferred_backlog;
-        if self.memory.measure_silence_us(now_us, &pending.request) > STALL_TIMEOUT_US {
+        let backlog =
+            self.shards.entry(shard).or_default().deferred_backlogs.entry(pending.request.class).or_default();
+        if self.memory.silences.measure_silence_us(now_us, &pending.request) > STALL_TIMEOUT_US {
             backlog.detector = OverloadDetector::default();
         } else if backlog.detector.is_overloaded(now_us) {
             backlog.detector.record_overload(now_us);
@@ -74,7 +75,13 @@ impl<C> Router<C> {
     /// Removes the finished request `pending` from its backlog.
     pub(super) fn finish_deferral(&mut self, now_us: u64, pending: &Pending<C>) {
         let Some(deferral) = &pending.deferral else { return };
-        let backlog = &mut self.shards.entry(deferral.shard).or_default().deferred_backlog;
+        let backlog = self
+            .shards
+            .entry(deferral.shard)
+            .or_default()
+            .deferred_backlogs
+            .entry(pending.request.class)
+            .or_default();
         backlog.request_count -= 1;
         if backlog.request_count == 0 && !backlog.detector.is_overloaded(now_us) {
             backlog.detector = OverloadDetector::default();

@@ -1,15 +1,24 @@
 //! Divides the memory of the pending requests.
 //!
 //! A database holds at most twice the free memory. That leaves nothing if thousands fail together, so the same rule also
-//! applies to all requests for the silent shards of one region.
+//! applies to all requests for the silent shards of one region. Those also leave a part of their callers' memory free, because
+//! a request can cost a gateway ten times what it costs here.
 
 use kuroshio_budget::{SHARE_COUNT, compute_free_bytes, compute_share_index};
-use kuroshio_proto::{RegionId, ShardId, ShardRequest};
+use kuroshio_proto::{RegionId, ShardRequest};
 
-use crate::DeterministicMap;
+use super::silence::SilenceTable;
+use crate::{CallerMemory, DeterministicMap};
 
 /// A shard is silent once it has answered nothing for this long after a request.
 const SILENCE_TIMEOUT_US: u64 = 500_000;
+/// A longer silence is an outage, in which requests time out. A shorter one may be a failover or a pause.
+const OUTAGE_TIMEOUT_US: u64 = 10_000_000;
+/// Before an outage, the silent shards of a region may hold this multiple of their caller's free memory. That is about as
+/// much as one database gets, and leaves memory for small requests.
+const SILENCE_FREE_FACTOR: usize = 32;
+/// In an outage they hold this fraction of it, which leaves memory for large requests and for the failover of another shard.
+const OUTAGE_FREE_DIVISOR: usize = 2;
 /// A system database may always hold one part in this many of the limit.
 const SYSTEM_SHARE_DIVISOR: usize = 64;
 
@@ -21,12 +30,35 @@ fn get_share_index(request: &ShardRequest) -> usize {
 pub(super) enum FullShare {
     Database,
     SilentShards,
+    SilentShardsOfCaller,
 }
 
 /// What one pending request counts toward.
+#[derive(Default)]
 pub(super) struct MemoryCharge {
     size_bytes: usize,
+    caller_bytes: usize,
     silent_region: Option<RegionId>,
+}
+
+/// The pending requests to one region that arrived while their shards were silent.
+#[derive(Default)]
+struct SilentRequests {
+    size_bytes: usize,
+    /// This and `request_count` cover only callers with a limited memory.
+    caller_bytes: usize,
+    request_count: usize,
+}
+
+impl SilentRequests {
+    fn is_caller_share_full(&self, caller: CallerMemory, silence_us: u64) -> bool {
+        let compute_limit = |free_amount: usize| match silence_us > OUTAGE_TIMEOUT_US {
+            true => free_amount / OUTAGE_FREE_DIVISOR,
+            false => free_amount.saturating_mul(SILENCE_FREE_FACTOR),
+        };
+        self.caller_bytes > compute_limit(caller.free_bytes)
+            || self.request_count > compute_limit(caller.free_request_count)
+    }
 }
 
 pub(super) struct PendingMemory {
@@ -36,10 +68,8 @@ pub(super) struct PendingMemory {
     pub other_router_bytes: usize,
     /// The bytes of the databases that map to each index.
     database_bytes: Box<[usize]>,
-    /// The bytes of the requests that arrived while their shards were silent.
-    silent_bytes: DeterministicMap<RegionId, usize>,
-    /// The arrival of each shard's first request since its last result, by `allows_follower`: those need no quorum.
-    unanswered_since_us: DeterministicMap<(ShardId, bool), u64>,
+    silent_requests: DeterministicMap<RegionId, SilentRequests>,
+    pub silences: SilenceTable,
 }
 
 impl PendingMemory {
@@ -49,8 +79,8 @@ impl PendingMemory {
             total_bytes: 0,
             other_router_bytes: 0,
             database_bytes: vec![0; SHARE_COUNT].into(),
-            silent_bytes: DeterministicMap::default(),
-            unanswered_since_us: DeterministicMap::default(),
+            silent_requests: DeterministicMap::default(),
+            silences: SilenceTable::default(),
         }
     }
 
@@ -66,52 +96,57 @@ impl PendingMemory {
         compute_free_bytes(self.max_bytes, self.get_node_bytes(), holder_bytes) == 0
     }
 
-    /// Returns the time for which the shard of `request` has had such requests and answered none.
-    pub fn measure_silence_us(&self, now_us: u64, request: &ShardRequest) -> u64 {
-        let since_us = self.unanswered_since_us.get(&(request.route.shard, request.allows_follower));
-        since_us.map_or(0, |&since_us| now_us.saturating_sub(since_us))
-    }
-
-    pub fn charge_request(&mut self, now_us: u64, request: &ShardRequest) -> Result<MemoryCharge, FullShare> {
+    pub fn charge_request(
+        &mut self,
+        now_us: u64,
+        request: &ShardRequest,
+        caller: CallerMemory,
+    ) -> Result<MemoryCharge, FullShare> {
         // Later chunks and the requests of a sealed database stay pending until a step of the move arrives, so a
         // refusal of that step would last until their deadline. The driver's window bounds the memory of its steps.
         if request.is_move_step() {
-            return Ok(MemoryCharge { size_bytes: 0, silent_region: None });
+            return Ok(MemoryCharge::default());
         }
         let (shard, database_bytes) = (request.route.shard, self.get_database_bytes(request));
-        let is_silent = self.measure_silence_us(now_us, request) > SILENCE_TIMEOUT_US;
-        let silent_region = is_silent.then_some(shard.get_region());
+        let silence_us = self.silences.measure_silence_us(now_us, request);
+        let silent_region = (silence_us > SILENCE_TIMEOUT_US).then_some(shard.get_region());
         if !request.route.database.is_system() || database_bytes >= self.max_bytes / SYSTEM_SHARE_DIVISOR {
             if self.is_share_full(database_bytes) {
                 return Err(FullShare::Database);
             }
-            let silent_bytes = silent_region.and_then(|region| self.silent_bytes.get(&region));
-            if silent_bytes.is_some_and(|&bytes| self.is_share_full(bytes)) {
-                return Err(FullShare::SilentShards);
+            if let Some(requests) = silent_region.and_then(|region| self.silent_requests.get(&region))
+                && self.silences.has_pending_request(request)
+            {
+                if requests.is_caller_share_full(caller, silence_us) {
+                    return Err(FullShare::SilentShardsOfCaller);
+                }
+                if self.is_share_full(requests.size_bytes) {
+                    return Err(FullShare::SilentShards);
+                }
             }
         }
-        if request.wait_ms == 0 {
-            self.unanswered_since_us.entry((shard, request.allows_follower)).or_insert(now_us);
-        }
         let size_bytes = request.get_memory_bytes();
+        let is_limited = caller != CallerMemory::UNLIMITED;
+        let caller_bytes = if is_limited { caller.overhead_bytes + request.operation.len() } else { 0 };
         self.total_bytes += size_bytes;
         self.database_bytes[get_share_index(request)] += size_bytes;
         if let Some(region) = silent_region {
-            *self.silent_bytes.entry(region).or_default() += size_bytes;
+            let requests = self.silent_requests.entry(region).or_default();
+            requests.size_bytes += size_bytes;
+            requests.caller_bytes += caller_bytes;
+            requests.request_count += usize::from(caller_bytes > 0);
         }
-        Ok(MemoryCharge { size_bytes, silent_region })
+        Ok(MemoryCharge { size_bytes, caller_bytes, silent_region })
     }
 
     pub fn release_charge(&mut self, request: &ShardRequest, charge: &MemoryCharge) {
         self.total_bytes -= charge.size_bytes;
         self.database_bytes[get_share_index(request)] -= charge.size_bytes;
         if let Some(region) = charge.silent_region {
-            *self.silent_bytes.entry(region).or_default() -= charge.size_bytes;
+            let requests = self.silent_requests.entry(region).or_default();
+            requests.size_bytes -= charge.size_bytes;
+            requests.caller_bytes -= charge.caller_bytes;
+            requests.request_count -= usize::from(charge.caller_bytes > 0);
         }
-    }
-
-    /// Records that the shard of `request` has served it.
-    pub fn record_answer(&mut self, request: &ShardRequest) {
-        self.unanswered_since_us.remove(&(request.route.shard, request.allows_follower));
     }
 }

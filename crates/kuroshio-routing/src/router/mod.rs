@@ -10,6 +10,7 @@ mod member_relay;
 mod memory;
 mod replies;
 mod scheduling;
+mod silence;
 mod timeouts;
 mod transit;
 mod transmission;

@@ -5,6 +5,7 @@ use kuroshio_proto::{
     Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply, Unknown, codec,
 };
 
+use super::scheduling::classify_result;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::Header;
 use crate::{decode_result, is_ok_result};
@@ -64,11 +65,14 @@ impl<C> Router<C> {
             state.feed_offload.record_large_page(now_us);
         }
         if is_ok_result(&result) {
-            self.memory.record_answer(request);
+            self.memory.silences.record_answer(request);
             if matches!(target, Target::Ingress(_)) && !request.allows_follower {
                 state.last_relayed_result_us = now_us;
                 state.bypassed_ingresses.retain(|&(ingress, end_us)| ingress != sender && now_us < end_us);
             }
+        } else if let (_, None) = classify_result(&result) {
+            // A shortage is no answer, because a stall causes one.
+            self.memory.silences.record_error(token, request);
         }
         let known_leader = state.leader;
         if decode_refusal(&result).is_some() {
@@ -120,7 +124,7 @@ impl<C> Router<C> {
         else {
             return;
         };
-        self.memory.record_answer(&pending.request);
+        self.memory.silences.record_answer(&pending.request);
         pending.request.follow_forwarding(forwarding);
         self.outputs.extend(pending.withdraw_request(token));
         pending.send_count = 0;

@@ -208,7 +208,7 @@ pub(super) fn is_scheduled<C>(origin: &Origin<C>, request: &ShardRequest) -> boo
         && !matches!(request.class, RequestClass::Feed | RequestClass::Control)
 }
 
-fn classify_result(result: &[u8]) -> (ResultKind, Option<Shortage>) {
+pub(super) fn classify_result(result: &[u8]) -> (ResultKind, Option<Shortage>) {
     if is_ok_result(result) {
         return (ResultKind::Answer, None);
     }

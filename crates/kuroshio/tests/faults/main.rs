@@ -12,4 +12,5 @@ mod outages;
 mod restart;
 mod resumption;
 mod second_failure;
+mod silent_shards;
 mod verify_command;
