@@ -14,6 +14,8 @@ import { drawBackoffMs, type RetryBudget } from "./retry.js";
 
 /** A single URL can be a load balancer, behind which a new connection reaches another node. */
 const MIN_OPEN_ATTEMPT_LIMIT = 3;
+/** The attempt timeouts after which a silent new connection is replaced too: a balancer may have excluded its node. */
+const NEW_CONNECTION_TIMEOUT_RATIO = 2.5;
 /** The part of the total timeout after which an attempt is copied despite progress: only its gateway may be slow. */
 const MAX_TRANSFER_RATIO = 2 / 3;
 
@@ -223,8 +225,9 @@ export class Call {
   #isLatestAttemptSilent(): boolean {
     const carrier = this.carriers.at(-1)!;
     const silenceMs = performance.now() - carrier.startMs - (this.options.waitMs ?? 0);
+    const isOverdue = silenceMs >= NEW_CONNECTION_TIMEOUT_RATIO * this.#context.config.attemptTimeoutMs;
     return (
-      (carrier.gateway.isUnresponsive && !carrier.hasNewConnection) ||
+      (carrier.gateway.isUnresponsive && (!carrier.hasNewConnection || isOverdue)) ||
       (carrier.isOvertaken() && silenceMs >= 1.5 * this.#context.config.attemptTimeoutMs)
     );
   }

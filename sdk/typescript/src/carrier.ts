@@ -70,7 +70,6 @@ export class HttpCarrier implements Carrier {
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
     this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined || !!calls[0]!.request.isBatchOnly;
-    this.hasNewConnection = gateway.isUnresponsive;
     this.#initialReceiptCount = gateway.receiptCount;
     const request = this.#isBatch ? this.#prepareBatch(calls) : calls[0]!.request;
     [this.#initialInputLength, this.#transferLength] = [gateway.inputLength, request.body?.length ?? 0];
@@ -83,6 +82,7 @@ export class HttpCarrier implements Carrier {
       this.#isBatch ? (text) => this.#handleChunk(text) : undefined,
       (length) => this.#recordInput(length, true),
     );
+    this.hasNewConnection = this.#exchange.hasNewConnection;
     this.#exchange.response.then(
       (response) => this.#handleResponse(response),
       (error) => this.#handleNetworkError(error),
@@ -114,7 +114,7 @@ export class HttpCarrier implements Carrier {
 
   suspectGateway(): void {
     this.gateway.isSuspected = true;
-    this.gateway.isUnresponsive ||= this.gateway.receiptCount === this.#initialReceiptCount;
+    if (this.gateway.receiptCount === this.#initialReceiptCount) this.gateway.recordSilence();
   }
 
   releaseCall(): void {

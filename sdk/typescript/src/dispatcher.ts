@@ -120,7 +120,7 @@ export class Dispatcher implements CallContext {
     // If every gateway is suspected, the cause is probably this process or its network, and moving is useless.
     if (this.#pool.gateways.every((other) => other === gateway || other.isSuspected)) return;
     const calls = HAS_SHARED_IO && !gateway.isSuspected ? this.#calls : batchCalls;
-    gateway.setResponsive(false);
+    gateway.recordSilence();
     for (const call of calls) if (call.request.batchLine) call.leaveGateway(gateway);
   }
 }

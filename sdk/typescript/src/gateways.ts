@@ -26,6 +26,8 @@ export class Gateway {
   isSuspected = false;
   /** Whether it is suspected because of a network error, a proxy's page or silence. */
   isUnresponsive = false;
+  /** Whether it is unresponsive because of silence. */
+  isSilent = false;
   nextProbeTimeMs = 0;
   /** The time of the latest successful readiness probe. */
   readyTimeMs = -Infinity;
@@ -43,6 +45,11 @@ export class Gateway {
 
   setResponsive(isResponsive: boolean): void {
     this.isSuspected = this.isUnresponsive = !isResponsive;
+    this.isSilent = false;
+  }
+
+  recordSilence(): void {
+    this.isSuspected = this.isUnresponsive = this.isSilent = true;
   }
 }
 

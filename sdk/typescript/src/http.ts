@@ -1,9 +1,10 @@
 /**
  * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` saves about 1 ms per request
- * (journal/typescript-sdk.md).
+ * (journal/typescript-sdk.md), and on Bun, where it has no limit of concurrent requests.
  */
 
 import type { ClientConfig } from "./config.js";
+import { adjustIdleCount, closeIdleConnections } from "./idle-connections.js";
 import { loadNodeModule, POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS } from "./runtime.js";
 
 export interface HttpRequest {
@@ -26,17 +27,19 @@ export interface Exchange {
   /** Rejects after a network error or `abort`. */
   response: Promise<HttpResponse>;
   abort: () => void;
+  /** Whether it avoids the idle connections. Where `fetch` cannot bypass its pool, this is an estimate. */
+  hasNewConnection: boolean;
 }
 
 /** Receives the parts of a successful response to a batch as they arrive. It must not throw. */
 type ChunkHandler = (text: string) => void;
 
 /**
- * A request to a gateway that `isUnresponsive` uses a new connection, because its idle ones may be silent too.
+ * A request to a gateway that `isUnresponsive` avoids its idle connections, because they may be silent too.
  * `handleProgress` is called for each part of a successful response that does not go to `handleChunk`.
  */
 export type StartExchange = (
-  gateway: { url: string; isUnresponsive: boolean },
+  gateway: { url: string; isUnresponsive: boolean; isSilent: boolean },
   request: HttpRequest,
   handleChunk?: ChunkHandler,
   handleProgress?: (length: number) => void,
@@ -124,7 +127,7 @@ function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: ob
       request.on("error", reject);
       request.end(body);
     });
-    return { response, abort: () => request?.destroy() };
+    return { response, abort: () => request?.destroy(), hasNewConnection: isUnresponsive };
   };
 }
 
@@ -142,22 +145,34 @@ export function createSender(config: ClientConfig): StartExchange {
     ? []
     : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
   if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
-  return ({ url, isUnresponsive }, { method, path, body, headers: requestHeaders }, handleChunk, handleProgress) => {
-    const controller = new AbortController();
+  const [pooledOptions, unpooledOptions] = config.fetch ? [] : [POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS];
+  return (
+    { url, isUnresponsive, isSilent },
+    { method, path, body, headers: requestHeaders },
+    handleChunk,
+    handleProgress,
+  ) => {
+    const [controller, callFetch] = [new AbortController(), config.fetch ?? fetch];
+    const sendProbe = (signal: AbortSignal) =>
+      callFetch(`${url}/readyz`, { ...pooledOptions, method: "GET", headers, redirect: "manual", signal });
+    const isPoolEmpty = isSilent && closeIdleConnections(url, sendProbe);
+    const isPooled = !(isUnresponsive && unpooledOptions);
+    if (isPooled) adjustIdleCount(url, -1);
     const sendRequest = async () => {
       const init = {
-        ...(!config.fetch && (isUnresponsive ? UNPOOLED_FETCH_OPTIONS : POOLED_FETCH_OPTIONS)),
+        ...(isPooled ? pooledOptions : unpooledOptions),
         method,
         headers: { ...(handleChunk ? batchHeaders : headers), ...requestHeaders },
         body,
         redirect: "manual",
         signal: controller.signal,
       } as const;
-      const message = await (config.fetch ?? fetch)(url + path, init);
+      const message = await callFetch(url + path, init);
       const response = parseHead(message.status, (name) => message.headers.get(name), handleChunk !== undefined);
       if (message.body) await readChunks(message.body, createBodyHandler(response, handleChunk, handleProgress));
+      if (isPooled) adjustIdleCount(url, 1);
       return response;
     };
-    return { response: sendRequest(), abort: () => controller.abort() };
+    return { response: sendRequest(), abort: () => controller.abort(), hasNewConnection: isPoolEmpty || !isPooled };
   };
 }

@@ -1,7 +1,7 @@
 /** The properties of the JavaScript runtime that the SDK depends on. */
 
 interface Runtime {
-  process?: { versions?: { node?: string }; getBuiltinModule?: (name: string) => unknown };
+  process?: { versions?: { node?: string; bun?: string }; getBuiltinModule?: (name: string) => unknown };
   navigator?: { userAgent?: string };
   Deno?: { createHttpClient?: (options: object) => object };
 }
@@ -14,10 +14,14 @@ const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.n
  * Whether timers and connections belong to the process. In an edge runtime they belong to the incoming request that
  * created them: they end with it, and no other request may use them. An unknown runtime is treated like that.
  */
-export const HAS_SHARED_IO = ["Node.js", "Deno"].includes(runtimeName);
+export const HAS_SHARED_IO = ["Node.js", "Deno", "Bun"].includes(runtimeName);
 
-function createFetchOptions(poolOptions: object): object {
-  return Deno?.createHttpClient ? { client: Deno.createHttpClient({ ...poolOptions, http2: false }) } : {};
+/** Bun's `fetch` queues the requests of a process beyond 256. Before version 1.4, its `node:http` wraps that `fetch`. */
+const hasNodeHttp =
+  runtimeName === "Node.js" || (runtimeName === "Bun" && !/^1\.[0-3]\./.test(process?.versions?.bun ?? ""));
+
+function createFetchOptions(poolOptions: object): object | undefined {
+  return Deno?.createHttpClient ? { client: Deno.createHttpClient({ ...poolOptions, http2: false }) } : undefined;
 }
 
 /**
@@ -25,9 +29,11 @@ function createFetchOptions(poolOptions: object): object {
  * HTTP clients are created on import, because `deno test` reports one that a test leaves open as a leak.
  */
 export const POOLED_FETCH_OPTIONS = createFetchOptions({});
-export const UNPOOLED_FETCH_OPTIONS = createFetchOptions({ poolMaxIdlePerHost: 0 });
+/** The options with which `fetch` opens a new connection, if the runtime has any. */
+export const UNPOOLED_FETCH_OPTIONS =
+  runtimeName === "Bun" ? { keepalive: false } : createFetchOptions({ poolMaxIdlePerHost: 0 });
 
-/** Returns a module of Node.js 20.16 or later, without an import that a bundler would have to resolve. */
+/** Returns a module of Node.js 20.16 or Bun 1.4 and later, without an import that a bundler would have to resolve. */
 export function loadNodeModule<Module>(name: string): Module | undefined {
-  return runtimeName === "Node.js" ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;
+  return hasNodeHttp ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;
 }

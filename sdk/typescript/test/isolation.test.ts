@@ -164,3 +164,10 @@ testInVirtualTime("a transfer leaves a slow gateway for one that has carried as 
     }
   }
 });
+
+testInVirtualTime("a call continues if a balancer passes its first three attempts to a paused node", async () => {
+  const client = createClient(() => (performance.now() < 5000 ? new Promise(() => undefined) : new Response(COMMIT)), {
+    gatewayUrls: ["http://127.0.0.1:3"],
+  });
+  assert.equal((await client.getDatabase("game").commit(new BundleBuilder())).status, "committed");
+});

@@ -1,0 +1,32 @@
+// The application of runtimes.test.ts. Each scenario throws unless its calls commit.
+import { BundleBuilder, Client, requireCommitted } from "./sdk/index.js";
+
+const commitTo = async (client, name, bundle = new BundleBuilder()) =>
+  requireCommitted(await client.getDatabase(name).commit(bundle));
+/** Each commit is too long for a batch, so it has its own connection. */
+const startCommits = (client, name, length) =>
+  Array.from({ length }, () => commitTo(client, name, new BundleBuilder().setValue([0], "x".repeat(20_000))));
+
+const SCENARIOS = {
+  async loseIdleConnections(client) {
+    await Promise.all(startCommits(client, "pool", 30));
+    await commitTo(client, "game");
+    const { retryCount } = client.getMetrics();
+    for (let index = 0; index < 3; index++) await commitTo(client, "game");
+    if (client.getMetrics().retryCount >= retryCount + 3) throw new Error("each later call used a lost connection");
+  },
+  async stallOtherDatabase(client) {
+    void Promise.allSettled(startCommits(client, "stalled", 300));
+    await commitTo(client, "game");
+  },
+  async watchOtherDatabase(client) {
+    for (let index = 0; index < 300; index++) void client.getDatabase("stalled").watchChanges({ after: 0 }).next();
+    const { callCount } = client.getMetrics();
+    if (callCount !== 1) throw new Error(`callCount is ${callCount}, expected 1 shared poll`);
+    await commitTo(client, "game");
+  },
+};
+
+export function runScenario({ name, config, hasCustomFetch }) {
+  return SCENARIOS[name](new Client({ ...config, fetch: hasCustomFetch ? (url, init) => fetch(url, init) : undefined }));
+}

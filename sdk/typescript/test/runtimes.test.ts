@@ -1,0 +1,96 @@
+/** The connections of the SDK in each runtime, against a mock gateway. `runtime-worker.mjs` has the scenarios. */
+
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { createServer, type ServerResponse } from "node:http";
+import { createRequire } from "node:module";
+import type { AddressInfo, Socket } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { test, type TestContext } from "node:test";
+import { promisify } from "node:util";
+
+import type { ClientConfig } from "@kuroshio/client";
+
+import { WAIT_TIMEOUT_MS } from "./dev-cluster.js";
+
+const COMMIT = JSON.stringify({
+  status: "committed",
+  sequence: 1,
+  versionstamp: "0".repeat(20),
+  time_ms: 0,
+  results: [],
+});
+const POOL_CALL_COUNT = 30;
+const COMMANDS = {
+  node: [process.execPath, "main.js"],
+  deno: ["deno", "run", "--allow-net=127.0.0.1", "main.js"],
+  bun: [resolve("node_modules/.bin/bun"), "main.js"],
+  workerd: [(createRequire(import.meta.url)("workerd") as { default: string }).default, "test", "config.capnp"],
+};
+
+/**
+ * Returns the URL of a gateway that never answers for the database `stalled`. It answers the requests for `pool` once
+ * it has `POOL_CALL_COUNT` of them, and ignores later requests on their connections.
+ */
+async function startGateway(context: TestContext): Promise<string> {
+  const [poolResponses, lostSockets] = [[] as ServerResponse[], new Set<Socket>()];
+  const server = createServer((request, response) => {
+    request.resume().on("end", () => {
+      if (lostSockets.has(request.socket) || request.url!.includes("/stalled/")) return;
+      if (!request.url!.includes("/pool/") || poolResponses.length === POOL_CALL_COUNT)
+        return void response.end(COMMIT);
+      lostSockets.add(request.socket);
+      if (poolResponses.push(response) === POOL_CALL_COUNT) for (const held of poolResponses) held.end(COMMIT);
+    });
+  });
+  server.keepAliveTimeout = 0;
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+async function runScenario(
+  context: TestContext,
+  runtime: keyof typeof COMMANDS,
+  name: string,
+  timeouts: Partial<ClientConfig>,
+  hasCustomFetch = false,
+): Promise<void> {
+  const directory = mkdtempSync(join(tmpdir(), "kuroshio-runtime-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  cpSync("dist", join(directory, "sdk"), { recursive: true });
+  cpSync("test/runtime-worker.mjs", join(directory, "worker.js"));
+  const paths = readdirSync(directory, { recursive: true, encoding: "utf8" }).filter((path) => path.endsWith(".js"));
+  const config = { gatewayUrls: [await startGateway(context)], token: "token", ...timeouts };
+  const call = `runScenario(${JSON.stringify({ name, config, hasCustomFetch })})`;
+  const main = runtime === "workerd" ? `export default { test: () => ${call} };` : `await ${call}; process.exit(0);`;
+  writeFileSync(join(directory, "main.js"), `import { runScenario } from "./worker.js"; ${main}`);
+  writeFileSync(join(directory, "package.json"), '{"type": "module"}');
+  const modules = ["main.js", ...paths].map((path) => `(name = "${path}", esModule = embed "${path}")`);
+  writeFileSync(
+    join(directory, "config.capnp"),
+    `using Workerd = import "/workerd/workerd.capnp";
+    const config :Workerd.Config = (services = [
+      (name = "main", worker = (modules = [${modules.join()}], compatibilityDate = "2026-01-01")),
+      (name = "internet", network = (allow = ["127.0.0.1/32"])),
+    ]);`,
+  );
+  const [program, ...flags] = COMMANDS[runtime];
+  const env = { ...process.env, DENO_NO_UPDATE_CHECK: "1", DO_NOT_TRACK: "1" };
+  await promisify(execFile)(program!, flags, { cwd: directory, env, timeout: WAIT_TIMEOUT_MS, killSignal: "SIGKILL" });
+}
+
+for (const runtime of ["node", "deno", "bun", "workerd"] as const) {
+  for (const hasCustomFetch of runtime === "workerd" ? [false] : [false, true]) {
+    test(`on ${runtime}, calls leave lost idle connections${hasCustomFetch ? " of a custom fetch" : ""}`, (context) =>
+      runScenario(context, runtime, "loseIdleConnections", {}, hasCustomFetch));
+  }
+  const timeouts = { attemptTimeoutMs: 2 * WAIT_TIMEOUT_MS, totalTimeoutMs: 2 * WAIT_TIMEOUT_MS };
+  test(`on ${runtime}, the open requests of a stalled database delay no other`, (context) =>
+    runScenario(context, runtime, "stallOtherDatabase", timeouts));
+  if (runtime === "workerd") continue;
+  test(`on ${runtime}, idle feed iterators share a poll`, (context) =>
+    runScenario(context, runtime, "watchOtherDatabase", timeouts));
+}
