@@ -48,8 +48,15 @@ macro_rules! convert_to_key_part {
 // There is no conversion from 64-bit integers: a number would round them, and a bigint is a different key.
 convert_to_key_part!(
     &[u8] => Bytes, Vec<u8> => Bytes, &str => String, &String => String, String => String, BigInt => BigInt,
-    f64 => Number, u32 => Number, i32 => Number, bool => Boolean,
+    u32 => Number, i32 => Number, bool => Boolean,
 );
+
+/// `-0.0` becomes `0.0`, as in JSON keys. `KeyPart::Number(-0.0)` names the separate key that Deno clients can write.
+impl From<f64> for KeyPart {
+    fn from(number: f64) -> Self {
+        Self::Number(if number == 0.0 { 0.0 } else { number })
+    }
+}
 
 /// Builds a [`Key`] from parts, as in `key!["gold", 42]`.
 #[macro_export]

@@ -75,3 +75,9 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn negative_zero_converts_to_the_key_of_zero() {
+    assert_eq!(key![(-0.3f64).round()], key![0]);
+    assert_ne!(key![KeyPart::Number(-0.0)], key![0]);
+}

@@ -210,8 +210,9 @@ async fn large_integers_are_exact_and_listed_keys_read_back() {
     }
 
     let numbers = [-f64::NAN, f64::NAN, f64::from_bits(u64::MAX), -0.0, 0.0, f64::INFINITY, 1e23, 5e-324];
-    let set_number =
-        |bundle: BundleBuilder, number: f64| bundle.set_value(key![number], number.to_bits().cast_signed());
+    let set_number = |bundle: BundleBuilder, number: f64| {
+        bundle.set_value(key![kuroshio_client::KeyPart::Number(number)], number.to_bits().cast_signed())
+    };
     commit_bundle(
         &open_database(&cluster, "game").await,
         numbers.into_iter().fold(BundleBuilder::new(), set_number),
