@@ -7,10 +7,10 @@ use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
 use kuroshio_grpc::v1::{CommitRequest, Consistency, OutcomeRequest, StreamRequest, stream_request};
 use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, RequestId, Unknown};
 use prost::Message;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 
-use crate::connection::{Connection, GatewayStub, SharedState, build_stub, run_timers};
+use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::CallOptions;
 use crate::throttle::ThrottleKey;
 use crate::transaction::ValueCache;
@@ -39,7 +39,7 @@ pub struct Client(pub(crate) Arc<ClientState>);
 pub(crate) struct ClientState {
     pub(crate) config: ClientConfig,
     pub(crate) shared: Arc<SharedState>,
-    pub(crate) stubs: Vec<GatewayStub>,
+    pub(crate) stubs: Vec<watch::Receiver<GatewayStub>>,
     pub(crate) cache: ValueCache,
     next_tag: AtomicU64,
     /// Dropping the set aborts the tasks.
@@ -54,20 +54,11 @@ impl Client {
             return Err(ConnectError::InvalidConfig("gateway_urls is empty, expected at least 1 URL".into()));
         }
         let shared = Arc::new(SharedState::new(config.clone()));
-        let mut stubs = Vec::new();
-        for (index, url) in config.gateway_urls.iter().enumerate() {
-            let shared = shared.clone();
-            stubs.push(build_stub(url, &config, move |size_bytes| {
-                shared.dispatcher.lock().record_input(shared.read_clock_ms(), index, size_bytes);
-            })?);
-        }
-        let mut background_tasks = JoinSet::new();
+        let (stubs, connection_tasks): (Vec<_>, Vec<_>) = (0..config.gateway_urls.len())
+            .map(|index| Connection::prepare_task(shared.clone(), &config, index))
+            .collect::<Result<_, _>>()?;
+        let mut background_tasks = JoinSet::from_iter(connection_tasks);
         background_tasks.spawn(run_timers(shared.clone()));
-        for (gateway_index, stub) in stubs.iter().cloned().enumerate() {
-            let (url, connect_timeout) = (config.gateway_urls[gateway_index].clone(), config.connect_timeout);
-            let connection = Connection { shared: shared.clone(), gateway_index, url, stub, connect_timeout };
-            background_tasks.spawn(connection.maintain_stream());
-        }
         loop {
             shared.connection_signal.notified().await;
             let dispatcher = shared.dispatcher.lock();

@@ -4,7 +4,9 @@
 //! it can write, so batches grow with load. Only a busy client that follows gateway preferences pauses
 //! between the batches of a stream.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use futures::stream;
 use kuroshio_grpc::{KuroshioClient, MAX_REPLY_MESSAGE_BYTES, parse_status};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
@@ -35,7 +37,7 @@ const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
 /// The pause of a busy stream. The timer rounds it up, by half a millisecond on average.
 const STREAM_PAUSE: Duration = Duration::from_millis(1);
 
-/// The generated client of one gateway. It connects on first use, and again after a failure.
+/// The generated client of one gateway.
 pub(crate) type GatewayStub = KuroshioClient<InterceptedService<GatewayChannel, TokenInterceptor>>;
 
 /// Adds the bearer token to each call.
@@ -49,12 +51,16 @@ impl Interceptor for TokenInterceptor {
     }
 }
 
-/// `record_input` gets the size of each read from the connection.
-pub(crate) fn build_stub(
-    url: &str,
-    config: &ClientConfig,
-    record_input: impl Fn(usize) + Clone + Send + Unpin + 'static,
-) -> Result<GatewayStub, ConnectError> {
+impl TokenInterceptor {
+    fn new(token: &str) -> Result<Self, ConnectError> {
+        let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| ConnectError::InvalidConfig("token has a control character".into()))?;
+        authorization.set_sensitive(true);
+        Ok(Self(authorization))
+    }
+}
+
+fn build_endpoint(url: &str, config: &ClientConfig) -> Result<Endpoint, ConnectError> {
     let describe_error = |error: tonic::transport::Error| {
         let cause = std::error::Error::source(&error).map_or_else(|| error.to_string(), ToString::to_string);
         ConnectError::InvalidConfig(format!("cannot use the gateway URL {url:?}: {cause}"))
@@ -89,14 +95,7 @@ pub(crate) fn build_stub(
             return Err(ConnectError::InvalidConfig(message));
         }
     }
-    let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {}", config.token.trim()))
-        .map_err(|_| ConnectError::InvalidConfig("token has a control character".into()))?;
-    authorization.set_sensitive(true);
-    Ok(KuroshioClient::with_interceptor(
-        create_channel(&endpoint, record_input),
-        TokenInterceptor(authorization),
-    )
-    .max_decoding_message_size(MAX_REPLY_MESSAGE_BYTES))
+    Ok(endpoint)
 }
 
 /// The state that callers and background tasks share.
@@ -134,18 +133,100 @@ pub(crate) async fn run_timers(shared: Arc<SharedState>) {
     }
 }
 
+#[derive(Default)]
+struct LinkState {
+    read_count: AtomicU64,
+    /// Whether the link carries the gateway's stream. The dispatcher gets the input of no other link.
+    is_active: AtomicBool,
+}
+
+/// One HTTP/2 connection to a gateway's URL. It connects on first use, and again after a failure.
+pub(crate) struct Link {
+    pub(crate) channel: GatewayChannel,
+    state: Arc<LinkState>,
+}
+
+impl Link {
+    fn new(endpoint: &Endpoint, shared: Arc<SharedState>, gateway_index: usize) -> Self {
+        let state = Arc::<LinkState>::default();
+        let reader_state = state.clone();
+        let channel = create_channel(endpoint, move |size_bytes| {
+            reader_state.read_count.fetch_add(1, Ordering::Relaxed);
+            if reader_state.is_active.load(Ordering::Relaxed) {
+                shared.dispatcher.lock().record_input(shared.read_clock_ms(), gateway_index, size_bytes);
+            }
+        });
+        Self { channel, state }
+    }
+
+    pub(crate) fn get_read_count(&self) -> u64 {
+        self.state.read_count.load(Ordering::Relaxed)
+    }
+
+    fn build_stub(&self, interceptor: &TokenInterceptor) -> GatewayStub {
+        KuroshioClient::with_interceptor(self.channel.clone(), interceptor.clone())
+            .max_decoding_message_size(MAX_REPLY_MESSAGE_BYTES)
+    }
+}
+
 /// The stream to one gateway.
 pub(crate) struct Connection {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) gateway_index: usize,
-    pub(crate) url: String,
-    pub(crate) stub: GatewayStub,
-    pub(crate) connect_timeout: Duration,
+    pub(crate) attempt_timeout: Duration,
+    url: String,
+    endpoint: Endpoint,
+    interceptor: TokenInterceptor,
+    stub_sender: watch::Sender<GatewayStub>,
+    connect_timeout: Duration,
 }
 
 impl Connection {
+    /// Returns the stub of the current link to the gateway at `gateway_index`, and the task that maintains that link.
+    pub(crate) fn prepare_task(
+        shared: Arc<SharedState>,
+        config: &ClientConfig,
+        gateway_index: usize,
+    ) -> Result<(watch::Receiver<GatewayStub>, impl Future<Output = ()> + use<>), ConnectError> {
+        let url = config.gateway_urls[gateway_index].clone();
+        let (endpoint, interceptor) = (build_endpoint(&url, config)?, TokenInterceptor::new(&config.token)?);
+        let link = Link::new(&endpoint, shared.clone(), gateway_index);
+        let (stub_sender, stub_receiver) = watch::channel(link.build_stub(&interceptor));
+        let ClientConfig { attempt_timeout, connect_timeout, .. } = *config;
+        let connection = Self {
+            shared,
+            gateway_index,
+            attempt_timeout,
+            url,
+            endpoint,
+            interceptor,
+            stub_sender,
+            connect_timeout,
+        };
+        Ok((stub_receiver, connection.maintain_link(link)))
+    }
+
+    pub(crate) fn create_link(&self) -> Link {
+        Link::new(&self.endpoint, self.shared.clone(), self.gateway_index)
+    }
+
+    /// Keeps a stream open on `link`, and then on each of its replacements.
+    async fn maintain_link(self, mut link: Link) {
+        loop {
+            link.state.is_active.store(true, Ordering::Relaxed);
+            let new_link = tokio::select! {
+                never = self.maintain_stream() => match never {},
+                new_link = self.find_replacement(&link) => new_link,
+            };
+            link.state.is_active.store(false, Ordering::Relaxed);
+            link = new_link;
+            self.stub_sender.send_replace(link.build_stub(&self.interceptor));
+            self.report_failure(describe_replacement(&self.url));
+        }
+    }
+
     /// Opens the stream again whenever it ends.
-    pub(crate) async fn maintain_stream(mut self) {
+    async fn maintain_stream(&self) -> Infallible {
         let mut failure_count = 0;
         loop {
             let start_time = Instant::now();
@@ -164,7 +245,7 @@ impl Connection {
         }
     }
 
-    async fn run_stream(&mut self) -> Result<(), Status> {
+    async fn run_stream(&self) -> Result<(), Status> {
         let (shared, index) = (&self.shared, self.gateway_index);
         let stream_number = shared.dispatcher.lock().get_stream_number(index);
         let sender_state = shared.clone();
@@ -184,7 +265,8 @@ impl Connection {
             Poll::Ready(batch)
         });
         let start_ms = shared.read_clock_ms();
-        let response = timeout(self.connect_timeout, self.stub.exchange(requests)).await.map_err(|_| {
+        let mut stub = self.stub_sender.borrow().clone();
+        let response = timeout(self.connect_timeout, stub.exchange(requests)).await.map_err(|_| {
             Status::deadline_exceeded(format!(
                 "no reply within the connect_timeout of {:?}",
                 self.connect_timeout
@@ -212,6 +294,10 @@ impl Connection {
     }
 }
 
+pub(crate) fn describe_replacement(url: &str) -> Unknown {
+    Unknown::new(UnknownReason::Unavailable, format!("{url}: the connection failed a readiness probe"))
+}
+
 /// Ends the request stream, which the HTTP/2 connection owns and which would keep that connection open.
 impl Drop for Connection {
     fn drop(&mut self) {
@@ -223,12 +309,11 @@ impl Drop for Connection {
 mod tests {
     use super::*;
 
-    /// A stub connects on first use, so this test sends nothing.
-    #[tokio::test]
-    async fn remote_plaintext_url_requires_allow_plaintext() {
+    #[test]
+    fn remote_plaintext_url_requires_allow_plaintext() {
         let (url, config) = ("http://gateway.invalid:4500", ClientConfig::new([""], "token"));
-        let message = build_stub(url, &config, drop).map(drop).unwrap_err().to_string();
+        let message = build_endpoint(url, &config).map(drop).unwrap_err().to_string();
         assert!(message.contains(url) && message.contains("allow_plaintext"), "{message}");
-        assert!(build_stub(url, &ClientConfig { allow_plaintext: true, ..config }, drop).is_ok());
+        assert!(build_endpoint(url, &ClientConfig { allow_plaintext: true, ..config }).is_ok());
     }
 }

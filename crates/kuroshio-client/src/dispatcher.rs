@@ -14,6 +14,7 @@
 //! entry counts only if its call still exists and still names that bucket.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use kuroshio_grpc::RequestBatch;
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply, StreamRequest, stream_reply};
 use kuroshio_proto::{RequestClass, RequestError, Unknown, UnknownReason};
 use prost::Message;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::ClientConfig;
 use crate::affinity::Affinity;
@@ -190,6 +191,10 @@ struct Gateway {
     is_connected: bool,
     /// Whether it exceeded `silence_limit_ms`. The next batch from it clears this.
     is_silent: bool,
+    /// Whether its latest readiness check failed.
+    is_suspected: bool,
+    /// Whether its latest batch was a heartbeat of a node that is not ready.
+    is_unready: bool,
     /// The reason that the latest stream ended or did not open.
     last_failure: Option<Unknown>,
     /// May hold tags of calls that ended or moved, which are skipped.
@@ -212,6 +217,11 @@ impl Gateway {
         self.is_connected && !self.is_silent
     }
 
+    /// Returns whether it owes replies, and has sent nothing for `silence_limit_ms` plus `extra_ms`.
+    fn is_overdue(&self, now_ms: u64, extra_ms: u64) -> bool {
+        self.unanswered_count > 0 && now_ms >= self.silence_start_ms + self.silence_limit_ms + extra_ms
+    }
+
     fn wake_sender(&mut self) {
         if let Some(waker) = self.queue_waker.take() {
             waker.wake();
@@ -223,6 +233,8 @@ pub(crate) struct Dispatcher {
     config: ClientConfig,
     calls: HashMap<u64, Call>,
     gateways: Vec<Gateway>,
+    /// For each gateway, notified when its connection needs a readiness check.
+    check_signals: Vec<Arc<Notify>>,
     affinity: Affinity,
     feed_affinity: FeedAffinity,
     /// The first choice for the next new call that has no preferred gateway.
@@ -244,6 +256,7 @@ impl Dispatcher {
         Self {
             calls: HashMap::default(),
             gateways: config.gateway_urls.iter().map(|_| Gateway::default()).collect(),
+            check_signals: config.gateway_urls.iter().map(|_| Arc::default()).collect(),
             affinity: Affinity::new(config.gateway_urls.len()),
             feed_affinity: FeedAffinity::new(config.gateway_urls.len()),
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
@@ -279,6 +292,17 @@ impl Dispatcher {
             .find(|&index| self.gateways[index].is_responsive() && predicate(index))
     }
 
+    /// Like [`Self::find_responsive_gateway`], but skips the gateways whose latest readiness check failed.
+    pub(crate) fn find_ready_gateway(
+        &self,
+        first_index: usize,
+        predicate: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        self.find_responsive_gateway(first_index, |index| {
+            !self.gateways[index].is_suspected && predicate(index)
+        })
+    }
+
     /// Returns the first responsive gateway from `first_index` on, or else the first connected one.
     pub(crate) fn choose_gateway(&self, first_index: usize) -> Option<usize> {
         self.find_responsive_gateway(first_index, |_| true)
@@ -287,6 +311,37 @@ impl Dispatcher {
 
     pub(crate) fn is_silent(&self, index: usize) -> bool {
         self.gateways[index].is_silent
+    }
+
+    pub(crate) fn get_check_signal(&self, index: usize) -> &Arc<Notify> {
+        &self.check_signals[index]
+    }
+
+    pub(crate) fn request_check(&self, index: usize) {
+        self.check_signals[index].notify_one();
+    }
+
+    /// Requests a readiness check of gateway `index` if `failure` can result from a fault of that node.
+    pub(crate) fn request_check_after(&self, index: usize, failure: &Unknown) {
+        if matches!(failure.reason, UnknownReason::Unavailable | UnknownReason::Timeout) {
+            self.request_check(index);
+        }
+    }
+
+    pub(crate) fn record_check(&mut self, index: usize, has_failed: bool) {
+        let gateway = &mut self.gateways[index];
+        gateway.is_suspected = has_failed;
+        // The responses to several probes must not add up to a part of a message.
+        if gateway.input_bytes <= MAX_CONTROL_INPUT_BYTES {
+            gateway.input_bytes = 0;
+        }
+    }
+
+    /// Returns whether the stream of gateway `index` ends at a node that is not ready, or has been overdue for as long as a
+    /// new one may take to open.
+    pub(crate) fn is_stream_unhealthy(&self, now_ms: u64, index: usize) -> bool {
+        let gateway = &self.gateways[index];
+        gateway.is_unready || gateway.is_overdue(now_ms, convert_to_ms(self.config.connect_timeout))
     }
 
     /// Starts the call with `tag`. Returns whether the client was idle, in which case no call of `handle_timers` is
@@ -349,11 +404,19 @@ impl Dispatcher {
     }
 
     /// Queues an attempt on the gateway that `choose_gateway(first_index)` returns, and returns that gateway. A bulk call
-    /// skips the gateways that owe it a reply, and waits for such a reply if there is no other.
+    /// skips the gateways that owe it a reply, and waits for such a reply if there is no other. Suspected gateways
+    /// are avoided only in the first attempts, because a node that is not ready may still serve the call's database.
     fn assign_call(&mut self, now_ms: u64, tag: u64, first_index: usize) -> Option<usize> {
         let call = &self.calls[&tag];
+        let is_unused = |index| !call.has_open_bulk_attempt(index);
+        let is_early_attempt = (call.attempt_count as usize) < self.gateways.len();
+        let has_just_failed =
+            |index| [CallState::Sent(index), CallState::Refused(index)].contains(&call.state);
         let index = self
-            .find_responsive_gateway(first_index, |index| !call.has_open_bulk_attempt(index))
+            .find_ready_gateway(first_index, |index| {
+                is_early_attempt && is_unused(index) && !has_just_failed(index)
+            })
+            .or_else(|| self.find_responsive_gateway(first_index, is_unused))
             .or_else(|| self.choose_gateway(first_index));
         let call = self.calls.get_mut(&tag).expect("the caller found the call");
         call.state = index.map_or(CallState::Unassigned, CallState::Queued);
@@ -467,10 +530,16 @@ impl Dispatcher {
 
     /// Records that the stream of gateway `index` ended or did not open.
     pub(crate) fn handle_disconnected(&mut self, now_ms: u64, index: usize, failure: Unknown) {
+        self.request_check_after(index, &failure);
         let gateway = &mut self.gateways[index];
         gateway.wake_sender();
         let (was_connected, stream_number) = (gateway.is_connected, gateway.stream_number + 1);
-        *gateway = Gateway { stream_number, last_failure: Some(failure.clone()), ..Gateway::default() };
+        *gateway = Gateway {
+            stream_number,
+            is_suspected: gateway.is_suspected,
+            last_failure: Some(failure.clone()),
+            ..Gateway::default()
+        };
         if !failure.reason.is_retryable() && self.get_total_failure().is_some() {
             self.throttles.clear();
             for (_, call) in self.calls.drain() {
@@ -502,12 +571,13 @@ impl Dispatcher {
         index: usize,
         batch: ReplyBatch,
     ) -> Vec<(CallSender, StreamReply)> {
-        let ReplyBatch { replies, gateway_id, upload_ms } = batch;
+        let ReplyBatch { replies, gateway_id, upload_ms, is_unready } = batch;
         if let Some(gateway_id) = gateway_id {
             self.affinity.record_gateway(index, gateway_id);
         }
         let gateway = &mut self.gateways[index];
         gateway.is_silent = false;
+        gateway.is_unready = is_unready;
         let batch_bytes = std::mem::take(&mut gateway.input_bytes);
         gateway.transfer_ms += u64::from(upload_ms);
         gateway.silence_start_ms = now_ms;
@@ -555,6 +625,7 @@ impl Dispatcher {
 
     fn handle_refusal(&mut self, now_ms: u64, index: usize, reply: &StreamReply, refusal: Unknown) {
         let StreamReply { tag, credit_count, .. } = *reply;
+        self.request_check_after(index, &refusal);
         let Some(call) = self.calls.get_mut(&tag) else { return };
         self.metrics.refusal_count += 1;
         call.close_attempt(index);
@@ -660,9 +731,10 @@ impl Dispatcher {
     }
 
     fn detect_silent_gateways(&mut self, now_ms: u64) {
-        let is_overdue = |gateway: &Gateway| {
-            gateway.unanswered_count > 0 && now_ms >= gateway.silence_start_ms + gateway.silence_limit_ms
-        };
+        let is_overdue = |gateway: &Gateway| gateway.is_overdue(now_ms, 0);
+        for index in (0..self.gateways.len()).filter(|&index| is_overdue(&self.gateways[index])) {
+            self.request_check(index);
+        }
         // If every gateway is overdue, the cause is probably this process or its network, and moving is useless.
         if !self.gateways.iter().any(|gateway| gateway.is_responsive() && !is_overdue(gateway)) {
             return;
@@ -717,6 +789,7 @@ impl Dispatcher {
             if call.throttle_key.class == RequestClass::Feed {
                 self.feed_affinity.record_failure(now_ms, &call.throttle_key.database, index);
             }
+            self.request_check(index);
         }
         let is_retry_useful = self.is_retry_useful(&self.calls[&tag]);
         let call = self.calls.get_mut(&tag).expect("found above");

@@ -32,6 +32,7 @@ mod copy_allowance;
 mod database;
 mod dispatcher;
 mod feed_affinity;
+mod health;
 mod outcome;
 mod plaintext;
 mod retry;

@@ -5,11 +5,12 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use kuroshio_grpc::{HEARTBEAT_INTERVAL, parse_status};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
 
 use crate::Client;
-use crate::connection::GatewayStub;
+use crate::connection::{GatewayStub, describe_replacement};
 use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 
 /// The time for which a working gateway may hold a change, such as for the confirmations of other nodes.
@@ -42,10 +43,11 @@ impl Client {
         Call: Future<Output = Result<Response<Reply>, Status>>,
     {
         let start_time = Instant::now();
-        let stub = self.run_attempts(Duration::ZERO, (), |stub, ()| probe_gateway(stub)).await?;
-        let call = timeout(self.0.config.total_timeout.saturating_sub(start_time.elapsed()), send(stub));
-        let result = call.await.map_err(|_| self.describe_timeout())?;
-        result.map(Response::into_inner).map_err(|status| parse_status(&status))
+        let (index, stub) = self.find_reply(Duration::ZERO, (), |stub, ()| probe_gateway(stub)).await?;
+        let remaining_time = self.0.config.total_timeout.saturating_sub(start_time.elapsed());
+        timeout(remaining_time, self.monitor_attempt(index, send(stub)))
+            .await
+            .map_err(|_| self.describe_timeout())?
     }
 
     /// Like [`Self::call_unary`]. A responsive gateway has `wait` plus `attempt_timeout` for an attempt.
@@ -58,6 +60,16 @@ impl Client {
     where
         Call: Future<Output = Result<Response<Reply>, Status>>,
     {
+        Ok(self.find_reply(wait, request, send).await?.1)
+    }
+
+    /// Runs the attempts of [`Self::run_attempts`], and also returns the index of the gateway that answered.
+    async fn find_reply<Request: Clone, Reply, Call: Future<Output = Result<Response<Reply>, Status>>>(
+        &self,
+        wait: Duration,
+        request: Request,
+        send: impl Fn(GatewayStub, Request) -> Call,
+    ) -> Result<(usize, Reply), RequestError> {
         let stubs = &self.0.stubs;
         let mut last_failure = self.describe_timeout();
         let mut unsettled_attempt_count = 0u32;
@@ -82,7 +94,7 @@ impl Client {
                             backoff = Some(draw_backoff(failure_count));
                             failure_count += 1;
                         }
-                        result => return result,
+                        result => return result.map(|reply| (attempt_index, reply)),
                     },
                     () = delay => {
                         let Some(next_index) = self.choose_idle_gateway(index + 1, &has_attempt) else {
@@ -91,10 +103,10 @@ impl Client {
                         };
                         (index, has_attempt[next_index], backoff) = (next_index, true, None);
                         unsettled_attempt_count += 1;
-                        let attempt = send(stubs[index].clone(), request.clone());
-                        attempts.push(async move {
-                            (index, attempt.await.map(Response::into_inner).map_err(|status| parse_status(&status)))
-                        });
+                        let mut stub_receiver = stubs[index].clone();
+                        let stub = stub_receiver.borrow_and_update().clone();
+                        let attempt = send(stub, request.clone());
+                        attempts.push(async move { (index, self.await_attempt(index, stub_receiver, attempt).await) });
                     }
                 }
             }
@@ -104,6 +116,39 @@ impl Client {
             Err(_) if unsettled_attempt_count == 0 => Err(last_failure.into()),
             Err(_) => Err(last_failure.mark_possible_effect(UNSETTLED_ATTEMPT_CAUSE).into()),
         }
+    }
+
+    /// Like [`Self::monitor_attempt`], but fails if its connection is replaced.
+    async fn await_attempt<Reply>(
+        &self,
+        index: usize,
+        mut stub_receiver: watch::Receiver<GatewayStub>,
+        attempt: impl Future<Output = Result<Response<Reply>, Status>>,
+    ) -> Result<Reply, RequestError> {
+        tokio::select! {
+            biased;
+            result = self.monitor_attempt(index, attempt) => result,
+            Ok(()) = stub_receiver.changed() => Err(describe_replacement(&self.0.config.gateway_urls[index]).into()),
+        }
+    }
+
+    /// Awaits `attempt`, and requests checks of gateway `index` if it is slow or fails.
+    async fn monitor_attempt<Reply>(
+        &self,
+        index: usize,
+        attempt: impl Future<Output = Result<Response<Reply>, Status>>,
+    ) -> Result<Reply, RequestError> {
+        let (dispatcher, mut attempt) = (&self.0.shared.dispatcher, Box::pin(attempt));
+        let result = loop {
+            match timeout(HEARTBEAT_INTERVAL.max(self.0.config.attempt_timeout / 2), &mut attempt).await {
+                Ok(result) => break result.map(Response::into_inner).map_err(|status| parse_status(&status)),
+                Err(_) => dispatcher.lock().request_check(index),
+            }
+        };
+        if let Err(RequestError::Unknown(cause)) = &result {
+            dispatcher.lock().request_check_after(index, cause);
+        }
+        result
     }
 
     fn describe_timeout(&self) -> Unknown {
@@ -117,7 +162,9 @@ impl Client {
         if has_attempt.contains(&true) {
             dispatcher.find_responsive_gateway(first_index, |index| !has_attempt[index])
         } else {
-            dispatcher.choose_gateway(first_index).or(Some(first_index % has_attempt.len()))
+            (dispatcher.find_ready_gateway(first_index, |_| true))
+                .or_else(|| dispatcher.choose_gateway(first_index))
+                .or(Some(first_index % has_attempt.len()))
         }
     }
 
@@ -128,10 +175,8 @@ impl Client {
         let probes = async {
             loop {
                 sleep(attempt_timeout / 2).await;
-                if timeout(attempt_timeout / 2, Box::pin(probe_gateway(self.0.stubs[index].clone())))
-                    .await
-                    .is_err()
-                {
+                let stub = self.0.stubs[index].borrow().clone();
+                if timeout(attempt_timeout / 2, Box::pin(probe_gateway(stub))).await.is_err() {
                     break;
                 }
             }

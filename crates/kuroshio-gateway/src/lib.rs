@@ -158,8 +158,8 @@ pub async fn serve_clients(
         limits,
     } = context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
-    let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
-        .merge(grpc::build_router(service.clone(), cluster_id))
+    let router = http::build_router(service.clone(), inspector.clone(), allows_anonymous_metrics)
+        .merge(grpc::build_router(service.clone(), cluster_id, inspector))
         .merge(kv_connect::build_router(service.clone(), kv_write_policy))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     // This converts the handlers to routes once, instead of once per request.

@@ -2,6 +2,7 @@
 
 mod calls;
 mod connection;
+mod health;
 mod mock_database;
 mod mock_gateway;
 mod transaction;

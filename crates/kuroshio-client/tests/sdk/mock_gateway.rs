@@ -3,9 +3,10 @@
 use std::convert::Infallible;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::{StreamExt, TryStreamExt};
 use kuroshio_client::{Client, ClientConfig, Commit, Outcome, Unknown, UnknownReason, Versionstamp};
@@ -36,8 +37,11 @@ impl Attempt {
 
     /// The id of each gateway is its index.
     fn send_reply(&self, reply: StreamReply) {
-        let batch =
-            ReplyBatch { replies: vec![reply], gateway_id: Some(self.gateway_index as u32), upload_ms: 0 };
+        let batch = ReplyBatch {
+            replies: vec![reply],
+            gateway_id: Some(self.gateway_index as u32),
+            ..Default::default()
+        };
         let _ = self.batches.unbounded_send(Ok(batch));
     }
 
@@ -64,6 +68,10 @@ impl Attempt {
         self.send_reply(StreamReply { tag: self.tag, ..Default::default() });
     }
 
+    pub fn send_unready_heartbeat(&self) {
+        let _ = self.batches.unbounded_send(Ok(ReplyBatch { is_unready: true, ..Default::default() }));
+    }
+
     pub fn end_stream(&self, status: Status) {
         let _ = self.batches.unbounded_send(Err(status));
     }
@@ -73,9 +81,17 @@ pub fn build_commit(sequence: u64) -> Commit {
     Commit { versionstamp: Versionstamp { sequence, term: 1 }, time_ms: 0, results: Vec::new() }
 }
 
+/// The `/readyz` route of one gateway.
+#[derive(Default)]
+pub struct Readiness {
+    pub is_unready: AtomicBool,
+    pub probe_count: AtomicUsize,
+}
+
 /// Gateways that pass their requests to one queue.
 pub struct MockCluster {
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
+    pub readiness: Vec<Arc<Readiness>>,
     /// Each gateway has its own runtime, so that stopping it closes its sockets as a crash does.
     runtimes: Vec<Option<Runtime>>,
     identity: Option<Identity>,
@@ -88,8 +104,15 @@ impl MockCluster {
     pub fn start(gateway_count: usize, identity: Option<Identity>) -> Self {
         let (sender, attempts) = unbounded();
         let (addresses, runtimes) = (Vec::new(), Vec::new());
-        let mut cluster =
-            Self { addresses, runtimes, identity, sender, attempts, open_stream_count: Arc::default() };
+        let mut cluster = Self {
+            addresses,
+            readiness: Vec::new(),
+            runtimes,
+            identity,
+            sender,
+            attempts,
+            open_stream_count: Arc::default(),
+        };
         (0..gateway_count).for_each(|_| cluster.start_gateway());
         cluster
     }
@@ -108,6 +131,21 @@ impl MockCluster {
             async move { Ok::<_, Infallible>(tonic::server::Grpc::new(codec).streaming(exchange, request).await) }
         });
         let router = axum::Router::new().route_service("/kuroshio.v1.Kuroshio/Exchange", handler);
+        let readiness = Arc::<Readiness>::default();
+        self.readiness.push(readiness.clone());
+        let get_readiness = move || async move {
+            readiness.probe_count.fetch_add(1, Ordering::SeqCst);
+            if readiness.is_unready.load(Ordering::SeqCst) {
+                StatusCode::SERVICE_UNAVAILABLE
+            } else {
+                StatusCode::OK
+            }
+        };
+        let router = router.route("/readyz", axum::routing::get(get_readiness));
+        let deny_call = async || -> axum::response::Response {
+            convert_to_status(Unknown::new(UnknownReason::PermissionDenied, "from the mock")).into_http()
+        };
+        let router = router.route("/kuroshio.v1.Kuroshio/ListTokens", axum::routing::post(deny_call));
         let mut server = Server::builder();
         if let Some(identity) = self.identity.clone() {
             server = server.tls_config(ServerTlsConfig::new().identity(identity)).unwrap();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
@@ -14,10 +14,35 @@ use tonic::Status;
 
 use super::reply_body::encode_message;
 use super::request_batches::RequestBody;
+use crate::NodeInspector;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
 use crate::service::{MAX_INLINE_RESULT_BYTES, Service, Session, convert_result};
+
+const READINESS_TTL: Duration = Duration::from_millis(250);
+
+/// The node's readiness, which the heartbeats of all streams share.
+pub struct ReadinessCache {
+    inspector: Arc<dyn NodeInspector>,
+    /// The expiry time, and whether the node was ready.
+    entry: Mutex<(Instant, bool)>,
+}
+
+impl ReadinessCache {
+    pub fn new(inspector: Arc<dyn NodeInspector>) -> Self {
+        Self { inspector, entry: Mutex::new((Instant::now(), true)) }
+    }
+
+    fn is_ready(&self) -> bool {
+        let mut entry = self.entry.lock();
+        if Instant::now() >= entry.0 {
+            let is_ready = self.inspector.get_readiness().is_ok();
+            *entry = (Instant::now() + READINESS_TTL, is_ready);
+        }
+        entry.1
+    }
+}
 
 /// A [`v1::StreamRequest`].
 enum StreamCall {
@@ -43,6 +68,7 @@ impl EncodedCall for StreamCall {
 
 pub fn open_exchange(
     service: Arc<Service>,
+    readiness: Arc<ReadinessCache>,
     session: Session,
     body: RequestBody,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
@@ -53,7 +79,10 @@ pub fn open_exchange(
     let batches =
         batches.map_ok(move |message| split_message(message, cluster.read_clock().monotonic_us).map(Ok));
     let mut messages = Exchange::new(service, session, batches.try_flatten().boxed())
-        .and_then(|batch| convert_result(batch.get_conversion_bytes(), || encode_replies(batch)).map(Ok))
+        .and_then(move |batch| {
+            let is_unready = batch.replies.is_empty() && !readiness.is_ready();
+            convert_result(batch.get_conversion_bytes(), move || encode_replies(batch, is_unready)).map(Ok)
+        })
         .boxed();
     // Only a poll of `messages` increases `upload_duration`, so it needs no waker.
     let take_upload_report = move || {
@@ -102,7 +131,7 @@ fn split_message(
     })
 }
 
-fn encode_replies(mut batch: ReplyBatch) -> Bytes {
+fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
     let mut batch_bytes = 0;
     let convert_reply = |reply: Reply| {
         let can_have_effect = reply.can_have_effect();
@@ -126,7 +155,12 @@ fn encode_replies(mut batch: ReplyBatch) -> Bytes {
     };
     let replies = batch.replies.into_iter().map(convert_reply).collect();
     encode_message(
-        &v1::ReplyBatch { replies, gateway_id: batch.local_gateway.map(|node| node.0), upload_ms: 0 },
+        &v1::ReplyBatch {
+            replies,
+            gateway_id: batch.local_gateway.map(|node| node.0),
+            upload_ms: 0,
+            is_unready,
+        },
         batch.reservation,
     )
 }

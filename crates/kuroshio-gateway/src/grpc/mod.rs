@@ -21,11 +21,12 @@ use kuroshio_proto::{InvalidRequest, RequestError};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
-use self::exchange::open_exchange;
+use self::exchange::{ReadinessCache, open_exchange};
 use self::reply_body::{
     EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
 };
 use self::request_batches::RequestBody;
+use crate::NodeInspector;
 use crate::service::{
     FeedPage, MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
     get_required_access, measure_commit_excess,
@@ -36,9 +37,9 @@ pub const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
 type CallResult<T> = Result<Response<T>, Status>;
 
-pub fn build_router(service: Arc<Service>, cluster_id: String) -> Router {
-    let server =
-        KuroshioServer::new(GrpcApi(service.clone(), cluster_id)).max_decoding_message_size(MAX_BODY_BYTES);
+pub fn build_router(service: Arc<Service>, cluster_id: String, inspector: Arc<dyn NodeInspector>) -> Router {
+    let api = GrpcApi(service.clone(), cluster_id, Arc::new(ReadinessCache::new(inspector)));
+    let server = KuroshioServer::new(api).max_decoding_message_size(MAX_BODY_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
     Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, admit_call))
 }
@@ -95,8 +96,8 @@ async fn encode_page(page: FeedPage) -> Bytes {
     .await
 }
 
-/// The service, and the id of its cluster.
-struct GrpcApi(Arc<Service>, String);
+/// The service, the id of its cluster, and the readiness of its node.
+struct GrpcApi(Arc<Service>, String, Arc<ReadinessCache>);
 
 impl GrpcApi {
     async fn handle_call<M, T, Reply: Future<Output = Result<T, RequestError>>>(
@@ -192,7 +193,7 @@ impl Kuroshio for GrpcApi {
     async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Self::ExchangeStream> {
         let body = request.extensions().get::<RequestBody>().expect("admit_call precedes every call").clone();
         let (session, _) = split_request(request);
-        Ok(reply_with_stream(open_exchange(self.0.clone(), session, body)))
+        Ok(reply_with_stream(open_exchange(self.0.clone(), self.2.clone(), session, body)))
     }
 
     async fn create_database(

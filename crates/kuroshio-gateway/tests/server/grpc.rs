@@ -207,8 +207,8 @@ async fn failed_and_waiting_requests_do_not_affect_their_batch() {
     assert!(matches!(results[1..], [Err(RequestError::Invalid(_)), Ok(Response::Outcome(_))]), "{results:?}");
     assert_eq!(
         stream.replies.message().await.unwrap(),
-        Some(v1::ReplyBatch::default()),
-        "expected a heartbeat"
+        Some(v1::ReplyBatch { is_unready: true, ..Default::default() }),
+        "expected a heartbeat of a recovering node"
     );
 
     stream.batches.close_channel();
