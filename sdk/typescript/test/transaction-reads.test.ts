@@ -146,3 +146,29 @@ test("a list that waits for a validation does not see later writes", async () =>
   });
   assert.equal(value, 2);
 });
+
+test("a validation in several parts notices an expiry that the feed does not show yet", async () => {
+  // Both keys have the same deadline, which sequence number 2 reaches. The first read precedes the write of the last key.
+  const keys = listSlotKeys(1001);
+  const versionstamp = "0".repeat(20);
+  const entry = { key: keys[0], value: { int: 1 }, versionstamp, expires_at_ms: 2 };
+  const sequences = [0, 1, 1, 2];
+  const sendRequest = (url: string, { body }: RequestInit) => {
+    if (url.includes("/changes"))
+      return { events: [{ sequence: 2, versionstamp, time_ms: 2, changes: [] }], next_after: 2 };
+    const sequence = sequences.shift() ?? 2;
+    const request = JSON.parse(body as string) as { keys: Key[] };
+    const entries = request.keys.map((key) => (key[1] === 0 && sequence === 1 ? entry : null));
+    return { sequence, time_ms: sequence, entries, ranges: [] };
+  };
+  const client = cluster.connectClient({
+    fetch: (url, init) => Promise.resolve(Response.json(sendRequest(url, init))),
+  });
+  const database = client.getDatabase("game");
+  await database.transact((transaction) => transaction.getValue(keys[1000]!));
+  const { value } = await database.transact(async (transaction) => [
+    (await transaction.getValues(keys.slice(0, 1000)))[0],
+    await transaction.getValue(keys[1000]!),
+  ]);
+  assert.deepEqual(value, [null, null]);
+});

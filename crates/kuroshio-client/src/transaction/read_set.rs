@@ -11,8 +11,8 @@ use kuroshio_proto::limits::{
     MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT,
 };
 use kuroshio_proto::{
-    ChangesRequest, Check, Key, RangeRead, RangeResult, ReadRequest, Rejection, RequestError, UnknownReason,
-    Value,
+    ChangesRequest, Check, Entry, Key, RangeRead, RangeResult, ReadRequest, Rejection, RequestError,
+    UnknownReason, Value,
 };
 
 use super::cache::{KeyState, convert_to_state};
@@ -34,11 +34,13 @@ pub(super) struct ReadSet {
     pages: Vec<(RangeRead, Observation<RangeResult>)>,
     /// After a conflict the cache is suspect, and a function could meet one further stale key in each run.
     uses_cache: bool,
+    /// The earliest expiry of the keys that `read_in_parts` last read.
+    min_expiry_ms: u64,
 }
 
 impl ReadSet {
     pub(super) fn new(database: Database) -> Self {
-        Self { database, keys: BTreeMap::new(), pages: Vec::new(), uses_cache: true }
+        Self { database, keys: BTreeMap::new(), pages: Vec::new(), uses_cache: true, min_expiry_ms: u64::MAX }
     }
 
     pub(super) fn start_run(&mut self, run_index: u32) {
@@ -86,13 +88,19 @@ impl ReadSet {
         }
         let reads: Vec<_> = requests.into_iter().map(|request| self.database.read(request)).collect();
         let (mut keys, mut range_results) = (keys.into_iter(), Vec::new());
+        self.min_expiry_ms = u64::MAX;
         for response in try_join_all(reads).await? {
+            self.min_expiry_ms = self.find_min_expiry_ms(response.entries.iter().flatten());
             for (entry, key) in response.entries.into_iter().zip(&mut keys) {
                 self.record_state(key, convert_to_state(entry), response.sequence);
             }
             range_results.extend(response.ranges.into_iter().map(|result| (result, response.sequence)));
         }
         Ok(range_results)
+    }
+
+    fn find_min_expiry_ms<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> u64 {
+        entries.filter_map(|entry| entry.expires_at_ms).fold(self.min_expiry_ms, u64::min)
     }
 
     pub(super) fn get_value(&self, key: &Key) -> Option<Value> {
@@ -237,6 +245,9 @@ impl ReadSet {
         else {
             return Ok(false);
         };
+        // The feed shows an expiry only when the key is removed, which can be later.
+        let expiry_ms =
+            self.find_min_expiry_ms(self.iter_used_pages().flat_map(|page| &page.content.entries));
         while after < last_sequence {
             let limit = (last_sequence - after).min(FEED_PAGE_EVENT_COUNT) as u32;
             let request =
@@ -251,7 +262,7 @@ impl ReadSet {
                 self.keys.get(key).is_some_and(|observation| observation.is_used)
                     || self.iter_used_pages().any(|page| page.content.token.range.contains_key(key))
             };
-            if page.events.is_empty()
+            if page.events.last().is_none_or(|event| event.time_ms >= expiry_ms)
                 || page.events.iter().flat_map(|event| &event.changes).any(|change| is_used(&change.key))
             {
                 return Ok(true);

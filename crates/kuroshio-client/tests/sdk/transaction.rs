@@ -465,3 +465,40 @@ async fn list_after_a_range_deletion_depends_only_on_nearby_keys() {
         assert_eq!(result.await.0, Ok(key!["slot", expected_index]));
     }
 }
+
+/// Keys 0 and 1000 are written at sequence number 1, after the first read, and both expire at sequence number 2.
+#[tokio::test]
+async fn validation_in_several_parts_notices_an_expiry_that_the_feed_does_not_show_yet() {
+    use kuroshio_proto::{ChangesResponse, Operation, ReadResponse, Response};
+    let (mut cluster, mut sequences) = (MockCluster::start(1, None), [0, 1, 1, 2].into_iter());
+    cluster.answer_attempts(move |attempt| {
+        let Operation::Read(request) = &attempt.operation else {
+            let event = FeedEvent {
+                versionstamp: Versionstamp { sequence: 2, term: 1 },
+                time_ms: 2,
+                changes: Vec::new(),
+            };
+            return attempt
+                .send_result(Ok(Response::Changes(ChangesResponse { events: vec![event], next_after: 2 })));
+        };
+        let (sequence, versionstamp) = (sequences.next().unwrap_or(2), Versionstamp { sequence: 1, term: 1 });
+        let entry = Entry { key: key![0], value: Value::Int(1), versionstamp, expires_at_ms: Some(2) };
+        let entries = request
+            .keys
+            .iter()
+            .map(|key| (*key == entry.key && sequence == 1).then(|| entry.clone()))
+            .collect();
+        attempt.send_result(Ok(Response::Read(ReadResponse {
+            sequence,
+            time_ms: sequence,
+            entries,
+            ranges: Vec::new(),
+        })));
+    });
+    let database = cluster.connect_client(|_| {}).await.get_database("game");
+    let keys: Vec<_> = (0..=1000).map(|index| key![index]).collect();
+    for keys in [&keys[1000..], &keys] {
+        let output = database.transact(async |transaction| transaction.get_values(keys).await).await.unwrap();
+        assert_eq!(output.value[0], None);
+    }
+}

@@ -36,6 +36,11 @@ export interface Page {
   values: (readonly [KeyText, ValueText])[];
   cursor: string | null;
   rangeToken: string;
+  minExpiryMs: number;
+}
+
+function findMinExpiryMs(entries: readonly (Entry | null)[]): number {
+  return entries.reduce((minimum, entry) => Math.min(minimum, Number(entry?.expiresAtMs ?? Infinity)), Infinity);
 }
 
 function convertToState(entry: Entry | null | undefined): KeyState {
@@ -59,6 +64,8 @@ export class ReadSet {
   /** The keys that the next read request will contain. */
   #batch?: { keys: Set<KeyText>; completion: Promise<void> };
   #runCount = 0;
+  /** The earliest expiry of the keys that `refreshReads` last read. */
+  #minExpiryMs = Infinity;
 
   constructor(
     private readonly database: Database,
@@ -117,6 +124,7 @@ export class ReadSet {
     const entries = results.flatMap(({ entries, sequence }) => entries.map((entry) => ({ entry, sequence })));
     return {
       states: entries.map(({ entry, sequence }, index) => [keys[index]!, convertToState(entry), sequence] as const),
+      minExpiryMs: findMinExpiryMs(entries.map(({ entry }) => entry)),
       tokens: results.flatMap(({ ranges, sequence }) => ranges.map(({ rangeToken }) => ({ rangeToken, sequence }))),
     };
   }
@@ -132,7 +140,8 @@ export class ReadSet {
       const { ranges, sequence } = await this.database.read({ ranges: [read] });
       const { entries, cursor, rangeToken } = ranges[0]!;
       const values = entries.map(({ key, value }) => [formatKey(key), formatValue(value, { isParsed: true })] as const);
-      const loaded = { content: { read, values, cursor, rangeToken }, confirmedSequence: sequence, isUsed: true };
+      const content = { read, values, cursor, rangeToken, minExpiryMs: findMinExpiryMs(entries) };
+      const loaded = { content, confirmedSequence: sequence, isUsed: true };
       this.#pages.set(readText, this.#pages.get(readText) ?? loaded);
     }
     const observation = this.#pages.get(readText)!;
@@ -214,11 +223,17 @@ export class ReadSet {
     const [pages, lastSequence] = [listUsed(this.#pages), sequences.at(-1) ?? 0n];
     const isUsed = (key: Key) =>
       this.#keys.get(formatKey(key))?.isUsed || pages.some(([, { content }]) => isKeyInPage(content, key));
+    // The feed shows an expiry only when the key is removed, which can be later.
+    const expiryMs = pages.reduce(
+      (minimum, [, { content }]) => Math.min(minimum, content.minExpiryMs),
+      this.#minExpiryMs,
+    );
     try {
       for (let after = sequences[0] ?? 0n; after < lastSequence;) {
         const limit = Math.min(Number(lastSequence - after), FEED_PAGE_EVENT_COUNT);
         const { events, nextAfter } = await this.database.getChanges({ after, limit });
         if (events.length === 0 || events.some(({ changes }) => changes.some(({ key }) => isUsed(key)))) return true;
+        if (events.at(-1)!.timeMs >= expiryMs) return true;
         after = nextAfter;
       }
       return false;
@@ -241,6 +256,7 @@ export class ReadSet {
       states.map(([key]) => key),
       ranges,
     );
+    this.#minExpiryMs = current.minExpiryMs;
     for (const state of current.states) this.recordState(...state);
     const getPageSequence = (index: number, page: Page) =>
       current.tokens[index]?.rangeToken === page.rangeToken ? current.tokens[index].sequence : undefined;
