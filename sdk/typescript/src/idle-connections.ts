@@ -7,7 +7,8 @@ import { HAS_SHARED_IO } from "./runtime.js";
 
 /** The connections that one call of `closeIdleConnections` closes. An edge runtime limits the outgoing requests. */
 const MAX_CLOSED_COUNT = HAS_SHARED_IO ? 256 : 16;
-const ABORT_DELAY_MS = 100;
+/** Long enough for a busy runtime to assign a connection to each request. */
+const ABORT_DELAY_MS = 500;
 
 /** By gateway URL. */
 const idleCounts = new Map<string, number>();
