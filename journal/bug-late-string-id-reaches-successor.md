@@ -17,7 +17,7 @@ A retry now names the time since its first attempt. The gateway refuses it if it
 | Count every deletion of which the gateway learns | Rejected. A node that returns learns of old deletions, and would refuse calls that began long after them |
 | Count those that it learns under a read lease | Chosen. Such a deletion has not returned yet |
 
-A gateway that was down or cut off during the deletion still executes the retry. So may any gateway after a transit of more than 0.5 s.
+A gateway that was down or cut off [uses the deletion's time](bug-marked-retry-passes-restarted-gateway.md). Any gateway may execute the retry after a transit of more than 0.5 s.
 **Cost.** A call under a string id that begins before the deletion has returned can end as `unknown`, although none of its attempts executed.
 
 Reading this code showed that a batch skipped the earlier fence too, if the gateway still had the tombstone: it resolved the name with read access.

@@ -16,9 +16,9 @@ use futures::channel::mpsc;
 use kuroshio_proto::{DatabaseId, Key};
 use parking_lot::{Mutex, RwLock};
 
-use crate::record::{CatalogUpdate, Record, RecordChange, Table};
+use crate::record::{CatalogUpdate, Record, RecordChange, Table, build_deletion_key};
 use crate::succession::SuccessionLog;
-use crate::{DatabaseRecord, DatabaseState, Freshness, TokenHash, TokenRecord, Topology};
+use crate::{DatabaseRecord, DatabaseState, Freshness, Incarnation, TokenHash, TokenRecord, Topology};
 
 pub(crate) struct CatalogCache {
     /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
@@ -56,7 +56,9 @@ struct CacheState {
 
 /// Classifies a key of `CacheState::records`.
 fn is_topology_key(key: &Key) -> bool {
-    ![Table::Token, Table::Confirmation].iter().any(|table| table.get_range().contains_key(key))
+    ![Table::Token, Table::Confirmation, Table::Deletion]
+        .iter()
+        .any(|table| table.get_range().contains_key(key))
 }
 
 impl CatalogCache {
@@ -107,6 +109,20 @@ impl CatalogCache {
     /// Returns the database or its tombstone.
     pub(crate) fn get_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
         self.databases.get(name).map(|cached| cached.record.clone())
+    }
+
+    /// Returns the time of the latest deletion of `database`, unless the copy lacks the one that precedes `incarnation`.
+    pub(crate) fn find_deletion_time_ms(
+        &self,
+        database: DatabaseId,
+        incarnation: Incarnation,
+    ) -> Option<u64> {
+        match self.state.read().records.get(&build_deletion_key(database)) {
+            Some(&Record::Deletion(_, deleted, time_ms)) if deleted.get_successor() >= incarnation => {
+                Some(time_ms)
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn count_database_names(&self) -> usize {
@@ -182,6 +198,10 @@ impl CatalogCache {
                 return true;
             }
             let Some(record) = record else { return false };
+            if record.route.shard != cached.record.route.shard {
+                let (name, shard) = (&record.name, cached.record.route.shard);
+                tracing::warn!(name, %shard, "the catalog has lost the move of a database to this shard");
+            }
             self.successions
                 .revert_deletions(record.route.database, record.get_current_or_next_incarnation());
             *cached = CachedDatabase { record: record.clone(), write_sequence: 0 };

@@ -298,6 +298,15 @@ impl CatalogClient {
         &self,
         writes: &[(Option<Versionstamp>, Record)],
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
+        self.swap_and_derive_records(writes, |_| None).await
+    }
+
+    /// Like [`Self::swap_records`]. The result of `derive_record` is written atomically with each record.
+    pub(crate) async fn swap_and_derive_records(
+        &self,
+        writes: &[(Option<Versionstamp>, Record)],
+        derive_record: impl Fn(&Record) -> Option<Record>,
+    ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
         let bundles = writes.chunks(MAX_CHECK_COUNT).map(|writes| Bundle {
             checks: writes
                 .iter()
@@ -306,7 +315,9 @@ impl CatalogClient {
                     expected: *expected,
                 })
                 .collect(),
-            mutations: writes.iter().map(|(_, record)| record.build_mutation()).collect(),
+            mutations: (writes.iter().map(|(_, record)| record.build_mutation()))
+                .chain(writes.iter().filter_map(|(_, record)| Some(derive_record(record)?.build_mutation())))
+                .collect(),
         });
         let bundles = bundles.collect();
         let results = self.commit_bundles(bundles).await.into_iter();

@@ -348,8 +348,17 @@ impl Lifecycle {
                 (expected, Record::Database(record.clone()))
             })
             .collect();
+        let build_deletion = |record: &Record| match record {
+            Record::Database(record) if record.state == DatabaseState::Deleted => Some(Record::Deletion(
+                record.route.database,
+                record.get_incarnation(),
+                self.client.estimate_time_ms(),
+            )),
+            _ => None,
+        };
+        let results = self.client.swap_and_derive_records(&writes, build_deletion).await;
         let mut first_error = None;
-        for ((index, record), result) in records.into_iter().zip(self.client.swap_records(&writes).await) {
+        for ((index, record), result) in records.into_iter().zip(results) {
             let progress = &mut progress[index];
             progress.is_fresh = false;
             match result {

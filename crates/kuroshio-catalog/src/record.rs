@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use kuroshio_proto::{
-    Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, Unknown, UnknownReason, Value, codec,
+    DatabaseId, Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, Unknown, UnknownReason, Value, codec,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseRecord, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
+use crate::{DatabaseRecord, Incarnation, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -24,6 +24,8 @@ pub(crate) enum Table {
     /// of a snapshot.
     Confirmation = b'c',
     Database = b'd',
+    /// The latest deletion of each database id.
+    Deletion = b'e',
     /// The versions that guard writes to the topology.
     Fence = b'f',
     /// The number of database ids allocated.
@@ -54,6 +56,10 @@ pub(crate) fn build_placement_key(home_region: RegionId, survive: Survive) -> Ke
     Table::PlacementCounter.build_key(codec::encode(&(home_region, survive)))
 }
 
+pub(crate) fn build_deletion_key(database: DatabaseId) -> Key {
+    Table::Deletion.build_key(database.0.to_be_bytes())
+}
+
 /// A value of the catalog. Add variants at the end.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -82,6 +88,8 @@ pub enum Record {
     /// A counter with the latest time in milliseconds at which a node allocated ids or requested a confirmation. Unlike
     /// the other counters, it does not repeat its values after the catalog has resumed from old disks.
     MaxTime(u64),
+    /// The last deleted incarnation of a database, and the time in milliseconds at which its shard had confirmed that.
+    Deletion(DatabaseId, Incarnation, u64),
 }
 
 impl Record {
@@ -89,6 +97,7 @@ impl Record {
     pub fn build_key(&self) -> Key {
         match self {
             Self::Database(database) => Table::Database.build_key(&database.name),
+            Self::Deletion(id, ..) => build_deletion_key(*id),
             Self::Token(token) => Table::Token.build_key(&token.id),
             Self::RevokedToken(id) => Table::Token.build_key(id),
             Self::ConfirmationRequest => Table::Confirmation.build_key([]),

@@ -11,7 +11,8 @@
 //!
 //! A client's retry is a new request, and names the time since the start of its call. It is refused for good if the node has
 //! learned of a deletion since that start, under a read lease. The lease proves that the deletion had not returned then, so
-//! no call that began after the deletion is refused.
+//! no call that began after the deletion is refused. A node that has learned of it without a lease, or in an earlier process,
+//! uses the time of the deletion in the catalog.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -34,6 +35,8 @@ struct Succession {
     drain_end_us: u64,
     /// A call that began before this time was concurrent with a deletion, or preceded it.
     min_call_start_us: u64,
+    /// The time at which this process last learned of a step of a deletion, with or without a lease.
+    learned_us: u64,
 }
 
 /// The latest deletion of each name and rotation of each token of which this process has learned.
@@ -42,12 +45,21 @@ pub(crate) struct SuccessionLog {
     databases: DashMap<DatabaseId, Succession, RandomState>,
     token_drain_ends_us: DashMap<String, u64, RandomState>,
     lease_end_us: AtomicU64,
+    /// The time at which this process loaded its stored copy.
+    start_us: u64,
 }
 
 impl SuccessionLog {
     pub(crate) fn new(read_monotonic_us: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         let (databases, token_drain_ends_us, lease_end_us) = Default::default();
-        Self { read_monotonic_us: Box::new(read_monotonic_us), databases, token_drain_ends_us, lease_end_us }
+        let start_us = read_monotonic_us();
+        Self {
+            read_monotonic_us: Box::new(read_monotonic_us),
+            databases,
+            token_drain_ends_us,
+            lease_end_us,
+            start_us,
+        }
     }
 
     fn compute_drain_end_us(&self) -> u64 {
@@ -70,6 +82,7 @@ impl SuccessionLog {
 
     fn fence_earlier_calls(&self, succession: &mut Succession) {
         let now_us = (self.read_monotonic_us)();
+        succession.learned_us = now_us;
         if now_us < self.lease_end_us.load(Ordering::Acquire) {
             succession.min_call_start_us = now_us + MAX_TRANSIT_US;
         }
@@ -178,8 +191,7 @@ impl Catalog {
         if elapsed_ms > 0
             && let Operation::Commit { request_id, .. } | Operation::Cancel(request_id) = operation
             && request_id.get_time_ms().is_none()
-            && let Some(succession) = self.cache.successions.find_succession(database.route.route.database)
-            && received_us.saturating_sub(u64::from(elapsed_ms) * 1000) < succession.min_call_start_us
+            && self.is_deleted_during_call(database, received_us, u64::from(elapsed_ms) * 1000)?
         {
             let message = format!(
                 "a database of this name was deleted within elapsed_ms {elapsed_ms}, and may have executed an earlier attempt"
@@ -187,6 +199,39 @@ impl Catalog {
             return Err(Unknown::new(UnknownReason::Conflict, message));
         }
         Ok(())
+    }
+
+    /// Fails retryably if the answer depends on a time that the feed has not delivered.
+    fn is_deleted_during_call(
+        &self,
+        database: &AuthorizedDatabase,
+        received_us: u64,
+        elapsed_us: u64,
+    ) -> Result<bool, Unknown> {
+        let (id, incarnation) = (database.route.route.database, database.get_incarnation());
+        let succession = self.cache.successions.find_succession(id);
+        if succession
+            .is_some_and(|succession| received_us.saturating_sub(elapsed_us) < succession.min_call_start_us)
+        {
+            return Ok(true);
+        }
+        // A wrong wall clock thus affects only the calls that began before this process learned of the deletion.
+        let learned_us =
+            succession.map_or(self.cache.successions.start_us, |succession| succession.learned_us);
+        if incarnation == Incarnation::default() || received_us >= learned_us + elapsed_us + MAX_TRANSIT_US {
+            return Ok(false);
+        }
+        match self.cache.find_deletion_time_ms(id, incarnation) {
+            Some(deletion_ms) => {
+                let queued_us = self.client.cluster.read_clock().monotonic_us.saturating_sub(received_us);
+                Ok(self.estimate_time_ms() < deletion_ms + (queued_us + elapsed_us + MAX_TRANSIT_US) / 1000)
+            }
+            None if succession.is_some() => {
+                Err(build_succession_error("deletion of a database of this name"))
+            }
+            // An earlier release has deleted it.
+            None => Ok(false),
+        }
     }
 
     /// Returns whether this node has learned that `database` is deleted.

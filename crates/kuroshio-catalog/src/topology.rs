@@ -193,7 +193,8 @@ impl Topology {
             | Record::ConfirmationRequest
             | Record::Digest(_)
             | Record::DigestIncrement(_)
-            | Record::MaxTime(_) => {}
+            | Record::MaxTime(_)
+            | Record::Deletion(..) => {}
         }
     }
 

@@ -1,15 +1,18 @@
-//! Retries that a client sends after their database was deleted and created again.
+//! Retries that a client sends after their database was deleted and created again, or without a request id.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_catalog::{DatabaseDefinition, Grant};
+use kuroshio_catalog::{Catalog, DatabaseDefinition, Grant, MemoryControlStorage};
 use kuroshio_client::{BundleBuilder, Client, ClientConfig, CommitOutcome, key};
-use kuroshio_proto::UnknownReason;
+use kuroshio_proto::{Bundle, Operation, UnknownReason};
 use kuroshio_routing::ClusterClient;
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
 use crate::harness::*;
+use crate::kv_connect::encode_sum;
+use crate::local_cluster::NODE;
 use crate::successors::{create_other_node, recreate_through_other_node};
 
 fn has_lease(TestGateway { catalog, .. }: &TestGateway) -> bool {
@@ -63,16 +66,46 @@ async fn retry_of_the_sdk_does_not_execute_in_the_successor() {
 }
 
 #[tokio::test]
-async fn node_that_learns_of_a_deletion_without_a_lease_accepts_retries() {
+async fn node_without_the_time_of_a_deletion_refuses_only_earlier_calls_and_retryably() {
     let gateway = start_with_lease().await;
     gateway.replication.abort();
     recreate_through_other_node(&gateway).await;
     gateway.cluster.state.lock().is_catalog_unavailable = true;
     wait_until("the lease has expired", async || !has_lease(&gateway)).await;
-    let status_code = wait_until("the answer is final", async || {
-        Some(send_batched_commit(&gateway, 60_000).await).filter(|status_code| status_code != 503)
-    });
-    assert_eq!(status_code.await, 200);
+    wait_until("a later call commits", async || send_batched_commit(&gateway, 1).await == 200).await;
+    assert_eq!(send_batched_commit(&gateway, 3_600_000).await, 503);
+}
+
+#[tokio::test]
+async fn node_that_was_down_during_a_deletion_refuses_exactly_the_earlier_calls() {
+    let gateway = TestGateway::start().await;
+    let read_time_us = || gateway.cluster.read_clock().monotonic_us;
+    let earlier_start_us = read_time_us();
+    gateway.recreate_database().await;
+    let later_start_us = read_time_us();
+    let storage = Arc::new(MemoryControlStorage::default());
+    let commit = Operation::new_commit("reward/1".parse().unwrap(), Bundle::default());
+    for has_stored_copy in [false, true] {
+        let create_node =
+            || Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage.clone());
+        let node = create_node();
+        if !has_stored_copy {
+            tokio::select! {
+                () = node.run_replication() => {}
+                () = wait_until("the copy is stored", async || node.is_ready() && create_node().is_ready()) => {}
+            }
+        }
+        let record = node.get_cached_database("game").unwrap();
+        let database = node.authorize_database(&Grant::ClusterAdmin, &record).unwrap();
+        let reasons = [earlier_start_us, later_start_us].map(|start_us| {
+            let now_us = read_time_us();
+            let elapsed_ms = 1 + ((now_us - start_us) / 1000) as u32;
+            node.require_start_after_deletion(&database, &commit, now_us, elapsed_ms)
+                .err()
+                .map(|error| error.reason)
+        });
+        assert_eq!(reasons, [Some(UnknownReason::Conflict), None], "has_stored_copy is {has_stored_copy}");
+    }
 }
 
 #[tokio::test]
@@ -96,4 +129,17 @@ async fn batch_is_fenced_although_the_node_has_yet_to_learn_of_the_successor() {
         }
         assert_eq!(send_batched_commit(&gateway, elapsed_ms).await, expected_status_code);
     }
+}
+
+/// A known issue: see `journal/bug-proxied-kv-write-applies-twice.md`. The harness allows proxied writes.
+#[tokio::test]
+#[should_panic(expected = "the write has applied twice")]
+async fn resent_kv_write_without_a_request_id_applies_once() {
+    let gateway = TestGateway::start().await;
+    let mut replies = Vec::new();
+    for _ in 0..2 {
+        let request = gateway.build_request(Method::POST, "/kv/game/atomic_write").body(encode_sum(None));
+        replies.push(request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap());
+    }
+    assert_eq!(replies[0], replies[1], "the versionstamps differ, so the write has applied twice");
 }
