@@ -17,7 +17,6 @@ answers. The refused process serves as little as [a removed node](bug-removed-no
 
 **Cost.** One more handshake per peer after a restart, and up to 1 s if the address does not answer.
 
-**Limits.** While the successor is unreachable, a peer refuses only the process ids that it has seen replaced. If the old process or the peer has restarted, the old machine is
-accepted, because it looks like an ordinary restart whose address cannot be resolved or reached. A region of one node has no TCP peer to decide. The old machine accepts its tokens while it is cut off.
+**Limits.** See the cases of [a silent address](bug-restarted-replaced-machine-confirms-revocation.md) and [an unresolved one](bug-replaced-machine-accepted-without-dns.md). A region of one node has no TCP peer to decide. The old machine accepts its tokens while it is cut off.
 
 **Tests.** `of_two_processes_of_a_node_only_the_one_at_its_address_is_accepted`, `earlier_process_of_a_node_is_refused_while_its_successor_is_unreachable`.

@@ -69,6 +69,8 @@ pub(crate) enum ConnectionError {
     RemovedLocalNode,
     #[error("another process has replaced this one of node {0}")]
     ReplacedProcess(NodeId),
+    #[error("a new process of node {0} does not answer at that node's peer address")]
+    UnverifiedProcess(NodeId),
     #[error("message length is {0} bytes, expected at most {MAX_MESSAGE_BYTES}")]
     MessageTooLarge(usize),
     #[error("protocol violation: {field} is {value}, expected {expected}")]

@@ -102,6 +102,17 @@ mod tests {
         assert_eq!(hosts.map(is_valid), [true, false, true, true]);
     }
 
+    /// A known issue: see `journal/bug-boringssl-authority-permits-any-address.md`.
+    #[test]
+    #[should_panic(expected = "is valid for a foreign address")]
+    fn certificate_for_boringssl_is_invalid_for_a_foreign_address() {
+        let authority = ClusterAuthority::generate_for_hosts(&["10.0.0.1".into()]).unwrap();
+        let (authority_pem, host) = (authority.build_boringssl_certificate().unwrap(), "203.0.113.7");
+        let issued = authority.issue_server_certificate(vec![host.into()], Duration::from_hours(48)).unwrap();
+        let is_valid = is_valid_server_certificate(&authority_pem, &issued.certificate_pem, host).unwrap();
+        assert!(!is_valid, "the authority is valid for a foreign address");
+    }
+
     #[test]
     fn certificate_is_valid_for_a_host_with_a_trailing_dot() {
         let hosts = ["db.example.com.", "a.db.example.com.", "db.example.com", "example.com."];

@@ -4,8 +4,8 @@
 //! refuses with one byte and its own process id. Both directions then carry messages. The writer coalesces everything
 //! that was queued since its last write, in the handler's write phase.
 //!
-//! A replaced machine that returns has the certificate of its successor. So when the process id of a peer changes, the
-//! acceptor dials the peer's address, and refuses the initiator if another process answers there.
+//! A replaced machine that returns has the certificate of its successor. So when a process id is new to it, the
+//! acceptor dials the peer's address, and refuses the initiator if another process answers there, or the address is silent.
 //!
 //! After a simultaneous open, the node with the higher id sends on the connection on which it receives. TCP
 //! acknowledgments then travel with data, and the other connection closes when it is idle.
@@ -146,20 +146,41 @@ async fn open_stream(
 }
 
 /// Returns whether `process_id` is not the latest known one of `peer`, and another process answers at its address. If
-/// none answers, a process that has had a successor counts as replaced, and an unknown one as a restart.
-async fn is_process_replaced(context: &Context, peer: &Peer, process_id: u64) -> bool {
+/// none answers, a process that has had a successor counts as replaced. For any other it fails if the address is silent,
+/// because a successor may be paused or cut off there. The initiator then tries again.
+async fn is_process_replaced(
+    context: &Context,
+    peer: &Peer,
+    process_id: u64,
+) -> Result<bool, ConnectionError> {
     let address = {
         let state = peer.state.lock();
-        state.address.clone().filter(|_| state.process_id.is_some_and(|known_id| known_id != process_id))
+        state.address.clone().filter(|_| state.process_id != Some(process_id))
     };
-    let Some(address) = address else { return false };
-    let probe = async {
-        let addresses = context.resolver.resolve_host(&address).await?;
-        open_stream(context, peer.node, PROBE_CHANNEL_BYTE, &addresses[..]).await
-    };
-    match timeout(PROBE_TIMEOUT, probe).await {
-        Ok(Ok((_, answering_id))) => answering_id != process_id,
-        _ => peer.state.lock().former_process_ids.contains(&process_id),
+    let Some(address) = address else { return Ok(false) };
+    let mut is_silent = false;
+    // A node that starts during an outage of DNS has only the connections that it accepts.
+    if let Ok(Ok(addresses)) = timeout(PROBE_TIMEOUT, context.resolver.resolve_host(&address)).await {
+        let probe = open_stream(context, peer.node, PROBE_CHANNEL_BYTE, &addresses[..]);
+        is_silent = match timeout(PROBE_TIMEOUT, probe).await {
+            Ok(Ok((_, answering_id))) => return Ok(answering_id != process_id),
+            Ok(Err(ConnectionError::Io(error))) => {
+                matches!(error.kind(), io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable)
+            }
+            Ok(Err(error)) => matches!(error, ConnectionError::Timeout(_)),
+            Err(_) => true,
+        };
+    }
+    let state = peer.state.lock();
+    if state.process_id == Some(process_id) {
+        // This node's own connection has reached it meanwhile.
+        Ok(false)
+    } else if state.former_process_ids.contains(&process_id) {
+        Ok(true)
+    } else if is_silent {
+        Err(ConnectionError::UnverifiedProcess(peer.node))
+    } else {
+        Ok(false)
     }
 }
 
@@ -235,7 +256,7 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     let region = node.get_region();
     validate_field(region == context.node.get_region(), "region", region.0.into(), "the local region")?;
     let peer = context.get_or_create_peer(node);
-    if !is_probe && is_process_replaced(context, &peer, process_id).await {
+    if !is_probe && is_process_replaced(context, &peer, process_id).await? {
         answer_handshake(context, &mut stream, REPLACEMENT_BYTE).await?;
         return Err(ConnectionError::ReplacedProcess(node));
     }

@@ -114,15 +114,55 @@ async fn earlier_process_of_a_node_is_refused_while_its_successor_is_unreachable
     let authority = ClusterAuthority::generate().unwrap();
     let [local, replaced, successor] =
         [LOCAL, SAME_REGION, SAME_REGION].map(|node| TestNode::start(build_config(&authority, node)));
-    for node in [&replaced, &successor] {
+    for (node, text) in [(&replaced, "first"), (&successor, "second")] {
         local.add_peer(node);
         node.add_peer(&local);
-        node.deliver_text(&local, "first").await;
+        node.deliver_text(&local, text).await;
     }
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     local.transport.set_peer_address(SAME_REGION, silent_listener.local_addr().unwrap().to_string());
     replaced.transport.keep_link_warm(LOCAL);
     wait_until("the process learns of its replacement", async || *replaced.recorder.is_replaced.lock()).await;
+}
+
+#[tokio::test]
+async fn new_process_of_a_node_is_refused_while_its_address_is_silent() {
+    for is_successor_known in [true, false] {
+        let authority = ClusterAuthority::generate().unwrap();
+        let [local, restarted, successor] =
+            [LOCAL, SAME_REGION, SAME_REGION].map(|node| TestNode::start(build_config(&authority, node)));
+        if is_successor_known {
+            local.add_peer(&successor);
+            local.deliver_text(&successor, "first").await;
+        }
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        local.transport.set_peer_address(SAME_REGION, silent_listener.local_addr().unwrap().to_string());
+        restarted.add_peer(&local);
+        let message_count = local.get_message_count();
+        wait_for_refusal(&restarted, LOCAL).await;
+        assert_eq!(local.get_message_count(), message_count);
+
+        local.add_peer(&restarted);
+        restarted.transport.keep_link_warm(LOCAL);
+        wait_until("the process is accepted", async || restarted.get_status(LOCAL).is_connected).await;
+    }
+}
+
+/// A known issue: see `journal/bug-replaced-machine-accepted-without-dns.md`.
+#[tokio::test]
+#[should_panic(expected = "an unverified process was accepted")]
+async fn new_process_of_a_node_is_refused_while_its_address_cannot_be_resolved() {
+    let authority = ClusterAuthority::generate().unwrap();
+    let [local, replaced] = [LOCAL, SAME_REGION].map(|node| TestNode::start(build_config(&authority, node)));
+    // Without a port, the lookup fails before it sends a query.
+    local.transport.set_peer_address(SAME_REGION, "unresolvable".to_string());
+    replaced.add_peer(&local);
+    wait_until("the handshake has ended", async || {
+        replaced.send_text(LOCAL, "confirmation");
+        local.get_message_count() > 0 || replaced.get_status(LOCAL).last_error.is_some()
+    })
+    .await;
+    assert_eq!(local.get_message_count(), 0, "an unverified process was accepted");
 }
 
 #[tokio::test]
