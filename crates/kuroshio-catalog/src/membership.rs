@@ -122,6 +122,15 @@ fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Rec
         lost_node_ids,
     } = definition.clone();
     let region = topology.parse_current_region("region", &region_name)?;
+    // The node would found shards under the ids of those that the lost nodes hold.
+    if topology.iter_region_nodes(region).next().is_none()
+        && let Some(lost_id) = lost_node_ids.iter().find(|id| id.get_region() == region)
+    {
+        return Err(build_conflict(format!(
+            "region {region_name:?} has the id of a region whose nodes the catalog has lost, such as node {lost_id}; \
+             start those nodes, which restores their records, or add a region with another name"
+        )));
+    }
     let used_ids = topology.nodes.keys().chain(&topology.removed_nodes).chain(&lost_node_ids);
     let last_index = used_ids.filter(|id| id.get_region() == region).map(|id| id.get_index()).max();
     let index = last_index.map_or(Some(0), |index| index.checked_add(1)).ok_or_else(|| {
@@ -282,6 +291,20 @@ mod tests {
             (topology.find_node("new").unwrap().spec.id, topology.removed_nodes),
             (NodeId(2), [NodeId(1)].into())
         );
+    }
+
+    #[test]
+    fn region_with_the_id_of_a_lost_one_gets_no_node() {
+        let mut topology = build_topology(&[1]);
+        let add_node = |region| {
+            let lost_node_ids = [NodeId::new(RegionId(1), 0)].into();
+            AddNode(NodeDefinition { lost_node_ids, ..define_node("new", region) })
+        };
+        apply_change(&mut topology, &AddRegion(RegionSpec { name: "first".into(), rtt_ms: vec![7.0] }));
+        let error = add_node("first").plan_records(&topology).unwrap_err().to_string();
+        assert!(error.contains("the catalog has lost, such as node 1.0"), "{error}");
+        apply_change(&mut topology, &AddRegion(RegionSpec { name: "second".into(), rtt_ms: vec![7.0; 2] }));
+        apply_change(&mut topology, &add_node("second"));
     }
 
     #[test]

@@ -106,6 +106,15 @@ fn loss_of_synced_records_is_corruption() {
     }
 }
 
+/// A known issue: see `journal/bug-upgrade-accepts-truncated-manifest.md`.
+#[test]
+#[should_panic(expected = "the last record is truncated: error is None")]
+fn truncated_manifest_of_an_earlier_version_is_corruption() {
+    let [_, store] = ClosedStore::create_both_versions();
+    overwrite_file(&store.manifest_path, &store.manifest[..store.manifest.len() - 1]);
+    store.assert_corruption("the last record is truncated");
+}
+
 #[test]
 fn missing_manifest_is_corruption() {
     for store in ClosedStore::create_both_versions() {

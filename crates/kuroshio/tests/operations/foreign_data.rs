@@ -66,6 +66,21 @@ async fn installation_over_another_cluster_is_refused() {
     );
 }
 
+/// A known issue: see `journal/bug-upgrade-adopts-foreign-replicas.md`.
+#[tokio::test]
+#[should_panic(expected = "serving clients")]
+async fn installation_of_an_earlier_version_over_another_cluster_is_refused_without_its_catalog() {
+    let mut deployment = start_node_with_commit().await;
+    deployment.stop_node(0).await;
+    let other = Deployment::found_cluster(&["east"], "");
+    install_node(&other.resolve_path("cluster/nodes/n0"), &deployment);
+    let identity_path = deployment.get_machine_directory(0).join("data/identity.json");
+    let mut identity: serde_json::Value = serde_json::from_slice(&fs::read(&identity_path).unwrap()).unwrap();
+    identity.as_object_mut().unwrap().remove("expects_owner_files").unwrap();
+    fs::write(identity_path, identity.to_string()).unwrap();
+    assert_refusal(&mut deployment, &[&OWNER_FILES[..], &["catalog"]].concat(), "cannot start").await;
+}
+
 #[tokio::test]
 async fn installation_over_another_node_of_the_cluster_is_refused() {
     let mut deployment = start_node_with_commit().await;

@@ -13,6 +13,7 @@ mod log_relocation;
 mod lost_quorum;
 mod lost_regions;
 mod membership;
+mod missing_evidence;
 mod moves;
 mod new_regions;
 mod old_disks;

@@ -10,21 +10,21 @@ use crate::scenario::*;
 const WEST: RegionId = RegionId(1);
 const WEST_NODES: [NodeId; 3] = [NodeId::new(WEST, 0), NodeId::new(WEST, 1), NodeId::new(WEST, 2)];
 
-fn kill_nodes(simulation: &mut Simulation, nodes: &[NodeId]) {
+pub fn kill_nodes(simulation: &mut Simulation, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| simulation.kill_node(node));
 }
 
-fn start_nodes(simulation: &mut Simulation, nodes: &[NodeId]) {
+pub fn start_nodes(simulation: &mut Simulation, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| simulation.start_node(node));
 }
 
 #[track_caller]
-fn assert_no_leader(simulation: &mut Simulation, shard: ShardId) {
+pub fn assert_no_leader(simulation: &mut Simulation, shard: ShardId) {
     let has_leader = simulation.run_until(20 * SECOND, |simulation| simulation.find_leader(shard).is_some());
     assert!(!has_leader, "shard {shard} has a leader");
 }
 
-fn start_managed_cluster(node_counts: &[u16]) -> Simulation {
+pub fn start_managed_cluster(node_counts: &[u16]) -> Simulation {
     let mut config = SimulationConfig::new(node_counts, 20.0);
     config.add_placement(build_fast_placement());
     let mut simulation = Simulation::new(config, 0);
