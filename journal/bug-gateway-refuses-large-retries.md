@@ -1,5 +1,11 @@
-# A gateway answers retries with `unavailable` behind unread large outcomes
+# A gateway answered retries with `unavailable` behind unread large outcomes
 
-- **Open.** Found by model-run tests of retries. Of 12 retries with outcomes of 4.8 MB whose replies were read only afterwards, 7 got `unavailable`.
-- **Cause.** Unsent replies count toward their token's share of the memory, and an outcome that does not fit is discarded.
-- **Not tried.** Waiting, as [the leader does](bug-retry-refused-as-overloaded.md). A client that reads its replies in order could then wait for memory that its later replies hold.
+Found by model-run tests of retries.
+
+- **Symptom.** Of 12 retries with outcomes of 4.8 MB whose replies were read only afterwards, 7 got `unavailable`.
+- **Cause.** Unsent replies count toward their token's share of the memory, and an outcome that did not fit was discarded.
+- **Fix.** A unary commit or cancellation drops the outcome, waits for the memory until its timeout, and fetches the record again.
+- **Failed attempt.** With a first-in, first-out wait, one run of three failed: a client that reads in order can wait for memory that its later replies hold.
+  Waiters are now ordered by receipt, and the oldest may use the quarter for small replies if later requests have overtaken it.
+- **What remains.** `Exchange` and batches still discard such a result, because they keep no copy of their requests. A lookup gets `overloaded`.
+- **Tests.** `large_outcome_of_a_commit_waits_for_memory` and `only_the_oldest_overtaken_request_uses_the_free_part`.

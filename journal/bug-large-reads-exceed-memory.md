@@ -1,6 +1,13 @@
-# Reads of 64 MB take a small node beyond `memory_mib`
+# Reads of 64 MB took a small node beyond `memory_mib`
 
-- **Open.** Found by model-run tests of the exceptions to `memory_mib`. Concurrent reads of 1,000 values of 64 kB took a node of 512 MiB to 596 and 621 MiB.
-  Its 19 replicas and 850 connections alone took it to 258 MiB.
-- **Cause (by reading).** A result counts as half of its budget at most, and the replica, the transport and the gateway each hold one or two copies.
-- **Not tried.** Sending such a result in parts.
+Found by model-run tests of the exceptions to `memory_mib`.
+
+- **Symptom.** Concurrent reads of 1,000 values of 64 kB took a node of 512 MiB with 19 replicas and 850 connections to 592 to 621 MiB. It now reaches 440 to 473.
+- **Cause.** The gateway held the received result, its decoded copy and its JSON text, whose buffer grew by doubling. Each HTTP/1.1 connection kept 64 KiB after an upload.
+- **Fix.** A large result is decoded in place, and its text is formatted as the client reads it, also in a batch. That gave 484 to 511.
+  HTTP/1.1 input is read 16 KiB at a time, which gave the rest.
+- **Failed attempt.** Releasing freed memory every 10 ms did not lower the peak.
+- **Cost.** Such a reply has no `Content-Length`, and a large upload takes more system calls.
+- **What remains.** A result still counts as half of its budget at most. A replica holds two copies while it encodes one, as do gRPC and KV Connect
+  replies, so a node of 512 MiB with full caches has no room for the largest.
+- **Test.** `large_read_is_formatted_in_parts_that_form_the_same_reply`.

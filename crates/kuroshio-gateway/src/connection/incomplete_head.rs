@@ -10,12 +10,14 @@ use std::task::{Context, Poll};
 
 use kuroshio_budget::Reservation;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
 /// The share of a connection covers this much of a head.
 const MAX_UNRESERVED_HEAD_BYTES: usize = 8 << 10;
 /// The decoded form of an HTTP/2 header list with the most fields.
 const MAX_DECODED_FIELD_BYTES: usize = 256 << 10;
+/// `hyper` doubles its buffer, which an idle connection keeps, after each read of its size. This stops it at 16 KiB.
+const MAX_READ_BYTES: u64 = (16 << 10) - 1;
 
 /// The progress of the head that is arriving.
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for HeadReader<R> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let offset = buffer.filled().len();
-        let result = Pin::new(&mut self.reader).poll_read(context, buffer);
+        let result = Pin::new(&mut (&mut self.reader).take(MAX_READ_BYTES)).poll_read(context, buffer);
         let HeadState { head, latest_request, body_guard } = &mut *self.state.lock();
         if result.is_pending() {
             head.reserve_memory(latest_request)?;

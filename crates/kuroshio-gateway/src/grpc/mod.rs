@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::Access;
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
-use kuroshio_proto::{InvalidRequest, RequestError};
+use kuroshio_proto::{InvalidRequest, Outcome, RequestError, Unknown};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -88,6 +88,16 @@ fn split_request<M>(request: Request<M>) -> (Session, M) {
     (extensions.remove().expect("admit_call precedes every call"), message)
 }
 
+fn reply_with_outcome(
+    outcome: Outcome,
+    reservation: Option<Reservation>,
+) -> Result<Response<v1::Outcome>, Unknown> {
+    let message = v1::Outcome::from(outcome);
+    let Some(mut reservation) = reservation else { return Ok(Response::new(message)) };
+    reservation.resize_to(prost::Message::encoded_len(&message))?;
+    Ok(reply_with_message(encode_message(&message, reservation)))
+}
+
 async fn encode_page(page: FeedPage) -> Bytes {
     convert_result(page.reservation.get_size_bytes(), || {
         let (response, reservation) = page.into_response();
@@ -114,7 +124,7 @@ impl GrpcApi {
         request: Request<M>,
         parse_message: fn(M) -> Result<DatabaseOperation, InvalidRequest>,
     ) -> CallResult<v1::Outcome> {
-        self.handle_call(request, |session, message| async move {
+        let response = self.handle_call(request, |session, message| async move {
             let body_bytes = message.encoded_len();
             let DatabaseOperation { database, operation } = parse_message(message)?;
             let route =
@@ -122,9 +132,9 @@ impl GrpcApi {
             let _charge = self.0.charge_database(&session, route, body_bytes)?;
             let excess_bytes = measure_commit_excess(&operation, body_bytes);
             let _decoded_charge = self.0.charge_decoded_commit(&session, route, excess_bytes)?;
-            Ok(self.0.fetch_outcome(&session, route, &operation).await?.into())
-        })
-        .await
+            self.0.fetch_converted_outcome(&session, route, &operation, reply_with_outcome).await
+        });
+        response.await.map(Response::into_inner)
     }
 }
 

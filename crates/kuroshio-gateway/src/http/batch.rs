@@ -2,7 +2,7 @@
 //! It is an [`Exchange`] with a single batch of requests.
 
 use std::convert::Infallible;
-use std::future::ready;
+use std::future::{Ready, ready};
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -10,6 +10,8 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures::future::Either;
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use kuroshio_grpc::DatabaseOperation;
 use kuroshio_json::{
@@ -21,6 +23,7 @@ use kuroshio_proto::{
 
 use super::data::{OutcomeRequest, require_request_id};
 use super::extract::{ElapsedTimes, parse_body};
+use super::read_text::{insert_entries, take_large_entries};
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
 use crate::service::exchange::{
@@ -33,6 +36,13 @@ pub const MAX_CALL_COUNT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const EXPECTED_LINE_BYTES: usize = 256;
 const LINE_FIELDS: &[&str] = &["database", "commit", "cancel", "lookup", "read"];
+
+/// The text of the replies that were ready together.
+type Chunks = Either<stream::Once<Ready<Bytes>>, BoxStream<'static, Bytes>>;
+
+fn wrap_chunk(text: Bytes) -> Chunks {
+    Either::Left(stream::once(ready(text)))
+}
 
 pub async fn run_batch(
     State(service): State<Arc<Service>>,
@@ -59,8 +69,8 @@ pub async fn run_batch(
     // The head waits for the first replies or the first heartbeat, so that they share a packet.
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
     let local_gateway = first_batch.local_gateway;
-    let (first_chunk, writer) = match first_batch.replies.is_empty() {
-        true => (Bytes::from_static(b"\n"), writer),
+    let (first_chunks, writer) = match first_batch.replies.is_empty() {
+        true => (wrap_chunk(Bytes::from_static(b"\n")), writer),
         false => writer.format_batch(first_batch).await,
     };
     // Later heartbeats are omitted: a client can have thousands of batches that wait for an unreachable shard.
@@ -74,8 +84,9 @@ pub async fn run_batch(
             Err(refusal) => (writer.format_replies(writer.refuse_unanswered(&refusal), reservation), None),
         })
     })
+    .flatten()
     .filter(|chunk| ready(!chunk.is_empty()));
-    let body = Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>));
+    let body = Body::from_stream(first_chunks.chain(later_chunks).map(Ok::<_, Infallible>));
     let mut response = ([(CONTENT_TYPE, "application/x-ndjson"), UNBUFFERED_HEADER], body).into_response();
     add_node_header(&mut response, GATEWAY_HEADER, local_gateway);
     Ok(response)
@@ -174,15 +185,16 @@ impl ReplyWriter {
         unanswered_calls.map(|(index, _)| Reply::new_refusal(index, refusal.clone())).collect()
     }
 
-    async fn format_batch(mut self, batch: ReplyBatch) -> (Bytes, Self) {
+    async fn format_batch(mut self, batch: ReplyBatch) -> (Chunks, Self) {
         convert_result(batch.get_conversion_bytes(), move || {
             (self.format_replies(batch.replies, batch.reservation), self)
         })
         .await
     }
 
-    /// Returns one line per reply, in a buffer that holds `reservation`.
-    fn format_replies(&mut self, replies: Vec<Reply>, mut reservation: Reservation) -> Bytes {
+    /// Returns one line per reply, in chunks that hold `reservation`.
+    fn format_replies(&mut self, replies: Vec<Reply>, mut reservation: Reservation) -> Chunks {
+        let (is_single_reply, mut large_entries) = (replies.len() == 1, None);
         let mut output = Vec::with_capacity(replies.len() * EXPECTED_LINE_BYTES);
         for mut reply in replies {
             if let Ok(Response::Read(response)) = &reply.result
@@ -194,6 +206,10 @@ impl ReplyWriter {
             }
             let ranges =
                 self.unanswered_ranges[reply.client_tag as usize].take().expect("a call has one reply");
+            // A large result is never batched with others.
+            if is_single_reply && let Ok(Response::Read(response)) = &mut reply.result {
+                large_entries = take_large_entries(response);
+            }
             let line_start = output.len();
             write_reply(&reply, &ranges, &mut output);
             if output.len() - line_start > MIN_REPLY_BYTES
@@ -201,11 +217,15 @@ impl ReplyWriter {
                 && let Err(refusal) = reservation.resize_to(output.len())
             {
                 output.truncate(line_start);
+                large_entries = None;
                 let error = describe_discarded_result(refusal, reply.can_have_effect());
                 write_reply(&Reply::new_refusal(reply.client_tag, error), &[], &mut output);
             }
         }
-        reservation.hold_buffer(output)
+        match large_entries {
+            Some(entries) => Either::Right(insert_entries(reservation.attach_to(output), entries).boxed()),
+            None => wrap_chunk(reservation.hold_buffer(output)),
+        }
     }
 }
 

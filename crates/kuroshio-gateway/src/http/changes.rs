@@ -78,7 +78,7 @@ pub async fn get_changes(
     }
     let page = service.poll_changes(session, &name, request).await?;
     match format_page(page, PageFormat::Document).await {
-        PageText::Complete(text, reservation) => reply_within_budget(text, reservation),
+        PageText::Complete(text, reservation) => Ok(reply_within_budget(text, reservation)?),
         PageText::Incremental(writer) => {
             let body = Body::from_stream(writer.into_parts().map(Ok::<_, Infallible>));
             Ok(([(CONTENT_TYPE, "application/json")], body).into_response())

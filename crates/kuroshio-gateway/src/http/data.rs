@@ -1,18 +1,21 @@
 //! Commits, their recorded outcomes, and reads.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
+use futures::StreamExt;
 use kuroshio_catalog::Access;
 use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
 use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, ReadRequest, RequestId};
 
 use super::extract::{ElapsedTimes, PathParameters, read_json};
+use super::read_text::{insert_entries, take_large_entries};
 use super::reply::{
-    GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
-    reply_within_budget,
+    GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_body,
+    reply_with_json, reply_within_budget,
 };
 use crate::service::{
     Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_bundle_excess,
@@ -60,7 +63,10 @@ async fn reply_with_outcome(
     operation: Operation,
 ) -> HttpResult {
     Ok(service
-        .fetch_converted_outcome(session, route, &operation, |outcome| reply_with_json(&outcome))
+        .fetch_converted_outcome(session, route, &operation, |outcome, reservation| match reservation {
+            Some(reservation) => reply_within_budget(format_json(&outcome), reservation),
+            None => Ok(reply_with_json(&outcome)),
+        })
         .await?)
 }
 
@@ -112,11 +118,16 @@ pub async fn read_entries(
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let _charge = service.charge_database(&session, database.route, get_body_bytes(&reservation))?;
     let ranges = request.ranges.clone();
-    let response = service.read_entries(&session, &database, request, &mut reservation).await?;
+    let mut response = service.read_entries(&session, &database, request, &mut reservation).await?;
     let reply = convert_result(reservation.get_size_bytes(), move || {
         check_escape_bytes(&response)?;
         reserve_escapes(&response, &mut reservation)?;
-        reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
+        let large_entries = take_large_entries(&mut response);
+        let mut text = format_json(&ReadReply { ranges: &ranges, response: &response });
+        let Some(entries) = large_entries else { return Ok(reply_within_budget(text, reservation)?) };
+        text.push(b'\n');
+        let parts = insert_entries(reservation.attach_to(text), entries);
+        HttpResult::Ok(reply_with_body(Body::from_stream(parts.map(Ok::<_, Infallible>))))
     });
     Ok(add_gateway_hint(&service, database.route, reply.await?))
 }

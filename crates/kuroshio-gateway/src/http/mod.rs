@@ -6,6 +6,7 @@ mod data;
 mod databases;
 mod extract;
 mod page_text;
+mod read_text;
 mod reply;
 mod status_page;
 mod tokens;

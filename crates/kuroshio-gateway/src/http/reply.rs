@@ -6,7 +6,7 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use kuroshio_json::{ErrorReply, ObjectWriter, ToJson, format_json, write_object};
-use kuroshio_proto::{NodeId, RequestError};
+use kuroshio_proto::{NodeId, RequestError, Unknown};
 
 use crate::connection::ReservedReply;
 use crate::service::Reservation;
@@ -75,8 +75,11 @@ pub fn reply_with_object(write_fields: impl FnOnce(&mut ObjectWriter)) -> Respon
     reply_with_text(json_text)
 }
 
-/// Answers 200 with the `json_text` of a read, which counts toward `reservation` until it has been sent.
-pub fn reply_within_budget(mut json_text: Vec<u8>, mut reservation: Reservation) -> HttpResult {
+/// Answers 200 with `json_text`, which counts toward `reservation` until it has been sent.
+pub fn reply_within_budget(
+    mut json_text: Vec<u8>,
+    mut reservation: Reservation,
+) -> Result<Response, Unknown> {
     json_text.push(b'\n');
     reservation.resize_to(json_text.len())?;
     Ok((Extension(ReservedReply), reply_with_body(reservation.attach_to(json_text).into())).into_response())
@@ -87,7 +90,7 @@ fn reply_with_text(mut json_text: Vec<u8>) -> Response {
     reply_with_body(json_text.into())
 }
 
-fn reply_with_body(body: Body) -> Response {
+pub fn reply_with_body(body: Body) -> Response {
     let mut response = Response::new(body);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response

@@ -17,6 +17,8 @@ pub(crate) mod exchange;
 mod feed_end;
 mod feed_tail;
 mod open_requests;
+mod outcome;
+mod outcome_queue;
 mod page_stream;
 pub mod query;
 mod reply_queue;
@@ -34,18 +36,17 @@ use std::time::Duration;
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, DatabaseRecord, Grant};
-use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{FencedRoute, Operation, Outcome, RequestError, Response, Unknown, UnknownReason};
-use kuroshio_routing::{ClusterClient, decode_result};
+use kuroshio_proto::{Operation, RequestError, Unknown, UnknownReason};
+use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
 pub use self::conversion::{MAX_INLINE_RESULT_BYTES, convert_result};
 pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
 pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
-use self::exchange::describe_discarded_result;
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
+use self::outcome_queue::OutcomeQueues;
 pub use self::page_stream::PageStream;
 use self::query::WaitQueues;
 pub use self::session::Session;
@@ -71,6 +72,7 @@ pub struct Service {
     name_scan_lock: tokio::sync::Mutex<()>,
     token_hasher: RandomState,
     wait_queues: WaitQueues,
+    outcome_queues: OutcomeQueues,
     stream_memory: StreamMemory,
     feed_tails: FeedTails,
 }
@@ -91,6 +93,7 @@ impl Service {
             name_scan_lock: Default::default(),
             token_hasher: RandomState::new(),
             wait_queues: WaitQueues::new(),
+            outcome_queues: OutcomeQueues::default(),
             stream_memory: StreamMemory::new(limits.memory.stream_pages.clone()),
             feed_tails: FeedTails::new(limits.memory.feed_tails.clone()),
         }
@@ -152,43 +155,6 @@ impl Service {
             self.catalog.require_receipt_after_deletion(record, session.received_us)?;
         }
         Ok(database)
-    }
-
-    /// Performs an `operation` that an outcome answers: a validated `Commit`, a `Cancel` or a `Lookup`.
-    pub async fn fetch_outcome(
-        &self,
-        session: &Session,
-        route: FencedRoute,
-        operation: &Operation,
-    ) -> Result<Outcome, RequestError> {
-        self.fetch_converted_outcome(session, route, operation, |outcome| outcome).await
-    }
-
-    /// Like [`Self::fetch_outcome`], and applies `convert`. A large outcome is reserved, and converted outside the event loops.
-    pub async fn fetch_converted_outcome<T: Send + 'static>(
-        &self,
-        session: &Session,
-        route: FencedRoute,
-        operation: &Operation,
-        convert: fn(Outcome) -> T,
-    ) -> Result<T, RequestError> {
-        let result = self.fetch_delivery(session, route, operation, self.request_timeout).await.result;
-        let mut reservation = self.create_request_reservation(session);
-        if result.len() > SMALL_RESULT_BYTES {
-            let is_write = get_required_access(operation) > Access::Read;
-            reservation
-                .resize_to_bulk(result.len())
-                .map_err(|refusal| describe_discarded_result(refusal, is_write))?;
-        }
-        let catalog = self.catalog.clone();
-        convert_result(result.len(), move || {
-            let _reservation = reservation;
-            match catalog.resolve_fenced_result(decode_result(&result))? {
-                Response::Outcome(outcome) => Ok(convert(outcome)),
-                _ => Err(describe_unexpected_response("an outcome")),
-            }
-        })
-        .await
     }
 }
 

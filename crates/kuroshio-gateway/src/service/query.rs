@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_catalog::{AuthorizedDatabase, Catalog};
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
@@ -29,7 +30,7 @@ const SPECULATIVE_DIVISOR: usize = 4;
 /// The time for which a large result waits for memory before it is refused.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Polling keeps every release of memory, such as that of a commit, free of notifications.
-const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+pub(super) const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const WAIT_QUEUE_COUNT: usize = 64;
 
 /// The queries that wait for memory, in first-in, first-out queues to which tokens are hashed. Only the head of a queue
@@ -145,7 +146,8 @@ impl Service {
         let Delivery { result, credit_count, .. } =
             self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;
         attempts.credit_count = credit_count;
-        self.catalog.resolve_fenced_result(convert_result(result.len(), move || decode_result(&result)).await)
+        self.catalog
+            .resolve_fenced_result(convert_result(result.len(), move || decode_query_result(&result)).await)
     }
 
     /// Performs a validated query. Afterwards `reservation` has the size of the result.
@@ -213,6 +215,16 @@ impl Service {
         };
         let response = self.send_attempt(attempts, &operation, reservation).await?;
         fit_reservation(reservation, response)
+    }
+}
+
+/// A read result that exceeds a page is not copied, unless it holds the reservation of a local replica, which must not
+/// wait for the client.
+fn decode_query_result(result: &Bytes) -> OperationResult {
+    let can_share = result.len() > RESERVED_FEED_PAGE_BYTES && result.is_unique();
+    match can_share.then(|| codec::decode_shared(result)) {
+        Some(Ok(result @ Ok(Response::Read(_)))) => result,
+        _ => decode_result(result),
     }
 }
 

@@ -25,3 +25,23 @@ impl Drop for TaskSet {
         self.cancellation.cancel();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn task_leaves_the_set_when_it_ends_and_ends_with_the_set() {
+        let (tasks, (sender, receiver)) = (TaskSet::default(), oneshot::channel::<()>());
+        tasks.spawn_task(async {});
+        tasks.spawn_task(async move {
+            let _sender = sender;
+            std::future::pending().await
+        });
+        kuroshio_testing::wait_until("one task remains", async || tasks.count_tasks() == 1).await;
+        drop(tasks);
+        receiver.await.unwrap_err();
+    }
+}

@@ -13,7 +13,7 @@ use crate::grpc::{Fixture, authorize_request, build_read};
 use crate::harness::*;
 use crate::open_requests::{Http2Client, start_gateway};
 
-fn encode_grpc_message(message: &impl Message) -> Vec<u8> {
+pub fn encode_grpc_message(message: &impl Message) -> Vec<u8> {
     [&message.encoded_len().to_be_bytes()[3..], &message.encode_to_vec()].concat()
 }
 

@@ -13,6 +13,7 @@ mod incarnations;
 mod incomplete_heads;
 mod kv_connect;
 mod kv_retries;
+mod large_replies;
 mod late_retries;
 mod local_cluster;
 mod lost_changes;

@@ -200,10 +200,9 @@ async fn idle_streams_retain_no_memory_of_answered_calls() {
     let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
     let node = &cluster.file.nodes[0];
     cluster.create_database("game", &node.region).await;
-    // Each call has a task.
-    let request = v1::ChangesRequest { database: "game".into(), ..Default::default() };
-    let batch = build_batch(vec![Operation::Changes(request); 1000]);
-    let growth_mib = measure_open_streams(&cluster, batch, 1000).await;
+    let request = v1::ReadRequest { database: "game".into(), ..Default::default() };
+    let batch = build_batch(vec![Operation::Read(request); 16_000]);
+    let growth_mib = measure_open_streams(&cluster, batch, 16_000).await;
     assert!(growth_mib < 120, "growth_mib is {growth_mib}");
 }
 

@@ -1,0 +1,28 @@
+//! The JSON text of a read of many large values. It is formatted as the client reads it, so that the node holds one copy.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use kuroshio_json::ToJson;
+use kuroshio_proto::limits::READ_PAGE_BYTES;
+use kuroshio_proto::{Entry, ReadResponse};
+
+/// Removes the entries of the keys of `response` if their values exceed a page of a range.
+pub fn take_large_entries(response: &mut ReadResponse) -> Option<Vec<Option<Entry>>> {
+    let value_bytes: usize =
+        response.entries.iter().flatten().map(|entry| entry.value.get_size_bytes()).sum();
+    (value_bytes > READ_PAGE_BYTES).then(|| std::mem::take(&mut response.entries))
+}
+
+/// Returns `text` with one part for each of `entries` in its first array, which must be empty. The last part keeps the
+/// reservation of `text`.
+pub fn insert_entries(mut text: Bytes, entries: Vec<Option<Entry>>) -> impl Stream<Item = Bytes> {
+    let bracket_index = text.iter().position(|&byte| byte == b'[').expect("text has the field entries");
+    let prefix = text.split_to(bracket_index + 1);
+    let parts = stream::iter(entries).enumerate().then(async |(index, entry)| {
+        tokio::task::yield_now().await;
+        let mut part = Vec::from_iter((index > 0).then_some(b','));
+        entry.write_json(&mut part);
+        part.into()
+    });
+    stream::iter([prefix]).chain(parts).chain(stream::iter([text]))
+}
