@@ -9,6 +9,5 @@
 - **Cost.** A backlog of many databases behind a silent shard is refused about 5% earlier. A write of KV Connect ends at this refusal,
   because its retries for 30 s would keep the memory.
 - **Limits.** Until the requests of the first 10 s have timed out, only small requests fit. Feed requests have their own budget, without this rule.
-  An unlimited pool of HTTP/1.1 connections still reaches the limit of connections first.
 - **Tests.** `requests_to_a_stopped_region_leave_memory_for_a_local_database`,
   `silent_shards_hold_most_of_the_memory_of_their_caller_in_a_pause_and_a_third_in_an_outage`.

@@ -1,9 +1,9 @@
-//! Reaches a leader through another member. A leader that is partitioned from its own region keeps its quorum through members
-//! in other regions, but no ingress reaches it. A member in this router's region serves if only one link is broken.
+//! Reaches a leader through a member in another region. A leader that is partitioned from its own region keeps its quorum
+//! through such members, but no ingress reaches it.
 
 use kuroshio_proto::{NodeId, ShardId};
 
-use super::{Origin, Router, Target};
+use super::{Router, Target};
 use crate::message::GroupView;
 
 /// The time for which a leader leaves all queries unanswered before its requests are relayed.
@@ -40,14 +40,10 @@ impl<C> Router<C> {
         shard: ShardId,
         view: &GroupView,
     ) {
-        let region = self.node.get_region();
-        // A member in another region takes precedence over one in this region, because it serves the requests of all origins.
-        let previous = self
-            .get_member_relay(now_us, shard)
-            .filter(|relay| relay.member.get_region() != region || member.get_region() == region);
+        let previous = self.get_member_relay(now_us, shard);
         let state = self.shards.entry(shard).or_default();
         let Some(leader) = view.leader.filter(|&leader| {
-            member != self.node
+            member.get_region() != self.node.get_region()
                 && ![member, self.node].contains(&leader)
                 && state.leader.is_none_or(|known| known == leader)
         }) else {
@@ -55,7 +51,6 @@ impl<C> Router<C> {
         };
         let last_message_us = self.ingresses.get_peer(leader).last_message_us;
         let should_relay = match previous {
-            Some(relay) if relay.member.get_region() != region && member.get_region() == region => false,
             Some(relay) => relay.member == member || relay.confirmed_us + MEMBER_TIMEOUT_US <= now_us,
             None => state
                 .get_query_start_us(now_us)
@@ -78,10 +73,7 @@ impl<C> Router<C> {
     /// Returns the member through which the request `token` reaches its leader, or else `target`.
     pub(super) fn apply_member_relay(&mut self, now_us: u64, token: u64, target: Target) -> Target {
         let shard = self.pending[&token].request.route.shard;
-        let is_relayed = matches!(self.pending[&token].origin, Origin::Gateway(_));
         match self.get_member_relay(now_us, shard) {
-            // Two followers of a silent leader would pass the request to each other. Its gateway bypasses this node instead.
-            Some(relay) if is_relayed && relay.member.get_region() == self.node.get_region() => target,
             Some(relay) if [Target::Parked, Target::Replica(relay.leader)].contains(&target) => {
                 // The answers extend the relay, or end it.
                 self.query_group(now_us, shard);
