@@ -330,7 +330,7 @@ mod tests {
             let error = wait_for_refusal(node, |_, tls| {
                 Arc::make_mut(&mut tls.client).alpn_protocols = vec!["kuroshio/999".into()];
             });
-            assert_eq!(&*error.await, "the peer does not support protocol version kuroshio/4");
+            assert_eq!(&*error.await, "the peer does not support protocol version kuroshio/5");
         }
     }
 
