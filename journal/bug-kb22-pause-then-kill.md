@@ -17,5 +17,3 @@ A cannot tell a dead B from a partitioned one. Let A and C commit, then C go dow
 first and A lost its disk 13 s later. There it must resume unaided, so here it resumes without those commits, after one damaged disk.
 `removed_member_as_a_tie_breaker_of_two_voters_would_lose_commits` runs this with the override as the tie-breaker, and expects the violation.
 It is also why the runbook says to erase the absent node.
-
-[Stop records](bug-kb23-restart-beside-lost-node.md) do not help. They prove that a disk is current, and here no running node has restarted.

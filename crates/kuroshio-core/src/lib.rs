@@ -28,6 +28,6 @@ pub use output::{CommitSample, CommitStatus, NodeOutput, Outputs};
 pub use routers::LinkState;
 pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
 pub use shard_loop::{ShardLoop, sample_databases};
-pub use shards::{ShardOpening, StopRecords, TopologyView};
+pub use shards::{ShardOpening, TopologyView};
 pub use tick::{Pause, TickPolicy};
 pub use watermarks::{NodeWatermarks, WatermarkTable};

@@ -27,9 +27,7 @@ use crate::output::Groups;
 use crate::replica_memory::ReplicaMemory;
 use crate::routers::{Caller, Routers};
 use crate::shards::TopologyView;
-use crate::{
-    CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput, StopRecords, WatermarkTable,
-};
+use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput, WatermarkTable};
 
 /// The replies that are routed under one hold of a router's lock.
 const MAX_ROUTED_REPLY_COUNT: usize = 512;
@@ -50,8 +48,6 @@ pub struct NodeCore {
     /// Whether every replica of a verified view has been opened.
     pub(crate) has_verified_shards: AtomicBool,
     pub(crate) watermarks: Arc<WatermarkTable>,
-    /// Those of the previous process whose replicas have not been opened yet.
-    pub(crate) stop_records: Mutex<StopRecords>,
     routers: Routers,
     malformed_message_count: AtomicU64,
 }
@@ -71,7 +67,6 @@ impl NodeCore {
             shards: ArcSwap::default(),
             has_verified_shards: AtomicBool::new(false),
             watermarks: Arc::default(),
-            stop_records: Mutex::default(),
             malformed_message_count: AtomicU64::new(0),
             config,
             store,

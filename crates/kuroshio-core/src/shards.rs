@@ -9,15 +9,12 @@ use bytes::Bytes;
 use kuroshio_catalog::{Catalog, Freshness, ReplicaAction, ShardRecord, ShardState, Topology};
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{
-    CatalogView, OpeningCause, Placement, Replica, ReplicaConfig, StopRecord, Timing, get_opening_cause,
+    CatalogView, OpeningCause, Placement, Replica, ReplicaConfig, Timing, get_opening_cause,
 };
 use kuroshio_storage::{RecoveredShard, StorageError};
 
 use crate::replica_memory::MemoryShare;
 use crate::{NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardLoop, ShardReport, WatermarkTable};
-
-/// What a process that stops gracefully leaves to the next one on its machine.
-pub type StopRecords = BTreeMap<ShardId, StopRecord>;
 
 /// What a node knows about the cluster.
 #[derive(Clone, Default)]
@@ -82,11 +79,6 @@ pub struct ShardOpening {
 }
 
 impl NodeCore {
-    /// Takes the `records` of the previous process, which no later process may get. It precedes [`Self::restore_shards`].
-    pub fn restore_stop_records(&self, records: StopRecords) {
-        *self.stop_records.lock() = records;
-    }
-
     /// Opens the replicas in the log. It precedes every message, which would open them as empty.
     pub fn restore_shards(
         &self,
@@ -155,9 +147,6 @@ impl NodeCore {
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
         replica.set_catalog_view(view.build_catalog_view(handle.shard));
-        if let Some(record) = self.stop_records.lock().remove(&handle.shard) {
-            replica.restore_stop_record(record);
-        }
         let memory_share = self.replica_memory.clone().map(MemoryShare::new);
         Ok(ShardLoop::new(handle, replica, memory_share, self.watermarks.clone()))
     }

@@ -38,7 +38,6 @@ mod shard_task;
 mod shutdown;
 mod status;
 mod status_survey;
-mod stop_file;
 mod store;
 mod tick;
 mod watchdog;

@@ -71,7 +71,6 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     })?;
 
     node.load_watermarks()?;
-    node.load_stop_records();
     let view = TopologyView::from_catalog(node.get_catalog());
     let revoked_peers = node.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes);
     node.update_core(|core, _, outputs| core.restore_shards(recovered_shards, view, outputs));
@@ -143,7 +142,6 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     };
     tokio::spawn(serve_clients(listener, context, shutdown)).await?;
     node.get_transport().shut_down().await;
-    node.store_stop_records().await;
     tracing::info!("stopped");
     Ok(())
 }

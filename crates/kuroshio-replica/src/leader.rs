@@ -66,8 +66,6 @@ pub(crate) struct Leader {
     /// Whether the host of any voter is shutting down, and the result of `Replica::probe_log` for that.
     is_voter_stopping: bool,
     pub is_probe_durable: bool,
-    /// The last round that had begun when every voter was known to be stopping.
-    shard_stop_round: Option<u64>,
     transfer: Option<Transfer>,
     reconfiguration: Reconfiguration,
 }
@@ -98,7 +96,6 @@ impl Leader {
             is_writer_paused: false,
             is_voter_stopping: false,
             is_probe_durable: false,
-            shard_stop_round: None,
             transfer: None,
             reconfiguration: Reconfiguration::default(),
         };

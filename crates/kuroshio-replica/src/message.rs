@@ -113,8 +113,6 @@ pub(crate) struct Heartbeat {
     pub is_voter_stopping: bool,
     /// Whether the recipient, which is stopping, will need no answer from a dead member when it recovers.
     pub permits_stop: bool,
-    /// Whether every voter is stopping and may do so, after which the leader changes no membership.
-    pub has_shard_stopped: bool,
     /// Whether the next commit needs a follower that lacks committed entries.
     pub is_quorum_lagging: bool,
     /// The size of the shard's databases, if it is known and the recipient has an incomplete snapshot.
@@ -225,8 +223,6 @@ pub(crate) struct Recover {
     pub replacement_version: Option<u64>,
     /// Whether the sender's log shows that the shard has had a leader.
     pub is_founded: bool,
-    /// The term of the sender's `StopRecord`, while that is valid.
-    pub stop_term: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -241,8 +237,6 @@ pub(crate) struct RecoverReply {
     /// The newest position that the sender knows to be committed, whether or not it has the entry.
     pub committed_position: EntryPosition,
     pub placement: Placement,
-    /// See `Recover::stop_term`.
-    pub stop_term: Option<u64>,
 }
 
 /// The reason that a message is dropped.

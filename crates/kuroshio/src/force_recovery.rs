@@ -283,12 +283,6 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         );
     }
     if !arguments.absent.is_empty() {
-        if arguments.accept_data_loss {
-            print_message!(
-                "Before an absent node starts on its disk, reboot its machine or delete /dev/shm/kuroshio-*.stop there. \
-                 Otherwise the absent nodes can resume a second history of a shard."
-            );
-        }
         print_message!("{}", describe_absent_disks(&answers, &arguments.absent));
     }
     Ok(())

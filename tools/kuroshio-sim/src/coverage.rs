@@ -20,8 +20,6 @@ pub enum RarePath {
     UncommittedEntryReplaced,
     RecoveryCompleted,
     RecoveryRepeated,
-    /// A replica recovered without a voter's answer, after a graceful stop of its whole shard.
-    QuorumRecovered,
     ReplicaAdmitted,
     ReplicaRemoved,
     MembershipProposed,
@@ -147,7 +145,6 @@ impl Coverage {
             (RarePath::StalledLeaderSteppedDown, metrics.stall_count),
             (RarePath::RecoveryCompleted, metrics.recovery_count),
             (RarePath::RecoveryRepeated, metrics.recovery_count.saturating_sub(1)),
-            (RarePath::QuorumRecovered, metrics.quorum_recovery_count),
             (RarePath::ReplicaAdmitted, metrics.admission_count),
             (RarePath::MembershipProposed, metrics.membership_change_count),
             (RarePath::MembershipImposed, metrics.imposed_membership_count),

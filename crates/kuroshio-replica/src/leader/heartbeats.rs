@@ -61,7 +61,6 @@ impl Leader {
                 permits_stop: peer.stop_round.is_some_and(|round| {
                     latest_membership.learners.contains(&peer.address) || self.permits_stop(context, round)
                 }),
-                has_shard_stopped: self.has_shard_stopped(context),
                 is_quorum_lagging,
                 shard_bytes: (self.get_pipeline().filter(|_| peer.install != InstallState::None))
                     .and_then(|pipeline| pipeline.measure_database_bytes()),
@@ -107,27 +106,18 @@ impl Leader {
 
     /// Returns whether any voter is stopping. `is_stopping` tells that of this replica.
     pub fn check_stopping_voters(&mut self, context: &Context, is_stopping: bool) -> bool {
-        let stopping_peers = self.peers.values().filter(|peer| peer.stop_round.is_some());
-        let stopping_count = usize::from(is_stopping)
-            + stopping_peers.filter(|peer| context.membership.has_voter(peer.address.id)).count();
-        let is_shard_stopping = stopping_count > 1 && stopping_count == context.membership.voters.len();
-        self.shard_stop_round = is_shard_stopping.then(|| self.shard_stop_round.unwrap_or(self.round));
-        self.is_voter_stopping = stopping_count > 0;
+        self.is_voter_stopping = is_stopping
+            || self.peers.values().any(|peer| {
+                peer.stop_round.is_some() && !context.membership.learners.contains(&peer.address)
+            });
         self.is_voter_stopping
     }
 
     /// Returns whether a voter that began to stop in `stop_round` depends on no member that had failed by then.
     pub fn permits_stop(&self, context: &Context, stop_round: u64) -> bool {
-        let stop_round = self.shard_stop_round.unwrap_or(stop_round);
         context.history.pending.is_none()
             && self.is_probe_durable
             && self.peers.values().all(|peer| peer.answered_round > stop_round && peer.is_probe_durable)
-    }
-
-    /// Returns whether every voter is stopping and may do so. The removal of one that has exited would then only make the
-    /// next start depend on all the others.
-    pub fn has_shard_stopped(&self, context: &Context) -> bool {
-        self.shard_stop_round.is_some_and(|round| self.permits_stop(context, round))
     }
 
     /// Returns whether the shard needs nothing from its leader but heartbeats.

@@ -169,11 +169,7 @@ impl Leader {
 
     pub fn advance_reconfiguration(&mut self, context: &mut Context) {
         self.reconcile_membership(context);
-        if self.pipeline.is_none()
-            || self.transfer.is_some()
-            || context.history.pending.is_some()
-            || self.has_shard_stopped(context)
-        {
+        if self.pipeline.is_none() || self.transfer.is_some() || context.history.pending.is_some() {
             return;
         }
         if let Some(mut membership) = self.plan_change(context) {

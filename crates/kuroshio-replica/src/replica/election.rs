@@ -40,7 +40,6 @@ impl Replica {
         if self.get_leaderless_us() >= 2 * self.context.detector.timeout_us {
             self.context.store.catch_up_index = None;
         }
-        self.recovery.stop_term = None;
         let election = &mut self.election;
         (election.last_leader, election.leader_contact_us) = (Some(leader), self.context.clock.time_us);
         (election.pre_vote_count, election.candidacy_count) = (0, 0);
@@ -102,7 +101,7 @@ impl Replica {
         let timeout_count =
             if self.context.is_storage_stalled() { 4 } else { 2 * u64::from(self.handover.is_some()) };
         let should_defer = self.get_leaderless_us() < timeout_count * timing.election_timeout_us;
-        if !should_defer && !self.has_shard_stopped() && !self.context.writes.is_holding_vote() {
+        if !should_defer && !self.context.writes.is_holding_vote() {
             self.election.pre_vote_count = self.election.pre_vote_count.saturating_add(1);
             self.start_campaign(raft::CAMPAIGN_PRE_ELECTION);
         }

@@ -102,9 +102,6 @@ impl Replica {
         if let Some(handover) = &mut self.handover {
             handover.is_permitted = heartbeat.permits_stop;
         }
-        if heartbeat.has_shard_stopped {
-            self.record_shard_stop();
-        }
         let reply = HeartbeatReply {
             round: heartbeat.round,
             can_lead: self.can_campaign()

@@ -15,8 +15,6 @@ use crate::Replica;
 pub(super) struct Handover {
     /// Whether the last heartbeat from another leader permitted the stop.
     pub is_permitted: bool,
-    /// The last term whose leader permitted the stop of all voters.
-    shard_stop_term: Option<u64>,
     /// The term when the handover began, and the last heartbeat round that this replica had sent in it.
     term: u64,
     round: u64,
@@ -53,23 +51,9 @@ impl Replica {
     pub fn begin_handover(&mut self, now: Now) {
         self.context.update_time(now);
         let round = self.role.as_leader().map_or(0, |leader| leader.get_round());
-        let term = self.context.raft.term;
-        self.handover.get_or_insert(Handover { is_permitted: false, shard_stop_term: None, term, round });
+        self.handover.get_or_insert(Handover { is_permitted: false, term: self.context.raft.term, round });
         self.handle_heartbeat_request();
         self.request_heartbeat();
-    }
-
-    pub(super) fn record_shard_stop(&mut self) {
-        if let Some(handover) = &mut self.handover {
-            handover.shard_stop_term = Some(self.context.raft.term);
-        }
-    }
-
-    /// Returns whether the leader of the current term has permitted the stop of all voters.
-    pub(super) fn has_shard_stopped(&self) -> bool {
-        self.handover
-            .as_ref()
-            .is_some_and(|handover| handover.shard_stop_term == Some(self.context.raft.term))
     }
 
     /// Returns whether waiting longer would not help this replica to recover after its stop.
@@ -91,6 +75,6 @@ impl Replica {
         let may_be_promoted = !self.context.is_voter();
         let should_wait =
             self.identity.first_version.is_some() && has_quorum && (can_remove_member || may_be_promoted);
-        is_permitted || self.has_shard_stopped() || !should_wait || self.role.is_recovering()
+        is_permitted || !should_wait || self.role.is_recovering()
     }
 }

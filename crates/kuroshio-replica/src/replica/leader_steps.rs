@@ -88,12 +88,9 @@ impl Replica {
         // A change of the membership can commit entries.
         self.process_raft_changes();
         let is_probe_durable = self.probe_log(is_voter_stopping);
-        self.with_leader(|leader, _| leader.is_probe_durable = is_probe_durable);
-        if self.role.as_leader().is_some_and(|leader| leader.has_shard_stopped(&self.context)) {
-            self.record_shard_stop();
-        }
 
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
+        leader.is_probe_durable = is_probe_durable;
         if let Some(reason) = leader.check_health(&mut self.context, &mut self.stalls, should_transfer) {
             self.step_down(reason);
             return Ok(());

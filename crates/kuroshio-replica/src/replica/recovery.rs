@@ -12,9 +12,7 @@
 //!    there is no leader.
 //! 5. One of two voters also repeats the round while there is no leader, to learn whether the other is lost.
 //! 6. Watermarks and the catalog add conditions for disks that are older than the answers can show (`rollback`).
-//! 7. After a graceful stop of all voters, the answers of a quorum may suffice (`clean_stop`).
 
-mod clean_stop;
 mod rollback;
 mod survivor;
 
@@ -24,7 +22,6 @@ use std::time::Duration;
 use kuroshio_proto::{NodeId, Now};
 use rand::Rng;
 
-pub use self::clean_stop::StopRecord;
 pub(super) use self::rollback::RollbackGuard;
 use crate::Replica;
 use crate::entry_log::EntryPosition;
@@ -43,7 +40,6 @@ struct Answer {
     term: u64,
     last: EntryPosition,
     pending: Option<Membership>,
-    stop_term: Option<u64>,
 }
 
 struct Round {
@@ -73,8 +69,6 @@ pub(super) struct Recovery {
     pub led_term: Option<u64>,
     /// The index of the last membership that this replica found to be committed before a leader said so.
     pub confirmed_index: u64,
-    /// The term of the `StopRecord` that matched the disk, until this replica learns that a voter may have continued.
-    pub stop_term: Option<u64>,
     round: Option<Round>,
     completed_us: u64,
     /// The rounds that were completed since there was last a leader.
@@ -178,9 +172,6 @@ impl Replica {
         if let Some(round) = &mut self.recovery.round {
             round.requesters.insert(sender.id);
         }
-        if self.context.membership.has_voter(sender.id) && request.stop_term != self.recovery.stop_term {
-            self.recovery.stop_term = None;
-        }
         if self.identity.first_version.is_none()
             && replacement_version > Some(self.context.history.committed.version)
         {
@@ -213,30 +204,22 @@ impl Replica {
         let first_version = self.identity.first_version;
         let (committed_position, placement) =
             (self.get_committed_position(), self.rollback_guard.placement.clone());
-        let stop_term = self.recovery.stop_term;
-        let reply = RecoverReply {
-            nonce,
-            first_version,
-            last,
-            committed,
-            pending,
-            committed_position,
-            placement,
-            stop_term,
-        };
+        let reply =
+            RecoverReply { nonce, first_version, last, committed, pending, committed_position, placement };
         self.context.writes.hold_message(sender, self.context.raft.term, Body::RecoverReply(reply));
     }
 
     pub(super) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
-        let RecoverReply { nonce, first_version, last, pending, stop_term, .. } = reply;
+        let RecoverReply { nonce, first_version, last, committed, pending, committed_position, placement } =
+            reply;
         let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) else { return };
         round.answers.insert(
             sender.node,
-            Answer { identity: Identity { id: sender.id, first_version }, term, last, pending, stop_term },
+            Answer { identity: Identity { id: sender.id, first_version }, term, last, pending },
         );
-        self.record_committed_position(reply.committed_position);
-        self.record_placement(reply.placement);
-        self.adopt_membership(reply.committed.unwrap_or_default());
+        self.record_committed_position(committed_position);
+        self.record_placement(placement);
+        self.adopt_membership(committed.unwrap_or_default());
     }
 
     /// Iterates over the memberships under which a leader may have counted this replica's vote or acknowledgment.
@@ -275,9 +258,6 @@ impl Replica {
                 .map(|learner| learner.node)
                 .filter(|node| !round.answers.contains_key(node)),
         );
-        if self.can_resume_after_stop(round) {
-            awaited_nodes.clear();
-        }
         awaited_nodes.extend(self.list_possible_voters(round));
         awaited_nodes.into_iter().collect()
     }
@@ -328,8 +308,7 @@ impl Replica {
                 let is_lost = round.lost_voter.is_some_and(|voter| voter.node == node);
                 let replacement_version = is_lost.then(|| self.context.history.get_latest().version + 1);
                 let is_founded = self.context.get_last_position().index > 0;
-                let (nonce, stop_term) = (round.nonce, self.recovery.stop_term);
-                let request = Recover { nonce, first_version, replacement_version, is_founded, stop_term };
+                let request = Recover { nonce: round.nonce, first_version, replacement_version, is_founded };
                 self.context.outbox.send_to_node(node, self.context.raft.term, &Body::Recover(request));
             }
         }
@@ -345,11 +324,6 @@ impl Replica {
     fn complete_round(&mut self) {
         let Some(round) = self.recovery.round.take() else { return };
         let minimum_position = self.find_newest_position(&round);
-        if self.can_resume_after_stop(&round)
-            && round.answers.len() + 1 < self.context.membership.voters.len()
-        {
-            self.context.metrics.quorum_recovery_count += 1;
-        }
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
         self.skip_lost_terms(&round);
         if self.context.raft.vote == raft::INVALID_ID {

@@ -83,8 +83,6 @@ pub struct ReplicaMetrics {
     pub stall_count: u64,
     /// Recovery rounds completed.
     pub recovery_count: u64,
-    /// Those of them that lacked a voter's answer, after a graceful stop of the whole shard.
-    pub quorum_recovery_count: u64,
     /// Replica ids under which it asked to be admitted.
     pub admission_count: u64,
     /// Memberships proposed.

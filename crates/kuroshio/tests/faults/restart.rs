@@ -123,23 +123,6 @@ async fn whole_cluster_recovers_from_sigkill_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_nodes_resume_after_a_graceful_stop_of_all_three() {
-    // The delay lets every node receive its signal before the first exits.
-    let mut cluster = TestCluster::start(&["--regions=1", "--set=stop_delay_ms = 2000"]).await;
-    let ledger = Ledger::create(&cluster).await;
-    ledger.commit_additions(100).await;
-    let names = cluster.list_roles().await;
-    futures::future::join_all(names.iter().map(|name| cluster.stop_node(name, Signal::TERM))).await;
-    names[1..].iter().for_each(|name| cluster.restart_node(name));
-    wait_until("a node is ready without the former leader", async || cluster.is_node_ready(&names[1]).await)
-        .await;
-    ledger.commit_additions(100).await;
-    ledger.check_ledger().await;
-    cluster.restart_node(&names[0]);
-    cluster.wait_until_ready().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn restart_at_the_time_of_a_death_stops_until_the_operator_overrides() {
     let mut cluster = TestCluster::start(&["--regions=1"]).await;
     let ledger = Ledger::create(&cluster).await;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kuroshio_core::StopRecords;
 use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::JobKind;
@@ -230,22 +229,14 @@ impl Simulation {
         })
     }
 
-    /// Gives `records` to the stopped `node`, as a move to another machine does, and returns those that it had.
-    pub fn replace_stop_records(&mut self, node: NodeId, records: StopRecords) -> StopRecords {
-        std::mem::replace(&mut self.get_node(node).0.stop_records, records)
-    }
-
     /// Returns a copy of the durable content of the disk of `node`.
     pub fn take_disk_image(&self, node: NodeId) -> DiskImage {
         self.nodes[&node].disk.take_image()
     }
 
-    /// Stops `node`, and replaces `scope` of its data directory with that of `image`. A node that has already stopped keeps
-    /// its stop records, as when files are restored without a reboot.
+    /// Stops `node`, and replaces `scope` of its data directory with that of `image`.
     pub fn roll_back_disk(&mut self, node: NodeId, image: DiskImage, scope: RollbackScope) {
-        let stop_records = self.nodes[&node].stop_records.clone();
         self.cut_power(node);
-        self.replace_stop_records(node, stop_records);
         tracing::info!(?scope, "rolling the disk back");
         self.record_damage(node);
         let (node, environment) = self.get_node(node);

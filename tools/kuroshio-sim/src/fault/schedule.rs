@@ -58,7 +58,6 @@ pub enum FaultKind {
     EmptyDisk,
     RolledBackDisk,
     StaggeredRestart,
-    GracefulClusterRestart,
     OutdatedMembership,
     ClockJump,
     ClockDrift,
@@ -209,7 +208,6 @@ impl Simulation {
                 let image = self.choose_disk_image(target.node);
                 self.inject_staggered_restart(target, image)?
             }
-            GracefulClusterRestart => self.inject_graceful_cluster_restart(target),
             OutdatedMembership => self.inject_outdated_membership(target)?,
             ClockJump | ClockDrift => self.inject_clock_fault(kind, target),
             MembershipChange | LeadershipTransfer | ForcedRecovery => {

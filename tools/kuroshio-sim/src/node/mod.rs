@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kuroshio_catalog::NodeSpec;
-use kuroshio_core::StopRecords;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_storage::StorageError;
 use parking_lot::Mutex;
@@ -49,8 +48,6 @@ pub(crate) struct Node {
     /// The earlier contents of the disk, beginning with the one that was installed.
     pub images: Vec<DiskImage>,
     pub process: Option<Process>,
-    /// What the last process left in the machine's memory.
-    pub stop_records: StopRecords,
     pub start_count: u64,
     /// The factor by which the cores are slower than nominal.
     pub cpu_slowdown: u64,
@@ -78,7 +75,6 @@ impl Node {
             images: vec![disk.take_image()],
             disk,
             process: None,
-            stop_records: StopRecords::new(),
             start_count: 0,
             cpu_slowdown: environment.config.cpu_slowdown,
             has_io_fault: false,
@@ -121,8 +117,7 @@ impl Node {
         self.clock.lock().reset_monotonic(environment.time_us);
         self.disk.reopen_store(environment.config.not_cached_probability, &mut environment.random);
         let id = ProcessId { node: self.id, start_count: self.start_count };
-        let stop_records = std::mem::take(&mut self.stop_records);
-        match Process::start(id, &self.disk, stop_records, self.clock.clone(), environment) {
+        match Process::start(id, &self.disk, self.clock.clone(), environment) {
             Ok(process) => {
                 let damaged_shards = environment.fault_model.list_damaged_shards(self.id);
                 for shard in damaged_shards {
@@ -148,10 +143,7 @@ impl Node {
 
     /// Kills the process. The page cache survives, and the peers in the region see their connections reset.
     pub fn kill_process(&mut self, environment: &mut Environment) {
-        if let Some(process) = &mut self.process {
-            process.store_watermarks();
-            self.stop_records = process.build_stop_records();
-        }
+        self.process.iter_mut().for_each(Process::store_watermarks);
         if self.drop_process(environment) {
             self.refused_peers = Some(BTreeSet::new());
             let (spec, region) = (environment.spec.clone(), self.id.get_region());
@@ -165,7 +157,6 @@ impl Node {
     pub fn cut_power(&mut self, environment: &mut Environment) {
         self.drop_process(environment);
         self.refused_peers = None;
-        self.stop_records.clear();
         self.disk.file_system.simulate_power_loss();
         self.disk.history.simulate_power_loss();
     }

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
     CoreConfig, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput, ShardOpening,
-    StopRecords, TopologyView, sample_databases,
+    TopologyView, sample_databases,
 };
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
@@ -139,7 +139,6 @@ impl Process {
     pub fn start(
         id: ProcessId,
         disk: &Disk,
-        stop_records: StopRecords,
         clock: Arc<Mutex<Clock>>,
         environment: &mut Environment,
     ) -> Result<Self, StorageError> {
@@ -159,7 +158,6 @@ impl Process {
         let core =
             NodeCore::new(core_config, meter.wrap_store(store.clone()), log.get_reader(), budget.clone());
         core.get_watermark_table().restore_watermarks(&disk.watermarks);
-        core.restore_stop_records(stop_records);
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
@@ -210,11 +208,6 @@ impl Process {
 
     pub fn store_watermarks(&mut self) {
         self.stored_watermarks = self.core.get_watermark_table().get_watermarks();
-    }
-
-    pub fn build_stop_records(&self) -> StopRecords {
-        let replicas = self.replicas.values().map(|host| host.shard_loop.get_replica());
-        replicas.filter_map(|replica| Some((replica.get_shard(), replica.build_stop_record()?))).collect()
     }
 
     pub fn is_ready(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kuroshio_proto::NodeId;
-use kuroshio_sim::{LinkFault, RollbackScope};
+use kuroshio_sim::RollbackScope;
 
 use crate::restarts::assert_unavailable;
 use crate::scenario::*;
@@ -37,40 +37,6 @@ fn assert_waits_for_third_voter(mut scenario: Scenario) {
 }
 
 #[test]
-fn any_quorum_resumes_after_a_graceful_stop_of_all_voters() {
-    for voters in [vec![A, B, C], vec![A, B, C, GATEWAY, SPARE]] {
-        for lost_nodes in voters.windows(voters.len() / 2).take(3) {
-            let mut scenario = Scenario::start(|setup| setup.founders = voters.clone());
-            scenario.commit_increments(5);
-            complete_handovers(&mut scenario, &voters);
-            // A process runs until its gateway has closed all connections.
-            for &node in &voters {
-                scenario.simulation.kill_node(node);
-                scenario.simulation.run_for(2 * SECOND);
-            }
-            let nodes: Vec<_> = voters.iter().copied().filter(|node| !lost_nodes.contains(node)).collect();
-            resume_nodes(&mut scenario, &nodes);
-            scenario.commit_increments(1);
-            assert_eq!(scenario.read_gold(), 6);
-            scenario.finish();
-        }
-    }
-}
-
-#[test]
-fn stopping_leader_keeps_a_follower_that_exits_first() {
-    let mut scenario = Scenario::start(|_| {});
-    scenario.start_load();
-    scenario.simulation.run_for(SECOND);
-    complete_handovers(&mut scenario, &[A, B, C]);
-    scenario.simulation.kill_node(C);
-    scenario.simulation.run_for(2 * SECOND);
-    stop_nodes(&mut scenario, &[A, B]);
-    resume_nodes(&mut scenario, &[B, C]);
-    scenario.finish();
-}
-
-#[test]
 fn image_from_before_a_graceful_stop_waits_for_every_voter() {
     for scope in ROLLBACK_SCOPES {
         let mut scenario = Scenario::start(|_| {});
@@ -88,32 +54,12 @@ fn image_from_a_graceful_stop_waits_for_every_voter_once_its_node_has_run() {
         let mut scenario = Scenario::start(|_| {});
         stop_nodes(&mut scenario, &[A, B, C]);
         let image = scenario.simulation.take_disk_image(B);
-        resume_nodes(&mut scenario, &[B, C]);
+        resume_nodes(&mut scenario, &[A, B, C]);
         scenario.commit_increments(5);
-        stop_nodes(&mut scenario, &[B, C]);
+        stop_nodes(&mut scenario, &[A, B, C]);
         scenario.simulation.roll_back_disk(B, image, scope);
         assert_waits_for_third_voter(scenario);
     }
-}
-
-#[test]
-fn stop_record_has_no_effect_once_its_node_has_run_on_another_machine() {
-    let mut scenario = Scenario::start(|_| {});
-    stop_nodes(&mut scenario, &[A, B, C]);
-    let image = scenario.simulation.take_disk_image(B);
-    let stop_records = scenario.simulation.replace_stop_records(B, Default::default());
-    // A answers B and C, and never hears from their leader.
-    scenario.simulation.disrupt_links(&[B], &[C], LinkFault::Drop);
-    [A, B, C].into_iter().for_each(|node| scenario.simulation.start_node(node));
-    scenario.simulation.run_for(SECOND);
-    scenario.simulation.partition_nodes(&[A], LinkFault::Drop);
-    scenario.simulation.restore_links(&[B], &[C]);
-    scenario.commit_increments(5);
-    scenario.simulation.cut_power(C);
-    scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
-    scenario.simulation.replace_stop_records(B, stop_records);
-    scenario.simulation.heal_network();
-    assert_waits_for_third_voter(scenario);
 }
 
 #[test]

@@ -205,14 +205,14 @@ fn resuming_after_a_crash_without_the_third_voter_would_lose_commits() {
     resume_without(&mut scenario, [A, B], C);
 }
 
-/// After a reboot, A and B have only the disks that the graceful stop left, whatever it stored on them.
+/// A and B have the disks that the graceful stop left, whatever it stored on them.
 #[test]
 #[should_panic(expected = "unique stamps:")]
 fn resuming_after_a_graceful_stop_with_any_two_voters_would_fork_the_log() {
     let mut scenario = Scenario::start(|_| {});
     [A, B, C].into_iter().for_each(|node| scenario.simulation.begin_handover(node));
     [A, B, C].into_iter().for_each(|node| scenario.wait_for_status(node, |status| status.can_stop));
-    [A, B, C].into_iter().for_each(|node| scenario.simulation.cut_power(node));
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.kill_node(node));
     let image = scenario.simulation.take_disk_image(B);
     resume_without(&mut scenario, [B, C], A);
     scenario.simulation.cut_power(C);

@@ -8,38 +8,13 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::{FaultKind, Target};
-use crate::random::Draw;
 use crate::{DiskImage, RollbackScope, Simulation};
 
 /// The time in which the first nodes can elect a leader without the others.
 const MIN_LATE_START_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The time in which most shards complete a handover.
-const HANDOVER_DURATION: Duration = Duration::from_millis(600);
 
 impl Simulation {
-    /// Stops every node gracefully. The target's node starts late, and another gets an image: either an earlier one during
-    /// the stop, or that of the stop just before the late start.
-    pub(super) fn inject_graceful_cluster_restart(&mut self, target: Target) {
-        self.list_nodes().into_iter().for_each(|node| self.begin_handover(node));
-        self.schedule_fault(HANDOVER_DURATION, move |simulation| {
-            let (nodes, late_delay) = (simulation.list_nodes(), 2 * MIN_LATE_START_DELAY + target.duration);
-            for &node in &nodes {
-                simulation.kill_node(node);
-                let jitter = POLL_INTERVAL.mul_f64(simulation.get_random().random());
-                simulation.schedule_start(node, jitter + late_delay * (node == target.node).into());
-            }
-            let node = simulation.get_random().choose_value(&nodes);
-            if simulation.get_random().random_ratio(1, 3) {
-                simulation.inject_fault(FaultKind::RolledBackDisk, Target { node, ..target });
-            } else if let Some(image) = simulation.nodes[&node].take_intact_image() {
-                simulation.schedule_fault(late_delay, move |simulation| {
-                    simulation.inject_staggered_restart(Target { node, ..target }, image);
-                });
-            }
-        });
-    }
-
     /// Stops every node, gives `image` to the target's node, and starts the nodes in two random groups.
     pub(super) fn inject_staggered_restart(&mut self, target: Target, image: DiskImage) -> Option<()> {
         self.permits_rollback(target.node).then_some(())?;
