@@ -11,6 +11,7 @@ mod remote;
 mod sqlite;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::DatabaseDefinition;
@@ -107,12 +108,13 @@ fn validate_entry_size(entry: &Entry) -> Result<()> {
 
 impl ImportSource {
     /// Opens a KV Connect URL, which requires `token`, or a SQLite file. Refuses a source whose import
-    /// could lose more than `accepted_loss`.
+    /// could lose more than `accepted_loss`. During an outage of a URL, a read is retried for `retry_timeout`.
     pub fn open(
         text: &str,
         token: Option<String>,
         allow_plaintext: bool,
         accepted_loss: AcceptedLoss,
+        retry_timeout: Duration,
     ) -> Result<Self> {
         let AcceptedLoss { discards_expiry, discards_queue } = accepted_loss;
         if text.starts_with("http://") || text.starts_with("https://") {
@@ -123,7 +125,7 @@ impl ImportSource {
                  --discard-expiry and --discard-queue"
             );
             let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
-            let reader = Reader::Remote(RemoteSource::new(text, token, allow_plaintext)?);
+            let reader = Reader::Remote(RemoteSource::new(text, token, allow_plaintext, retry_timeout)?);
             return Ok(Self { reader, source_id: xxh3_64(text.as_bytes()) });
         }
         let path = std::fs::canonicalize(text).with_context(|| format!("cannot open {text}"))?;

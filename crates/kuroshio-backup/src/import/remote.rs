@@ -1,6 +1,6 @@
 //! Reads a database through KV Connect, whose replies carry no expiry.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ const SUPPORTED_VERSIONS: [u64; 2] = [2, 3];
 /// The protocol's limit.
 const PAGE_LENGTH: i32 = 1000;
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// The retries after an error that is no outage. The backoff doubles as often.
 const MAX_RETRY_COUNT: u32 = 5;
 const FIRST_BACKOFF: Duration = Duration::from_millis(200);
 
@@ -25,6 +26,8 @@ pub(super) struct RemoteSource {
     url: Url,
     token: String,
     allow_plaintext: bool,
+    /// The time for which one read is retried during an outage.
+    retry_timeout: Duration,
     /// Discarded after a failure, because its token may have expired.
     metadata: Option<DatabaseMetadata>,
     /// Whether the source has answered a read.
@@ -34,13 +37,18 @@ pub(super) struct RemoteSource {
 async fn send_request(request: RequestBuilder) -> Result<Bytes> {
     let response = request.send().await?;
     let (status_code, url) = (response.status(), response.url().clone());
+    let status_result = response.error_for_status_ref().map(drop);
     let body = response.bytes().await?;
-    ensure!(
-        status_code == StatusCode::OK,
-        "{url}: HTTP {status_code}: {:.200}",
-        String::from_utf8_lossy(&body)
-    );
+    let describe_reply = || format!("{url}: HTTP {status_code}: {:.200}", String::from_utf8_lossy(&body));
+    status_result.map_err(reqwest::Error::without_url).with_context(describe_reply)?;
+    ensure!(status_code == StatusCode::OK, describe_reply());
     Ok(body)
+}
+
+/// Returns whether `error` is a failure of the transport, or an HTTP status that asks for a retry.
+fn is_outage(error: &anyhow::Error) -> bool {
+    let is_retryable = |status_code: StatusCode| matches!(status_code.as_u16(), 408 | 429 | 500..);
+    error.downcast_ref::<reqwest::Error>().is_some_and(|error| error.status().is_none_or(is_retryable))
 }
 
 fn convert_entry(entry: KvEntry) -> Result<Entry> {
@@ -53,13 +61,14 @@ fn convert_entry(entry: KvEntry) -> Result<Entry> {
 }
 
 impl RemoteSource {
-    pub fn new(url: &str, token: String, allow_plaintext: bool) -> Result<Self> {
+    pub fn new(url: &str, token: String, allow_plaintext: bool, retry_timeout: Duration) -> Result<Self> {
         crate::install_crypto_provider();
         let url: Url = url.parse().with_context(|| format!("{url} is not a URL"))?;
         let builder = reqwest::Client::builder().read_timeout(READ_TIMEOUT);
         // A proxy from the environment could read the token of a request without TLS.
         let builder = if url.scheme() == "http" { builder.no_proxy() } else { builder };
-        Ok(Self { http: builder.build()?, url, token, allow_plaintext, metadata: None, has_answered: false })
+        let http = builder.build()?;
+        Ok(Self { http, url, token, allow_plaintext, retry_timeout, metadata: None, has_answered: false })
     }
 
     fn build_request(&self, url: &str, token: &str) -> Result<RequestBuilder> {
@@ -72,15 +81,20 @@ impl RemoteSource {
 
     /// Returns the first entries of `range`, and none only if it is empty.
     pub async fn read_entries(&mut self, range: &KeyRange) -> Result<Vec<Entry>> {
-        for retry_index in 0..MAX_RETRY_COUNT {
-            let result = self.request_entries(range).await;
-            // A wrong URL or token fails at once.
-            if result.is_ok() || !self.has_answered {
-                return result;
+        let (start_time, mut retry_count, mut refusal_count) = (Instant::now(), 0, 0);
+        loop {
+            let error = match self.request_entries(range).await {
+                // A wrong URL or token fails at once.
+                Err(error) if self.has_answered => error,
+                result => return result,
+            };
+            refusal_count += u32::from(!is_outage(&error));
+            if refusal_count > MAX_RETRY_COUNT || start_time.elapsed() >= self.retry_timeout {
+                return Err(error);
             }
-            tokio::time::sleep(FIRST_BACKOFF * (1 << retry_index)).await;
+            tokio::time::sleep(FIRST_BACKOFF * (1 << MAX_RETRY_COUNT.min(retry_count))).await;
+            retry_count += 1;
         }
-        self.request_entries(range).await
     }
 
     async fn exchange_metadata(&self) -> Result<DatabaseMetadata> {

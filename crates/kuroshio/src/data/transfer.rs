@@ -89,7 +89,13 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
     let ImportArguments { name, from, source_token, discard_expiry, discard_queue, placement, common } =
         arguments;
     let accepted_loss = AcceptedLoss { discards_expiry: discard_expiry, discards_queue: discard_queue };
-    let source = ImportSource::open(&from, source_token, common.allow_plaintext, accepted_loss)?;
+    let source = ImportSource::open(
+        &from,
+        source_token,
+        common.allow_plaintext,
+        accepted_loss,
+        common.get_bulk_timeout(),
+    )?;
     let connection = common.connect_for_transfer(&name, Some(&placement.home_region)).await?;
     let definition = DatabaseDefinition::new(&name, placement.home_region);
     let definition = DatabaseDefinition { survive: placement.survive, ..definition };

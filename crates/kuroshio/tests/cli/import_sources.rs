@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::body::Bytes;
+use axum::http::StatusCode;
 use axum::routing::post;
 use denokv_proto::datapath::{KvEntry, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, ValueEncoding};
 use kuroshio_client::{Value, key};
@@ -28,6 +29,8 @@ struct MockSource {
     stale_read_count: usize,
     /// The reply to a read is held while its number, from 1, is listed.
     held_reads: watch::Sender<Vec<usize>>,
+    /// The number of further reads that get HTTP 503.
+    failure_count: AtomicUsize,
     url: String,
 }
 
@@ -50,6 +53,7 @@ impl MockSource {
             gold_increment: 0.into(),
             stale_read_count,
             held_reads,
+            failure_count: 0.into(),
             url,
         });
         let server = source.clone();
@@ -60,7 +64,11 @@ impl MockSource {
         source
     }
 
-    async fn handle_read(&self, body: Bytes) -> Vec<u8> {
+    async fn handle_read(&self, body: Bytes) -> Result<Vec<u8>, StatusCode> {
+        let decrement_count = |count: usize| count.checked_sub(1);
+        if self.failure_count.fetch_update(Ordering::SeqCst, Ordering::SeqCst, decrement_count).is_ok() {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
         let gold = self.gold.load(Ordering::SeqCst) as u64;
         let read_number = self.read_count.fetch_add(1, Ordering::SeqCst) + 1;
         let read_is_strongly_consistent = read_number > self.stale_read_count;
@@ -84,11 +92,15 @@ impl MockSource {
         }
         let ranges = vec![ReadRangeOutput { values }];
         self.held_reads.subscribe().wait_for(|numbers| !numbers.contains(&read_number)).await.unwrap();
-        SnapshotReadOutput { ranges, read_is_strongly_consistent, ..Default::default() }.encode_to_vec()
+        Ok(SnapshotReadOutput { ranges, read_is_strongly_consistent, ..Default::default() }.encode_to_vec())
     }
 
     fn start_import(&self, cluster: &TestCluster) -> Child {
-        let flags = "--source-token test --discard-expiry --discard-queue";
+        self.start_import_with_timeout(cluster, 1800)
+    }
+
+    fn start_import_with_timeout(&self, cluster: &TestCluster, timeout_s: u32) -> Child {
+        let flags = format!("--source-token test --discard-expiry --discard-queue --timeout-s {timeout_s}");
         build_command(cluster, &format!("import game --home-region {REGION} --from {} {flags}", self.url))
             .spawn()
             .unwrap()
@@ -200,5 +212,23 @@ async fn load_fails_if_the_shard_has_lost_its_commits() {
     assert_failure(&wait_for_output(import).await, "has lost commits");
     assert_eq!(run_json_command(&cluster, "db show game").await["state"], "incomplete");
     expect_exit_code(&wait_for_output(source.start_import(&cluster)).await, 0);
+    assert_eq!(read_gold(&cluster).await, Value::Int(100));
+}
+
+#[tokio::test]
+async fn import_retries_an_unavailable_source_until_its_timeout() {
+    let cluster = start_cluster().await;
+    let run_import = async |timeout_s, failure_count| {
+        let source = MockSource::start_server(0).await;
+        source.held_reads.send_replace(vec![1]);
+        let import = source.start_import_with_timeout(&cluster, timeout_s);
+        source.wait_for_read(1).await;
+        source.failure_count.store(failure_count, Ordering::SeqCst);
+        source.held_reads.send_replace(Vec::new());
+        wait_for_output(import).await
+    };
+    let (failed, completed) = tokio::join!(run_import(8, usize::MAX), run_import(1800, 6));
+    assert_failure(&failed, "HTTP 503");
+    expect_exit_code(&completed, 0);
     assert_eq!(read_gold(&cluster).await, Value::Int(100));
 }
