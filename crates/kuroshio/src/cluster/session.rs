@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::select_ok;
 use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
-use kuroshio_client::ClusterFile;
+use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::files::write_json_file;
 use kuroshio_progress::print_notice;
 use kuroshio_transport::list_external_authorities;
@@ -21,6 +22,8 @@ use crate::founding::{CLUSTER_FILE, ClientCertificates, Founding, lock_directory
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of nodes that answer with a retryable error before the command fails.
 const MAX_REFUSAL_COUNT: usize = 3;
+/// The time without an answer after which twice as many further nodes are probed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 const CLUSTER_PATH: &str = "/v1/cluster";
 
@@ -164,6 +167,17 @@ impl Session {
         Ok(cluster)
     }
 
+    /// Returns the index of the first of `nodes` to answer a probe, which unlike a change may go to several at once.
+    async fn find_responsive_node(&self, nodes: &[&ClusterNode]) -> reqwest::Result<usize> {
+        let probes = nodes.iter().enumerate().map(|(index, node)| {
+            Box::pin(async move {
+                tokio::time::sleep(PROBE_INTERVAL * (index + 1).ilog2()).await;
+                self.http.get(format!("{}/healthz", node.url)).send().await.map(|_| index)
+            })
+        });
+        Ok(select_ok(probes).await?.0)
+    }
+
     async fn call_any_node<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -171,7 +185,17 @@ impl Session {
         build_request: impl Fn(String) -> reqwest::RequestBuilder,
     ) -> Result<T> {
         let (mut last_error, mut refusal_count) = (anyhow!("{CLUSTER_FILE} lists no node"), 0);
-        for node in self.cluster.nodes.iter().filter(|node| Some(&node.name) != excluded_name) {
+        let mut nodes: Vec<_> =
+            self.cluster.nodes.iter().filter(|node| Some(&node.name) != excluded_name).collect();
+        while !nodes.is_empty() {
+            let node = match self.find_responsive_node(&nodes).await {
+                Ok(index) => nodes.remove(index),
+                Err(_) if refusal_count > 0 => break,
+                Err(error) => {
+                    last_error = error.into();
+                    break;
+                }
+            };
             let request = build_request(format!("{}{path}", node.url)).bearer_auth(&self.cluster.admin_token);
             match request.send().await {
                 Ok(response) if response.status().is_success() => return Ok(response.json().await?),

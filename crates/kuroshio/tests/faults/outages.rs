@@ -1,13 +1,13 @@
 //! Nodes and shards that stop answering.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kuroshio_client::{BundleBuilder, DatabaseDefinition, key};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::common::{TestCluster, expect_commit, wait_until};
+use crate::common::{TestCluster, expect_commit, run_program, wait_until};
 
 #[tokio::test]
 async fn new_databases_avoid_a_shard_without_a_quorum() {
@@ -62,4 +62,16 @@ async fn node_with_one_blocked_shard_loop_ends() {
     wait_until("the blocked node has ended", async || lock_file.try_lock().is_ok()).await;
     let log = std::fs::read_to_string(cluster.get_log_path(&blocked.name)).unwrap();
     assert!(log.contains("loop is blocked; stopping the node"), "{log}");
+}
+
+#[tokio::test]
+async fn cluster_command_does_not_wait_for_a_silent_first_node() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    cluster.signal_node(&cluster.file.nodes[0].name, Signal::STOP);
+    let (directory, start_time) = (cluster.get_cluster_path().with_file_name(""), Instant::now());
+    let output = run_program(&["cluster", "--directory", directory.to_str().unwrap(), "show"]);
+    cluster.signal_node(&cluster.file.nodes[0].name, Signal::CONT);
+    assert!(output.status.success(), "{output:?}");
+    // The timeout of a request is 30 s.
+    assert!(start_time.elapsed() < Duration::from_secs(30), "the command took {:?}", start_time.elapsed());
 }
