@@ -5,4 +5,4 @@
 - **Cause.** The watchdog observed one task, which any free event loop could run.
 - **Fix.** It also counts its checks during each turn of a shard's loop, and ends the process after 16 s in one turn.
 - **Test.** `node_with_one_blocked_shard_loop_ends`.
-- **Limit.** It does not observe other single tasks or jobs, or a shard's task that is never woken.
+- Other tasks and jobs have [their own checks](bug-blocked-task-or-job.md).

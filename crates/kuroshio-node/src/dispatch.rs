@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use crate::node::Node;
 use crate::shard_task::run_shard_task;
 use crate::tick::record_requests;
+use crate::watchdog::monitor_job;
 
 impl Node {
     /// Gives inputs to the core, and performs its outputs.
@@ -93,10 +94,10 @@ impl Node {
                     job.set_progress_probe(move || scan.read_progress());
                 }
                 let work = move || {
-                    let result = match scan {
+                    let result = monitor_job(|| match scan {
                         Some(scan) => scan.run_scan(|| node.activity.run_job(job)),
                         None => node.activity.run_job(job),
-                    };
+                    });
                     node.send_shard_input(&handle, ShardInput::JobFinished(result));
                     if is_counted {
                         node.ticker.handle_job_end();

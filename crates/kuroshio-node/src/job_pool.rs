@@ -19,6 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::scheduling::{ThreadClass, set_thread_class};
+use crate::watchdog::monitor_job;
 
 /// Scans wait for the disk, so there are more threads than cores.
 const NORMAL_THREAD_COUNT: usize = 40;
@@ -236,7 +237,7 @@ impl Round {
             && prefetch.has_unstarted_lookup()
         {
             lookup_count += 1;
-            read_count += usize::from(prefetch.start_lookup());
+            read_count += usize::from(monitor_job(|| prefetch.start_lookup()));
         }
         self.lookup_count += lookup_count;
         self.read_count += read_count;
@@ -253,7 +254,7 @@ impl Round {
     fn finish_jobs(&mut self) {
         let mut prefetches: Vec<_> = self.waiting_jobs.iter().flat_map(|job| &job.prefetch).collect();
         while !prefetches.is_empty() {
-            prefetches.retain(|prefetch| prefetch.resume_lookups());
+            prefetches.retain(|prefetch| monitor_job(|| prefetch.resume_lookups()));
         }
         let is_ready =
             |job: &mut PoolJob| !job.prefetch.as_deref().is_some_and(Prefetch::has_unstarted_lookup);
