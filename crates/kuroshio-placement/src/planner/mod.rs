@@ -38,6 +38,8 @@ use super::report::{NodeReport, ShardReport};
 const MAX_RECORD_COUNT: usize = 256;
 /// The least time after which a shard that never had a leader is abandoned.
 const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
+/// The bound on the growth of that timeout, as a power of two.
+const MAX_FOUNDING_BACKOFF_EXPONENT: usize = 10;
 /// The intervals after which a live node's report includes the disk space of a transfer that has ended.
 const TRANSFER_RETENTION_INTERVAL_COUNT: u64 = 4;
 /// The share of its cores above which a node receives nothing for balance.
@@ -443,13 +445,25 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// A founding needs every founder, so it never ends if one has died.
+    /// A founding needs every founder, so it never ends if one has died. The record of an abandoned shard is permanent,
+    /// so the timeout of available founders doubles with each founding that the same nodes have failed.
     fn abandon_overdue_founding(&mut self, shard: &ShardRecord) {
-        let timeout_ms = self.config.repair_delay_ms.max(MIN_FOUNDING_TIMEOUT_MS);
-        if shard.state == ShardState::Founding
-            && shard.id != get_control_shard(self.region)
-            && self.hysteresis.confirm_condition(Condition::UnfoundedShard(shard.id), timeout_ms)
+        if shard.state != ShardState::Founding || shard.id == get_control_shard(self.region) {
+            return;
+        }
+        let mut timeout_ms = self.config.repair_delay_ms.max(MIN_FOUNDING_TIMEOUT_MS);
+        if shard
+            .founders
+            .iter()
+            .all(|&(node, disk)| self.is_available(node) && self.observation.reports[&node].disk == disk)
         {
+            let failures = self.topology.iter_region_shards(self.region).filter(|other| {
+                other.state == ShardState::Abandoned
+                    && shard.founders.iter().all(|founder| other.founders.contains(founder))
+            });
+            timeout_ms = timeout_ms.saturating_mul(1 << failures.count().min(MAX_FOUNDING_BACKOFF_EXPONENT));
+        }
+        if self.hysteresis.confirm_condition(Condition::UnfoundedShard(shard.id), timeout_ms) {
             self.write_shard(ShardRecord {
                 state: ShardState::Abandoned,
                 members: Vec::new(),

@@ -28,6 +28,8 @@ struct Model {
     now_ms: u64,
     statuses: BTreeMap<ShardId, ShardStatus>,
     stopped_nodes: BTreeSet<NodeId>,
+    /// Whether new shards elect no leader, as when a link between their founders is broken.
+    blocks_foundings: bool,
     full_nodes: BTreeSet<NodeId>,
     /// The spare bytes of small nodes without replicas. A replica takes twice its size.
     capacities_bytes: BTreeMap<NodeId, u64>,
@@ -54,6 +56,7 @@ impl Model {
             now_ms: 0,
             statuses: BTreeMap::new(),
             stopped_nodes: BTreeSet::new(),
+            blocks_foundings: false,
             full_nodes: BTreeSet::new(),
             capacities_bytes: BTreeMap::new(),
             saturated_nodes: BTreeSet::new(),
@@ -152,6 +155,9 @@ impl Model {
     fn observe_cluster(&mut self) -> Observation {
         let mut observation = Observation::default();
         for shard in self.topology.shards.values().filter(|shard| !shard.members.is_empty()) {
+            if self.blocks_foundings && shard.state == ShardState::Founding {
+                continue;
+            }
             let voters = shard.members.clone();
             let initial = ShardStatus {
                 leader: voters[0],
@@ -438,6 +444,24 @@ fn founding_ends_only_once_every_founder_is_healthy() {
         model.run_until_stable();
         assert_eq!(model.topology.shards[&shard].state, expected_state);
     }
+}
+
+#[test]
+fn foundings_that_keep_failing_abandon_few_shards() {
+    let mut model = Model::new(&[3]);
+    model.blocks_foundings = true;
+    model.add_node("zone-0", 1);
+    model.run_for(3_600_000);
+    let count_shards =
+        |model: &Model, state| model.topology.shards.values().filter(|shard| shard.state == state).count();
+    let abandoned_count = count_shards(&model, ShardState::Abandoned);
+    assert!((1..20).contains(&abandoned_count), "abandoned_count is {abandoned_count}");
+
+    // The death of a founder ends the backoff.
+    let founder = model.topology.shards.values().last().unwrap().members[0];
+    model.stopped_nodes.insert(founder);
+    model.run_for(40_000);
+    assert_eq!(count_shards(&model, ShardState::Abandoned), abandoned_count + 1);
 }
 
 #[test]
