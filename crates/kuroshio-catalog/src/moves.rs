@@ -33,6 +33,8 @@ const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PUBLICATION_POLL_COUNT: u32 = 20;
 /// The polls for which a recreation waits for the move of a tombstone.
 const RECREATION_POLL_COUNT: u32 = 50;
+/// The shards among which a move looks for disk space. Each takes two round trips.
+const MAX_TARGET_PROBE_COUNT: usize = 8;
 /// The moves that one call starts or reconciles at the same time.
 pub(crate) const CONCURRENT_MOVE_COUNT: usize = 64;
 
@@ -261,6 +263,28 @@ impl Catalog {
         }
     }
 
+    /// Returns a random one of `shards` that has a quorum and, if possible, disk space.
+    async fn choose_target_shard(
+        &self,
+        route: Route,
+        mut shards: Vec<ShardId>,
+    ) -> Result<ShardId, RequestError> {
+        let (mut full_shard, min_count) = (None, shards.len().saturating_sub(MAX_TARGET_PROBE_COUNT));
+        loop {
+            let position = self.client.generate_random_below(shards.len() as u64);
+            let shard = match select_available_shards(&self.client, &shards, position, 1).await {
+                Ok(available_shards) => available_shards[0],
+                Err(error) => return full_shard.ok_or(error.into()),
+            };
+            shards.retain(|&other| other != shard);
+            let request = build_step_request(Route { shard, ..route }, 0, MoveStep::Describe);
+            if shards.len() <= min_count || !self.client.call_step(request).await?.is_disk_full {
+                return Ok(shard);
+            }
+            full_shard = Some(shard);
+        }
+    }
+
     /// Performs step 1, and returns the new record unless `stored` is no longer current.
     async fn record_move(
         &self,
@@ -292,11 +316,7 @@ impl Catalog {
                     topology.require_enough_regions(survive)?;
                 }
                 let shards = topology.require_open_shards(region, survive)?;
-                let position = self.client.generate_random_below(shards.len() as u64);
-                MoveTarget {
-                    shard: select_available_shards(&self.client, &shards, position, 1).await?[0],
-                    survive,
-                }
+                MoveTarget { shard: self.choose_target_shard(record.route, shards.to_vec()).await?, survive }
             }
         };
         // The target may have taken part in a move that the catalog has lost, and would report that one as this one.

@@ -23,6 +23,8 @@ use crate::transfer::Transfer;
 /// The interval at which a target asks whether its source has aborted.
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval at which a move without a slot checks that its target still answers.
+const TARGET_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The limits of the moves whose source a node leads.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -113,9 +115,9 @@ impl MoveDriver {
     pub async fn drive_move(&self, assignment: MoveAssignment) {
         let MoveAssignment { route, generation, term } = assignment;
         let (mut slot, mut progress_us, mut failure_count) = (None, self.read_time_us(), 0);
-        let mut known_cursor = None;
+        let (mut known_cursor, mut has_requested_slot) = (None, false);
         loop {
-            let previous_progress_us = progress_us;
+            let (previous_progress_us, start_us) = (progress_us, self.read_time_us());
             let result = match self.perform_step(route, generation, MoveStep::Describe).await {
                 Ok(status) if status.term > term || status.move_generation > generation => return,
                 Ok(status) if status.term < term => {
@@ -126,8 +128,8 @@ impl MoveDriver {
                     Residence::Sealed { target } if self.is_shard_lost(target) => {
                         self.perform_step(route, generation, MoveStep::Release).await.map(drop)
                     }
-                    Residence::Exporting { target } if slot.is_none() && !self.is_shard_lost(target) => {
-                        slot = Some(self.acquire_slot().await);
+                    Residence::Exporting { target } if !has_requested_slot && !self.is_shard_lost(target) => {
+                        (slot, has_requested_slot) = (self.acquire_slot().await, true);
                         progress_us = self.read_time_us();
                         Ok(())
                     }
@@ -146,6 +148,17 @@ impl MoveDriver {
                                 u64::from(status.has_export_ended(generation))
                         })
                     }
+                    Residence::Exporting { target } if slot.is_none() => {
+                        let result = self
+                            .perform_step(Route { shard: target, ..route }, generation, MoveStep::Describe)
+                            .await;
+                        if result.is_ok() {
+                            slot = self.acquire_slot().await;
+                            // A wait for other moves does not count toward `stall_timeout`.
+                            progress_us += self.read_time_us() - start_us;
+                        }
+                        result.map(drop)
+                    }
                     Residence::Exporting { target } | Residence::Sealed { target } => {
                         // A sealed move cannot be aborted, so an unavailable target would occupy its slot forever.
                         slot.take_if(|_| matches!(status.residence, Residence::Sealed { .. }));
@@ -162,6 +175,8 @@ impl MoveDriver {
             if let Err(error) = result {
                 tracing::info!(?route, generation, %error, "a move is interrupted");
                 failure_count = if progress_us > previous_progress_us { 0 } else { failure_count + 1 };
+                // A move that does not progress must not delay those to other targets.
+                slot.take_if(|_| failure_count > 0);
                 self.client.sleep_backoff(failure_count).await;
             }
         }
@@ -210,15 +225,17 @@ impl MoveDriver {
             || Duration::from_micros(self.read_time_us() - progress_us) > self.config.stall_timeout
     }
 
-    async fn acquire_slot(&self) -> TransferSlot<'_> {
-        loop {
+    /// Returns `None` after `TARGET_CHECK_INTERVAL`.
+    async fn acquire_slot(&self) -> Option<TransferSlot<'_>> {
+        for _ in 0..TARGET_CHECK_INTERVAL.as_millis() / SLOT_POLL_INTERVAL.as_millis() {
             let has_room =
                 self.transfer_count.fetch_add(1, Ordering::Relaxed) < self.config.max_transfer_count;
             if let Some(slot) = Some(TransferSlot(&self.transfer_count)).filter(|_| has_room) {
-                return slot;
+                return Some(slot);
             }
             self.client.get_cluster().sleep_for(SLOT_POLL_INTERVAL).await;
         }
+        None
     }
 
     /// Brings the target from wherever it is to its activation, and then frees the source. `known_cursor` is the

@@ -50,6 +50,8 @@ pub(crate) enum QueryKind {
     },
     /// A reply that is already decided, and needs only the barrier.
     Decided(Bytes),
+    /// The same for a step of a move, which is never forwarded.
+    MoveReply(Bytes),
 }
 
 struct WaiterState {

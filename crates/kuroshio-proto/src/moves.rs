@@ -118,6 +118,8 @@ pub struct MoveStatus {
     pub residence: Residence,
     /// The size of the move log.
     pub log_bytes: u64,
+    /// Whether a replica of the shard is at its disk reserve. It is false in an answer with a chunk.
+    pub is_disk_full: bool,
     /// The answer to `ReadChunk`, unless the export has ended.
     pub chunk: Option<MoveChunk>,
 }

@@ -14,8 +14,8 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStep, Operation, Residence,
-    Response, Route, ShardId, UnknownReason, codec,
+    Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, Operation,
+    Residence, Response, Route, ShardId, UnknownReason, codec,
 };
 use kuroshio_storage::StorageError;
 
@@ -182,6 +182,7 @@ impl Database {
         if generation <= self.applied.header.generation {
             return self.handle_request(waiter, operation, context);
         }
+        self.expire_held_requests(context);
         let cost_bytes = estimate_cost_bytes(&operation);
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
         let state = self.move_state.get_or_insert_default();
@@ -205,6 +206,7 @@ impl Database {
         if self.move_state.is_none() && self.committed.header.residence == Residence::Resident {
             return Ok(self.applied.header.get_forwarding().is_none());
         }
+        self.expire_held_requests(context);
         self.release_held_requests(context);
         let mut state = self.move_state.take().unwrap_or_default();
         for step in std::mem::take(&mut state.steps) {
@@ -246,6 +248,21 @@ impl Database {
         }
     }
 
+    /// Frees the oldest held requests for which nobody waits any more. The activation may never come.
+    fn expire_held_requests(&mut self, context: &mut Context) {
+        let Some(state) = &mut self.move_state else { return };
+        let is_expired =
+            |held: &&HeldRequest| context.gate.get_deadline_us(&held.waiter) < context.now.monotonic_us;
+        let expired_count = state.held_requests.iter().take_while(is_expired).count();
+        for HeldRequest { waiter, cost_bytes, .. } in
+            Vec::from_iter(state.held_requests.drain(..expired_count))
+        {
+            self.release_memory(cost_bytes, context);
+            let message = "the move of the database has not activated its target".to_owned();
+            context.gate.send_reply(waiter, encode_unknown(UnknownReason::Timeout, message));
+        }
+    }
+
     fn release_held_requests(&mut self, context: &mut Context) {
         let generation = self.applied.header.generation;
         let Some(state) = self.move_state.as_mut().filter(|state| state.min_held_generation <= generation)
@@ -280,7 +297,10 @@ impl Database {
         }
         for query in queries {
             self.release_memory(query.cost_bytes, context);
-            context.gate.forward_request(query.waiter, forwarding);
+            match query.kind {
+                QueryKind::MoveReply(reply) => context.gate.send_reply(query.waiter, reply),
+                _ => context.gate.forward_request(query.waiter, forwarding),
+            }
         }
     }
 
@@ -311,8 +331,19 @@ impl Database {
             MoveStep::Discard => applied.get_import_cursor(generation).is_some(),
         };
         if !is_unfinished {
-            let status = self.committed.get_move_status(context.term);
-            self.answer_query(waiting.query, encode_result(&Ok(Response::Move(Box::new(status)))), context);
+            let is_disk_full = context.budget.get_disk_state() >= DiskState::AtReserve;
+            let status = MoveStatus { is_disk_full, ..self.committed.get_move_status(context.term) };
+            let reply = encode_result(&Ok(Response::Move(Box::new(status))));
+            // The source of a complete copy is sealed on this reply alone, so it must prove a quorum.
+            if matches!(waiting.step, MoveStep::BeginImport { .. })
+                && matches!(self.committed.header.get_import_cursor(generation), Some(MoveCursor::Log(_)))
+            {
+                context
+                    .gate
+                    .hold_query(self.id, Query { kind: QueryKind::MoveReply(reply), ..waiting.query });
+            } else {
+                self.answer_query(waiting.query, reply, context);
+            }
             return Ok(None);
         }
         self.start_step(&mut waiting, context)?;

@@ -135,6 +135,7 @@ impl Database {
             _ if !query.is_confirmed => Bytes::new(),
             // The record of a UUIDv7 outlasts the deletion, but its outcome does not.
             QueryKind::Decided(reply) if header.state != DatabaseState::Deleted => reply.clone(),
+            QueryKind::MoveReply(reply) => reply.clone(),
             QueryKind::Lookup(id, reservation) if is_active => {
                 let (id, reservation) = (id.clone(), reservation.take());
                 return self.find_outcome(query, id, reservation, context);

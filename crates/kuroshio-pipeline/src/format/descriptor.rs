@@ -234,6 +234,7 @@ impl Descriptor {
             move_generation: self.header.move_generation,
             residence: self.header.residence.clone(),
             log_bytes: self.contents.move_log_bytes,
+            is_disk_full: false,
             chunk: None,
         }
     }

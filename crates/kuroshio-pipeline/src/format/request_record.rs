@@ -127,6 +127,12 @@ pub(crate) fn purge_outcomes(value: &[u8]) -> Result<Option<Vec<u8>>, StorageErr
     Ok((purged_value.len() * MIN_PURGE_RATIO <= value.len()).then_some(purged_value))
 }
 
+/// Returns whether `value` is a result of [`purge_outcomes`].
+pub(crate) fn is_purged(value: &[u8]) -> bool {
+    let first_record = Reader(value).read_value::<(u64, &[u8], Option<BundleHash>, &[u8])>();
+    first_record.is_ok_and(|(.., reply)| reply.is_empty())
+}
+
 /// Visits the id, hash and reply of each UUIDv7 in the buckets that start in `time_range_ms`.
 pub(crate) fn scan_timed_records(
     view: StoreView<'_>,

@@ -10,6 +10,7 @@ mod descriptions;
 mod full_disk;
 mod generator;
 pub(crate) mod host;
+mod imports;
 mod loads;
 mod model;
 mod oracle;

@@ -14,6 +14,7 @@ mod lost_quorum;
 mod lost_regions;
 mod membership;
 mod missing_evidence;
+mod move_targets;
 mod moves;
 mod new_regions;
 mod old_disks;
