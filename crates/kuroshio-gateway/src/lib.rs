@@ -8,6 +8,7 @@ mod connection;
 mod grpc;
 mod http;
 mod kv_connect;
+mod readiness;
 pub mod service;
 
 use std::sync::Arc;
@@ -35,6 +36,9 @@ const ANONYMOUS_BUDGET_BYTES: usize = 4 << 20;
 pub trait NodeInspector: Send + Sync {
     /// Returns the cause if the node is not ready to serve.
     fn get_readiness(&self) -> Result<(), String>;
+
+    /// Returns whether neither the node nor any of its replicas is ready, so that its clients should use another node.
+    fn is_cut_off(&self) -> bool;
 
     /// Returns the node's metrics in the Prometheus text format.
     fn render_metrics(&self) -> String;
@@ -158,9 +162,10 @@ pub async fn serve_clients(
         limits,
     } = context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
-    let router = http::build_router(service.clone(), inspector.clone(), allows_anonymous_metrics)
-        .merge(grpc::build_router(service.clone(), cluster_id, inspector))
-        .merge(kv_connect::build_router(service.clone(), kv_write_policy))
+    let readiness = Arc::new(readiness::ReadinessCache::new(inspector.clone()));
+    let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
+        .merge(grpc::build_router(service.clone(), cluster_id, readiness.clone()))
+        .merge(kv_connect::build_router(service.clone(), kv_write_policy, readiness))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     // This converts the handlers to routes once, instead of once per request.
     let router = http::add_error_fallbacks(router).with_state(());

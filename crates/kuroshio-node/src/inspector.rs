@@ -258,6 +258,11 @@ impl NodeInspector for Node {
         if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
     }
 
+    fn is_cut_off(&self) -> bool {
+        let (replicas, problems) = self.inspect_replicas(&self.get_catalog().get_topology());
+        !problems.is_empty() && replicas.iter().all(|replica| replica.describe_problem().is_some())
+    }
+
     fn render_metrics(&self) -> String {
         crate::metrics::render_metrics(self)
     }

@@ -82,8 +82,8 @@ pub async fn serve_http2(
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
-    let mut retirement = pin!(window.retire_when_exhausted(&tracker).fuse());
-    let mut reconnection = pin!(window.reconnection_signal.notified().fuse());
+    let mut exhaustion = pin!(window.retire_when_exhausted(&tracker).fuse());
+    let mut retirement = pin!(window.get_retirement_token().cancelled_owned().fuse());
     let mut shutdown = pin!(shutdown.cancelled().fuse());
     loop {
         tokio::select! {
@@ -103,7 +103,7 @@ pub async fn serve_http2(
             }
             result = &mut confirmations => result.map_err(io::Error::other)?,
             () = &mut retirement => connection.graceful_shutdown(),
-            () = &mut reconnection => connection.graceful_shutdown(),
+            () = &mut exhaustion => {}
             () = &mut shutdown => connection.graceful_shutdown(),
         }
     }

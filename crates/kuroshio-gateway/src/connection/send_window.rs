@@ -30,8 +30,6 @@ pub struct SendWindow {
     /// Notified when a frame starts to wait.
     exhaustion_signal: Notify,
     retirement: CancellationToken,
-    /// Notified when the client should send its further requests on a new connection.
-    pub reconnection_signal: Notify,
 }
 
 struct WindowState {
@@ -58,7 +56,6 @@ impl SendWindow {
             capacity_signal: Notify::new(),
             exhaustion_signal: Notify::new(),
             retirement: CancellationToken::new(),
-            reconnection_signal: Notify::new(),
         })
     }
 
@@ -85,7 +82,7 @@ impl SendWindow {
         }
     }
 
-    /// Returns a token that is cancelled when the watches of the connection must end.
+    /// Returns a token that is cancelled when the watches of the connection must end. The client then gets a GOAWAY.
     pub fn get_retirement_token(&self) -> CancellationToken {
         self.retirement.clone()
     }

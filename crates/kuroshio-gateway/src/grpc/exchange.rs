@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
@@ -14,35 +14,11 @@ use tonic::Status;
 
 use super::reply_body::encode_message;
 use super::request_batches::RequestBody;
-use crate::NodeInspector;
+use crate::readiness::ReadinessCache;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
 use crate::service::{MAX_INLINE_RESULT_BYTES, Service, Session, convert_result};
-
-const READINESS_TTL: Duration = Duration::from_millis(250);
-
-/// The node's readiness, which the heartbeats of all streams share.
-pub struct ReadinessCache {
-    inspector: Arc<dyn NodeInspector>,
-    /// The expiry time, and whether the node was ready.
-    entry: Mutex<(Instant, bool)>,
-}
-
-impl ReadinessCache {
-    pub fn new(inspector: Arc<dyn NodeInspector>) -> Self {
-        Self { inspector, entry: Mutex::new((Instant::now(), true)) }
-    }
-
-    fn is_ready(&self) -> bool {
-        let mut entry = self.entry.lock();
-        if Instant::now() >= entry.0 {
-            let is_ready = self.inspector.get_readiness().is_ok();
-            *entry = (Instant::now() + READINESS_TTL, is_ready);
-        }
-        entry.1
-    }
-}
 
 /// A [`v1::StreamRequest`].
 enum StreamCall {

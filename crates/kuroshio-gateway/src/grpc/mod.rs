@@ -21,12 +21,12 @@ use kuroshio_proto::{InvalidRequest, Outcome, RequestError, Unknown};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
-use self::exchange::{ReadinessCache, open_exchange};
+use self::exchange::open_exchange;
 use self::reply_body::{
     EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
 };
 use self::request_batches::RequestBody;
-use crate::NodeInspector;
+use crate::readiness::ReadinessCache;
 use crate::service::{
     FeedPage, MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
     get_required_access, measure_commit_excess,
@@ -37,8 +37,8 @@ pub const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
 type CallResult<T> = Result<Response<T>, Status>;
 
-pub fn build_router(service: Arc<Service>, cluster_id: String, inspector: Arc<dyn NodeInspector>) -> Router {
-    let api = GrpcApi(service.clone(), cluster_id, Arc::new(ReadinessCache::new(inspector)));
+pub fn build_router(service: Arc<Service>, cluster_id: String, readiness: Arc<ReadinessCache>) -> Router {
+    let api = GrpcApi(service.clone(), cluster_id, readiness);
     let server = KuroshioServer::new(api).max_decoding_message_size(MAX_BODY_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
     Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, admit_call))

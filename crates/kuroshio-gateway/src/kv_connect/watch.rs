@@ -6,8 +6,8 @@
 //!
 //! The stream always ends cleanly, whatever the cause: both clients then reconnect, and learn of a lasting error from
 //! the status of that request. Deno's delay grows with each reconnection of a watch, to 12 s, so ends must be rare.
-//! One cause is a feed that stays unreachable. The client then also leaves its connection, so that a load balancer can
-//! choose another node.
+//! One cause is a node that is cut off. The client then also leaves its connection, so that a load balancer can choose
+//! another node. An outage of the database alone ends nothing.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -29,6 +29,7 @@ use tokio::time::Instant;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion};
 use crate::connection::SendWindow;
+use crate::readiness::ReadinessCache;
 use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
@@ -40,6 +41,7 @@ const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(4);
 pub(super) async fn watch_keys(
     State(service): State<Arc<Service>>,
     Path(name): Path<String>,
+    readiness: Arc<ReadinessCache>,
     request: Request,
 ) -> Result<Response, KvError> {
     let window = request.extensions().get::<Arc<SendWindow>>().cloned();
@@ -67,6 +69,7 @@ pub(super) async fn watch_keys(
         _key_reservation: key_reservation,
         read_sequence: 0,
         window,
+        readiness,
     };
     let mut reservation = service.create_stream_reservation(&session);
     watcher.read_states(&mut reservation).await.inspect_err(|error| {
@@ -75,7 +78,7 @@ pub(super) async fn watch_keys(
             ..
         }) = error
         {
-            watcher.request_reconnection();
+            watcher.retire_if_cut_off();
         }
     })?;
     let first_frame = watcher.encode_frame(reservation).await?;
@@ -149,6 +152,7 @@ struct Watcher {
     read_sequence: u64,
     /// `None` with HTTP/1.1, where a watch has its own connection.
     window: Option<Arc<SendWindow>>,
+    readiness: Arc<ReadinessCache>,
 }
 
 impl Watcher {
@@ -164,10 +168,14 @@ impl Watcher {
         Ok(())
     }
 
-    fn request_reconnection(&self) {
-        if let Some(window) = &self.window {
-            window.reconnection_signal.notify_one();
+    /// Retires the connection if the node is cut off, and returns whether it is. All of its watches end, because
+    /// Node.js can hold a call until every stream of a connection with a GOAWAY has ended.
+    fn retire_if_cut_off(&self) -> bool {
+        let is_cut_off = self.readiness.is_cut_off();
+        if is_cut_off && let Some(window) = &self.window {
+            window.get_retirement_token().cancel();
         }
+        is_cut_off
     }
 
     /// Returns `None` at the end of the stream.
@@ -184,8 +192,7 @@ impl Watcher {
                 }
                 return Box::pin(self.encode_frame(reservation)).await.ok();
             }
-            if subscription.is_feed_unreachable() {
-                self.request_reconnection();
+            if subscription.is_feed_unreachable() && self.retire_if_cut_off() {
                 return None;
             }
             if started_at.elapsed() >= KEEP_ALIVE_DELAY {

@@ -19,11 +19,15 @@ use crate::local_cluster::{LocalCluster, NODE};
 
 pub const ADMIN_TOKEN: &str = "admin";
 
-struct RecoveringNode;
+struct RecoveringNode(Arc<LocalCluster>);
 
 impl NodeInspector for RecoveringNode {
     fn get_readiness(&self) -> Result<(), String> {
         Err("recovering".into())
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.0.state.lock().is_node_cut_off
     }
 
     fn render_metrics(&self) -> String {
@@ -88,7 +92,7 @@ impl TestGateway {
         wait_until("the catalog is ready", async || catalog.is_ready()).await;
         catalog.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
 
-        let inspector = Arc::new(RecoveringNode);
+        let inspector = Arc::new(RecoveringNode(cluster.clone()));
         let admin_routes =
             axum::Router::new().route("/v1/cluster", axum::routing::post(async |body: String| body));
         let context = GatewayContext {

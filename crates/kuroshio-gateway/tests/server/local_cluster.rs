@@ -34,6 +34,8 @@ pub struct ClusterState {
     pub is_catalog_unavailable: bool,
     /// The same for tenant databases.
     pub are_tenants_unavailable: bool,
+    /// What the node reports about itself.
+    pub is_node_cut_off: bool,
     /// An event that a lagging follower still serves.
     pub follower_event: Option<FeedEvent>,
     pipelines: BTreeMap<ShardId, (Pipeline, Applier, Arc<MemoryStore>)>,

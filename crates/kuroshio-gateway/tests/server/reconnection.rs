@@ -22,7 +22,7 @@ fn encode_watch() -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn watch_of_an_unreachable_feed_ends_with_its_connection() {
+async fn watch_ends_with_its_connection_only_on_a_cut_off_node() {
     let limits = GatewayLimits { request_timeout: Duration::from_secs(2), ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
     let start_watch = async || {
@@ -41,7 +41,17 @@ async fn watch_of_an_unreachable_feed_ends_with_its_connection() {
     gateway.cluster.state.lock().are_tenants_unavailable = true;
     // It takes effect all the same, which ends the poll in flight.
     gateway.post_json("/v1/databases/game/commit", json!({"request_id": "a"})).await;
-    timeout(WAIT_TIMEOUT, read_to_end(response.into_body())).await.unwrap();
+    let mut watch = Box::pin(read_to_end(response.into_body()));
+    timeout(Duration::from_secs(4), &mut watch)
+        .await
+        .expect_err("an outage of the database alone ends no watch");
+    let (refusal, refused_client) = start_watch().await;
+    assert_eq!(refusal.status(), 503);
+    assert_eq!(refused_client.send_get("/healthz", "", 0).await.await.unwrap().status(), 200);
+    assert!(client.can_send_request().await && refused_client.can_send_request().await);
+
+    gateway.cluster.state.lock().is_node_cut_off = true;
+    timeout(WAIT_TIMEOUT, watch).await.unwrap();
     http1_response.bytes().await.unwrap();
     let (refusal, refused_client) = start_watch().await;
     assert_eq!(refusal.status(), 503);
