@@ -12,7 +12,7 @@ use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
 
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval within `FAST_POLL_MARGIN_BYTES` of the reserve, which a fast writer could use up in a longer one.
+/// The interval up to `FAST_POLL_MARGIN_BYTES` above the reserve, which a fast writer could use up in a longer one.
 const FAST_DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FAST_POLL_MARGIN_BYTES: u64 = 1 << 30;
 /// The interval beyond `IDLE_POLL_MARGIN_BYTES` of the reserve, after one in which the log grew by less than
@@ -107,6 +107,7 @@ impl Node {
 
     pub(crate) async fn monitor_disk(self: Arc<Self>) {
         let (mut previous_log_bytes, mut available_log_bytes) = (0, 0);
+        let mut release_time = Instant::now();
         loop {
             let log_bytes = self.log_writer.get_statistics().written_bytes;
             let node = self.clone();
@@ -123,11 +124,15 @@ impl Node {
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
             let disk = *self.disk.lock();
-            self.update_core(|core, _, outputs| core.release_disk_space(disk.is_full(), outputs));
+            // On a full disk, each release flushes the store.
+            if !disk.is_full() || release_time.elapsed() >= DISK_POLL_INTERVAL {
+                release_time = Instant::now();
+                self.update_core(|core, _, outputs| core.release_disk_space(disk.is_full(), outputs));
+            }
             let is_idle = log_bytes - std::mem::replace(&mut previous_log_bytes, log_bytes) < IDLE_LOG_BYTES;
-            let interval = match disk.free_bytes.checked_sub(disk.reserve_bytes) {
-                Some(..FAST_POLL_MARGIN_BYTES) => FAST_DISK_POLL_INTERVAL,
-                Some(IDLE_POLL_MARGIN_BYTES..) if is_idle => IDLE_DISK_POLL_INTERVAL,
+            let interval = match disk.free_bytes.saturating_sub(disk.reserve_bytes) {
+                ..FAST_POLL_MARGIN_BYTES => FAST_DISK_POLL_INTERVAL,
+                IDLE_POLL_MARGIN_BYTES.. if is_idle => IDLE_DISK_POLL_INTERVAL,
                 _ => DISK_POLL_INTERVAL,
             };
             let _suspensions = (disk.is_full()).then(|| {

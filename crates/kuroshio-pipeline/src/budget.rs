@@ -19,6 +19,8 @@ use crate::expansion_budget::ExpansionBudget;
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
+/// The free space above the reserve from which stamped bundles could use up a small reserve too.
+const THROTTLED_MARGIN_BYTES: u64 = 1 << 30;
 const REQUEST_OVERHEAD_BYTES: usize = 320;
 const OPERATION_OVERHEAD_BYTES: usize = 128;
 
@@ -208,6 +210,7 @@ pub(crate) struct BudgetShare {
     pub in_flight: Usage,
     pub cache: Usage,
     pub follower_disk_state: DiskState,
+    pub follower_free_bytes: Option<u64>,
 }
 
 impl BudgetShare {
@@ -218,6 +221,7 @@ impl BudgetShare {
             in_flight: Usage::default(),
             cache: Usage::default(),
             follower_disk_state: DiskState::Available,
+            follower_free_bytes: None,
         }
     }
 
@@ -239,6 +243,16 @@ impl BudgetShare {
     /// Returns the state of the fullest disk among the replicas of the shard.
     pub fn get_disk_state(&self) -> DiskState {
         self.follower_disk_state.max(self.node.get_disk_state())
+    }
+
+    /// Returns the least free space of this node, if it is near its reserve, and of the followers below theirs.
+    pub fn find_low_free_bytes(&self) -> Option<u64> {
+        let is_near_reserve = self.node.get_available_disk_bytes() < THROTTLED_MARGIN_BYTES;
+        is_near_reserve
+            .then(|| self.node.get_free_disk_bytes())
+            .into_iter()
+            .chain(self.follower_free_bytes)
+            .min()
     }
 
     pub fn publish_usage(&mut self) {

@@ -9,6 +9,7 @@ use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
+use crate::disk_throttle::DiskThrottle;
 use crate::expansion_budget::ExpansionBudget;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub expansion_budget: Arc<ExpansionBudget>,
     /// The state of the fullest disk of the shard at the last call of `advance_stages`.
     pub disk_state: DiskState,
+    pub disk_throttle: DiskThrottle,
     pub gate: Gate,
     pub writer: Writer,
     /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.

@@ -20,6 +20,7 @@ mod config;
 mod context;
 mod coverage;
 mod database;
+mod disk_throttle;
 mod evaluator;
 mod expansion_budget;
 mod export;

@@ -79,6 +79,7 @@ impl Pipeline {
             expansion_budget: budget.get_expansion_budget(false).clone(),
             budget: BudgetShare::new(budget),
             disk_state: crate::DiskState::Available,
+            disk_throttle: Default::default(),
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
             released_values: Vec::new(),
@@ -176,10 +177,18 @@ impl Pipeline {
         self.context.budget.follower_disk_state = state;
     }
 
+    /// Takes the least free disk space among the reachable followers that are below their reserves.
+    pub fn set_follower_free_bytes(&mut self, free_bytes: Option<u64>) {
+        self.context.budget.follower_free_bytes = free_bytes;
+    }
+
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
     pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
         self.context.disk_state = self.context.budget.get_disk_state();
+        self.context
+            .disk_throttle
+            .set_free_bytes(self.context.budget.find_low_free_bytes(), now.monotonic_us);
         self.run_timers();
         for _ in 0..self.ready_databases.len() {
             let id = self.ready_databases.pop_front().expect("the loop is bounded by the length");
@@ -211,7 +220,9 @@ impl Pipeline {
             || !self.context.databases_awaiting_results.is_empty())
         .then_some(now.monotonic_us + MEMORY_POLL_INTERVAL_US);
         let poll_us = poll_timers.first().map(|((deadline_us, _), _)| *deadline_us);
-        [poll_us, maintenance_us, memory_us].into_iter().flatten().min()
+        let disk_us =
+            self.context.disk_throttle.get_next_time_us().map(|time_us| time_us.max(now.monotonic_us));
+        [poll_us, maintenance_us, memory_us, disk_us].into_iter().flatten().min()
     }
 
     /// Returns the next job to run.
@@ -397,6 +408,9 @@ impl Pipeline {
     }
 
     fn run_timers(&mut self) {
+        if let Some(id) = self.context.disk_throttle.pop_due_database(self.context.now.monotonic_us) {
+            self.wake_database(id);
+        }
         if !self.context.databases_awaiting_memory.is_empty() && !self.context.expansion_budget.is_full() {
             for id in std::mem::take(&mut self.context.databases_awaiting_memory) {
                 self.wake_database(id);

@@ -14,8 +14,8 @@ use kuroshio_proto::{
     Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, RequestId, Versionstamp,
 };
 
-use crate::DiskState;
 use crate::context::Context;
+use crate::disk_throttle::compute_max_expansion_bytes;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header, select_earliest};
 use crate::format::entry::BatchKind;
@@ -24,6 +24,7 @@ use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan, compute_trim_margin_
 use crate::quorum_time::BatchTime;
 use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes};
 use crate::requests::{Request, RequestIndex, RequestTable};
+use crate::{DiskState, PipelineConfig};
 
 /// The rate quota permits a burst of this duration's worth of commits.
 const BURST_NS: u64 = 1_000_000_000;
@@ -112,6 +113,8 @@ pub(crate) struct SequencedBatch {
     pub max_record_bytes: u64,
     /// The same for the growth of their rows.
     pub max_row_bytes: u64,
+    /// Their part of `DiskThrottle::reserved_bytes`.
+    pub max_expansion_bytes: u64,
 }
 
 #[derive(Default)]
@@ -211,18 +214,17 @@ impl Sequencer {
         if self.is_paused || self.queue.is_empty() || self.header.is_sealed() {
             return None;
         }
-        let config = &context.config;
+        let PipelineConfig { max_batch_bundle_count, max_entry_bytes, .. } = context.config;
         let quorum_time = context.quorum_time;
         let time =
             quorum_time.select_batch_time(self.header.time_ms.max(self.min_time_ms), earliest_deadline_ms);
         let time_ms = time.commit_ms;
         self.advance_horizon(database, quorum_time.estimate_ms);
-        let disk_state = context.get_disk_state(database);
         let mut batch = SequencedBatch { time, ..SequencedBatch::default() };
-        batch.bundles.reserve_exact(self.queue.len().min(config.max_batch_bundle_count));
+        batch.bundles.reserve_exact(self.queue.len().min(max_batch_bundle_count));
         let mut cost_bytes = 0;
-        while batch.bundles.len() < config.max_batch_bundle_count
-            && cost_bytes < config.max_entry_bytes
+        while batch.bundles.len() < max_batch_bundle_count
+            && cost_bytes < max_entry_bytes
             && let Some((round, input)) = self.queue.pop_front_if(|(_, input)| match input {
                 Input::Control(control) if is_revision_obsolete(&self.header, control.0) => true,
                 Input::Control(_) | Input::Move(..) => batch.bundles.is_empty(),
@@ -260,7 +262,15 @@ impl Sequencer {
                     {
                         batch.outputs.push(GatedOutput::Expired(index));
                     } else {
-                        match self.admit_request(request, disk_state, &usage, time_ms, context) {
+                        let max_expansion_bytes = request.get_bundle().map_or(0, compute_max_expansion_bytes);
+                        match self.admit_request(
+                            database,
+                            request,
+                            max_expansion_bytes > 0,
+                            &usage,
+                            time_ms,
+                            context,
+                        ) {
                             Ok(true) => {}
                             Ok(false) => {
                                 self.queue.push_front((round, Input::Request(index)));
@@ -271,6 +281,8 @@ impl Sequencer {
                                 continue;
                             }
                         }
+                        context.disk_throttle.reserved_bytes += max_expansion_bytes;
+                        batch.max_expansion_bytes += max_expansion_bytes;
                         let max_record_bytes = compute_max_record_bytes(request.get_bundle());
                         usage.reserved_bytes += max_record_bytes;
                         batch.max_record_bytes += max_record_bytes;
@@ -389,14 +401,15 @@ impl Sequencer {
         self.header.is_behind_horizon(request_id)
     }
 
-    /// Returns `false` if the request has to wait for the evaluation or the commit of earlier ones.
+    /// Returns `false` if the request has to wait for the evaluation or the commit of earlier ones, or for the disk throttle.
     fn admit_request(
         &mut self,
+        database: DatabaseId,
         request: &Request,
-        disk_state: DiskState,
+        can_expand: bool,
         usage: &RecordUsage<'_>,
         time_ms: u64,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<bool, Refusal> {
         if !self.header.is_active() {
             return Err(Refusal::DatabaseNotFound);
@@ -409,8 +422,12 @@ impl Sequencer {
         if !usage.has_capacity(&request.id, bundle, &self.header.settings, time_ms)? {
             return Ok(false);
         }
+        let disk_state = context.get_disk_state(database);
         if disk_state > DiskState::Available && disk_state > get_max_disk_state(bundle) {
             return Err(Refusal::DiskFull(disk_state));
+        }
+        if can_expand && !context.disk_throttle.admit_database(database, context.now.monotonic_us) {
+            return Ok(false);
         }
         if let Some(max_commits_per_s) = self.header.settings.max_commits_per_s.filter(|_| bundle.is_some()) {
             let now_ns = context.now.monotonic_us.saturating_mul(1000);

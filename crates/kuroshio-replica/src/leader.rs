@@ -241,10 +241,13 @@ impl Leader {
         self.report_applied_entries(context.store.applied.index, context.raft.store());
         let Some(pipeline) = &mut self.pipeline else { return Ok(()) };
         let (term, now, time_us) = (self.term, context.clock.now, context.clock.time_us);
-        let reachable_peers =
-            self.peers.values().filter(|peer| peer.is_reachable(time_us, context.detector.timeout_us));
+        let full_peers = self.peers.values().filter(|peer| {
+            peer.disk_state > DiskState::Available && peer.is_reachable(time_us, context.detector.timeout_us)
+        });
+        pipeline
+            .set_follower_free_bytes(full_peers.clone().filter_map(|peer| peer.remaining_disk_bytes).min());
         pipeline.set_follower_disk_state(
-            reachable_peers.map(|peer| peer.disk_state).fold(DiskState::Available, Ord::max),
+            full_peers.map(|peer| peer.disk_state).fold(DiskState::Available, Ord::max),
         );
         pipeline.advance_stages(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {

@@ -49,6 +49,7 @@ pub(super) struct UnresolvedBatch {
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
     max_row_bytes: u64,
+    max_expansion_bytes: u64,
     next_index: usize,
     /// Whether its keys were pinned and fetched. If not, it is the only unresolved batch.
     is_pinned: bool,
@@ -154,6 +155,7 @@ impl Database {
             outputs,
             max_record_bytes,
             max_row_bytes,
+            max_expansion_bytes,
         }) = batch
         else {
             return Ok(false);
@@ -175,6 +177,7 @@ impl Database {
             outputs,
             max_record_bytes,
             max_row_bytes,
+            max_expansion_bytes,
             next_index: 0,
             unfinished_task_count: 0,
             snapshot_sequence: None,
@@ -279,6 +282,7 @@ impl Database {
         self.cached_bundle_count += resolved.count_events();
         if batch.next_index == batch.bundles.len() {
             self.resolved_batch_count += 1;
+            context.disk_throttle.reserved_bytes -= batch.max_expansion_bytes;
             self.overlay.limit_coverage(2 * batch.fetched_range_count + 1);
             self.evaluated.header = batch.header;
             resolved.finished_bundles = batch.bundles;
@@ -358,11 +362,13 @@ impl Database {
         let content_bytes = key_bytes + evaluation.measure_returned_bytes();
         // The apply may write each key to the deadline index too.
         let output_bytes = content_bytes + key_bytes;
-        if !self.admit_expansion(content_bytes.saturating_sub(request.cost_bytes), output_bytes, context) {
+        let expansion_bytes = content_bytes.saturating_sub(request.cost_bytes);
+        if !self.admit_expansion(expansion_bytes, output_bytes, context) {
             resolved.row_writes.truncate(first_index);
             return false;
         }
         self.expansion.finish_bundle(output_bytes);
+        context.disk_throttle.charge_bytes(expansion_bytes as u64, context.now.monotonic_us);
         true
     }
 

@@ -1,10 +1,10 @@
-//! The removal of expired keys does not use up a disk's reserve.
+//! Pops, checks, range deletions and expired keys do not use up a disk's reserve.
 
 use kuroshio_proto::*;
 use kuroshio_storage::Table;
 
 use super::host::Host;
-use super::scenarios::start_host;
+use super::scenarios::{DATABASE, build_pop, build_set, start_host};
 use crate::{DiskState, PipelineConfig};
 
 const KEY_COUNT: usize = 1000;
@@ -47,4 +47,49 @@ fn expiry_at_the_disk_reserve_has_one_bundle_in_flight() {
     let mut host = start_host_with_overdue_keys(DiskState::AtReserve);
     host.run_evaluation();
     assert_eq!(host.pipeline.get_metrics().speculated_bundle_count, 1);
+}
+
+#[test]
+fn bundles_that_expand_are_throttled_near_the_disk_reserve_so_that_later_ones_can_be_refused() {
+    let build_bundles: [fn(u32) -> Bundle; 3] = [
+        |_| Bundle { checks: Vec::new(), mutations: vec![build_pop(1, Some(key!["queue"]))] },
+        |_| Bundle {
+            checks: vec![Check::Equals { key: key!["queue", 0], expected: Value::Int(0) }],
+            mutations: vec![Mutation::Delete { key: key!["queue", 0] }],
+        },
+        |index| Bundle {
+            checks: Vec::new(),
+            mutations: vec![Mutation::DeleteRange { range: KeyRange::from_prefix(&key![index]) }],
+        },
+    ];
+    for (build_bundle, is_follower_full) in itertools::iproduct!(build_bundles, [false, true]) {
+        let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+        host.fill_queue(1, 60_000, None);
+        for index in 0..20 {
+            let keys = (0..60).map(|key_index| key![index, key_index, "k".repeat(1000).as_str()]);
+            host.execute_mutations(keys.map(|key| build_set(key, 1, None)).collect()).unwrap();
+        }
+        host.replies.clear();
+        // The rate is 64 KiB/s.
+        if is_follower_full {
+            host.pipeline.set_follower_disk_state(DiskState::AtReserve);
+            host.pipeline.set_follower_free_bytes(Some(2 << 20));
+        } else {
+            host.budget.set_available_disk_bytes(1);
+            host.budget.set_free_disk_bytes(2 << 20);
+        }
+        for index in 0..20 {
+            let commit = Operation::new_commit(host.generate_id(), build_bundle(index));
+            host.send_request(DATABASE, commit);
+        }
+        for expected_count in 1..=3 {
+            host.run_until_idle();
+            assert_eq!(host.replies.len(), expected_count);
+            assert!(host.pipeline.get_next_deadline_us().unwrap() < host.now.monotonic_us + 1_000_000);
+            host.advance_time(1000);
+        }
+        host.pipeline.set_follower_disk_state(DiskState::Exhausted);
+        host.run_until_idle();
+        assert_eq!(host.count_replies(UnknownReason::DiskFull), 17);
+    }
 }

@@ -33,7 +33,7 @@ pub fn build_add() -> Mutation {
     }
 }
 
-fn build_set(key: Key, value_bytes: usize, expiry: Option<Expiry>) -> Mutation {
+pub fn build_set(key: Key, value_bytes: usize, expiry: Option<Expiry>) -> Mutation {
     Mutation::Set { key, value: Value::Bytes(Bytes::from(vec![7; value_bytes])), expiry }
 }
 
