@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{Bundle, Check, Mutation, RequestError, Unknown, UnknownReason, Versionstamp};
 
@@ -60,10 +61,24 @@ impl Catalog {
             "the node was removed from the cluster"
         } else if self.is_replaced.load(Ordering::Acquire) {
             "another process answers at this node's peer address"
+        } else if self.is_unlisted.load(Ordering::Acquire) {
+            "the catalog has no record of this node"
         } else {
             return Ok(());
         };
         Err(Unknown::new(UnknownReason::Unavailable, message))
+    }
+
+    /// Verifies the copy. While that then lacks this node, the node refuses what a removed one does. It never returns.
+    pub(crate) async fn watch_own_record(&self) {
+        self.verify_freshness().await;
+        let mut topologies = self.subscribe_topology();
+        while let Some(topology) = topologies.next().await {
+            let is_unlisted = !topology.nodes.contains_key(&self.node);
+            if self.is_unlisted.swap(is_unlisted, Ordering::AcqRel) != is_unlisted {
+                self.cache.advance_token_revision();
+            }
+        }
     }
 
     /// While `is_replaced` holds, this process refuses what a removed node does.

@@ -77,6 +77,8 @@ pub struct Catalog {
     pub(crate) is_removed: AtomicBool,
     /// Whether another process runs as this node, and confirms revocations in its name.
     pub(crate) is_replaced: AtomicBool,
+    /// Whether the catalog lacks this node, so that no revocation waits for it.
+    pub(crate) is_unlisted: AtomicBool,
 }
 
 /// Returns the `DatabaseNotFound` of the database `name`.
@@ -132,6 +134,7 @@ impl Catalog {
             has_verified_tokens: AtomicBool::new(false),
             is_removed: AtomicBool::new(false),
             is_replaced: AtomicBool::new(false),
+            is_unlisted: AtomicBool::new(false),
         })
     }
 
@@ -140,7 +143,7 @@ impl Catalog {
     pub async fn run_replication(&self) {
         future::join5(
             self.run_bootstrap(),
-            future::join(self.verify_freshness(), self.verify_tokens()),
+            future::join(self.watch_own_record(), self.verify_tokens()),
             self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
             self.run_move_reconciliation(),

@@ -36,6 +36,7 @@ mod retirement;
 mod shard_comparison;
 mod shard_probe;
 mod spec;
+mod stall_detector;
 mod storage;
 mod succession;
 mod token;

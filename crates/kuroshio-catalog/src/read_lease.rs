@@ -34,6 +34,10 @@ pub(crate) struct ReadLeases {
 impl Catalog {
     /// Renews the lease that covers all databases. It never returns.
     pub async fn run_lease_renewal(&self) {
+        future::join(self.detect_stalls(), self.renew_leases()).await;
+    }
+
+    async fn renew_leases(&self) {
         // The first attempt may precede the catalog's election.
         let mut interval = RENEWAL_INTERVAL / 32;
         loop {

@@ -11,8 +11,8 @@
 //!
 //! A client's retry is a new request, and names the time since the start of its call. It is refused for good if the node has
 //! learned of a deletion since that start, under a read lease. The lease proves that the deletion had not returned then, so
-//! no call that began after the deletion is refused. A node that has learned of it without a lease, or in an earlier process,
-//! uses the time of the deletion in the catalog.
+//! no call that began after the deletion is refused. A node that has learned of it without a lease, after a stall or in an
+//! earlier process uses the time of the deletion in the catalog.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -20,7 +20,9 @@ use std::time::Duration;
 use dashmap::DashMap;
 use foldhash::fast::RandomState;
 use kuroshio_proto::{DatabaseId, FencedRoute, Operation, OperationResult, Response, Unknown, UnknownReason};
+use parking_lot::Mutex;
 
+use crate::stall_detector::{StallDetector, TICK_INTERVAL};
 use crate::{Catalog, DatabaseRecord, Grant, Incarnation};
 
 /// The time within which a running gateway reads the requests that are in its sockets.
@@ -45,6 +47,7 @@ pub(crate) struct SuccessionLog {
     databases: DashMap<DatabaseId, Succession, RandomState>,
     token_drain_ends_us: DashMap<String, u64, RandomState>,
     lease_end_us: AtomicU64,
+    stalls: Mutex<StallDetector>,
     /// The time at which this process loaded its stored copy.
     start_us: u64,
 }
@@ -58,6 +61,7 @@ impl SuccessionLog {
             databases,
             token_drain_ends_us,
             lease_end_us,
+            stalls: Mutex::default(),
             start_us,
         }
     }
@@ -83,7 +87,9 @@ impl SuccessionLog {
     fn fence_earlier_calls(&self, succession: &mut Succession) {
         let now_us = (self.read_monotonic_us)();
         succession.learned_us = now_us;
-        if now_us < self.lease_end_us.load(Ordering::Acquire) {
+        if now_us < self.lease_end_us.load(Ordering::Acquire)
+            && self.stalls.lock().measure_stall_us(now_us) == 0
+        {
             succession.min_call_start_us = now_us + MAX_TRANSIT_US;
         }
     }
@@ -148,6 +154,14 @@ impl AuthorizedDatabase {
 }
 
 impl Catalog {
+    /// It never returns.
+    pub(crate) async fn detect_stalls(&self) {
+        loop {
+            self.cache.successions.stalls.lock().record_tick(self.client.cluster.read_clock().monotonic_us);
+            self.client.cluster.sleep_for(TICK_INTERVAL).await;
+        }
+    }
+
     /// Binds a request to the latest known incarnation of the name of `record`, which may be stale. It refuses if
     /// `grant` is limited to another.
     pub fn authorize_database(
@@ -191,12 +205,19 @@ impl Catalog {
         if elapsed_ms > 0
             && let Operation::Commit { request_id, .. } | Operation::Cancel(request_id) = operation
             && request_id.get_time_ms().is_none()
-            && self.is_deleted_during_call(database, received_us, u64::from(elapsed_ms) * 1000)?
         {
-            let message = format!(
-                "a database of this name was deleted within elapsed_ms {elapsed_ms}, and may have executed an earlier attempt"
-            );
-            return Err(Unknown::new(UnknownReason::Conflict, message));
+            let elapsed_us = u64::from(elapsed_ms) * 1000;
+            if self.is_deleted_during_call(database, received_us, elapsed_us)? {
+                let message = format!(
+                    "a database of this name was deleted within elapsed_ms {elapsed_ms}, and may have executed an earlier attempt"
+                );
+                return Err(Unknown::new(UnknownReason::Conflict, message));
+            }
+            // The next attempt does not wait in a socket, and gets a final answer.
+            let stall_us = self.cache.successions.stalls.lock().measure_stall_us(received_us);
+            if stall_us > 0 && self.is_deleted_during_call(database, received_us, elapsed_us + stall_us)? {
+                return Err(build_succession_error("deletion of a database of this name"));
+            }
         }
         Ok(())
     }

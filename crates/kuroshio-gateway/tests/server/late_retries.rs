@@ -131,6 +131,42 @@ async fn batch_is_fenced_although_the_node_has_yet_to_learn_of_the_successor() {
     }
 }
 
+/// Blocks the only thread of the runtime, and so the whole gateway. The clock then stays at the end of the stall.
+fn stall_gateway(gateway: &TestGateway, duration_ms: u64) {
+    std::thread::sleep(Duration::from_millis(duration_ms));
+    gateway.cluster.set_clock_frozen(true);
+}
+
+#[tokio::test]
+async fn retry_that_may_have_waited_during_a_stall_is_refused_retryably() {
+    let gateway = start_with_lease().await;
+    let start_us = gateway.cluster.read_clock().monotonic_us;
+    gateway.recreate_database().await;
+    let elapsed_ms = (gateway.cluster.read_clock().monotonic_us - start_us) / 1000;
+    // The stall exceeds the margin, however long the deletion took.
+    stall_gateway(&gateway, elapsed_ms + 1000);
+    assert_eq!(send_batched_commit(&gateway, elapsed_ms as u32).await, 503);
+}
+
+#[tokio::test]
+async fn node_that_learns_of_a_deletion_after_a_stall_accepts_a_later_call() {
+    let gateway = start_with_lease().await;
+    gateway.replication.abort();
+    recreate_through_other_node(&gateway).await;
+    stall_gateway(&gateway, 1500);
+    let start_us = gateway.cluster.read_clock().monotonic_us;
+    assert_eq!(send_batched_commit(&gateway, 0).await, 503);
+    gateway.cluster.set_clock_frozen(false);
+    let status_code = wait_until("the answer is final", async || {
+        let elapsed_ms = (gateway.cluster.read_clock().monotonic_us - start_us) / 1000;
+        Some(send_batched_commit(&gateway, elapsed_ms as u32).await).filter(|status_code| status_code != 503)
+    });
+    tokio::select! {
+        () = gateway.catalog.run_replication() => unreachable!("run_replication never returns"),
+        status_code = status_code => assert_eq!(status_code, 200),
+    }
+}
+
 /// A known issue: see `journal/bug-proxied-kv-write-applies-twice.md`. The harness allows proxied writes.
 #[tokio::test]
 #[should_panic(expected = "the write has applied twice")]

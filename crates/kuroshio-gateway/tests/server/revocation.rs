@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_catalog::Credential;
+use kuroshio_catalog::{Catalog, Credential, Freshness, MemoryControlStorage};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_gateway::service::{PageStream, Service};
-use kuroshio_proto::UnknownReason;
+use kuroshio_proto::{NodeId, RegionId, UnknownReason};
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::json;
@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::harness::*;
 use crate::kv_connect::encode_sum;
+use crate::local_cluster::NODE;
 
 /// Far longer than a confirmation that waits for nothing.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(1);
@@ -166,5 +167,27 @@ async fn removed_node_ends_its_streams_and_refuses_every_token_retryably() {
     }
     for events in streams {
         assert!(!events.text().await.unwrap().contains("unauthenticated"));
+    }
+}
+
+#[tokio::test]
+async fn node_that_the_catalog_lacks_refuses_scoped_tokens() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "read").await;
+    let storage = Arc::new(MemoryControlStorage::default());
+    let unlisted_id = NodeId::new(RegionId(9), 0);
+    for (id, expected_error) in [(NODE, None), (unlisted_id, Some("the catalog has no record of this node"))]
+    {
+        let node = Catalog::new(id, gateway.spec.clone(), gateway.cluster.clone(), storage.clone());
+        let has_expected_result = async || {
+            node.get_freshness() == Freshness::Catalog
+                && Catalog::is_own_copy(&*storage, &gateway.spec).is_some()
+                && node.authenticate_token(&token).err().map(|error| error.message).as_deref()
+                    == expected_error
+        };
+        tokio::select! {
+            () = node.run_replication() => unreachable!("run_replication never returns"),
+            () = wait_until("the authentication has the expected result", has_expected_result) => {}
+        }
     }
 }
