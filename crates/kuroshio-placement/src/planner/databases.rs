@@ -145,19 +145,13 @@ impl<'a> Planner<'a> {
                 || !is_dominant(self.config, load)
                 || self.find_dedicated_shard(database).is_some()
                 || !self.hysteresis.confirm_condition(Condition::DominantDatabase(load.database), delay_ms)
+                || !self.can_isolate_database(database, load)
                 || !claimed_shards.insert(shard.id)
             {
                 continue;
             }
             let purpose = ShardPurpose::Dedicated(database.name.clone());
-            let is_vacant = |other: &&ShardRecord| {
-                other.purpose == ShardPurpose::Vacant
-                    && other.survive == shard.survive
-                    && self.has_space_for_database(other.id, database)
-            };
-            let vacant_shard = (self.iter_shards().filter(is_vacant))
-                .find(|other| self.is_ready_for_move(other.id) && !databases.counts.contains_key(&other.id));
-            if let Some(vacant) = vacant_shard {
+            if let Some(vacant) = self.find_vacant_shard(database) {
                 self.defer_node_balance(shard.id);
                 self.write_shard(ShardRecord { purpose, ..vacant.clone() });
             } else if claimed_shards.len() <= self.count_unreserved_shards() {
@@ -165,6 +159,23 @@ impl<'a> Planner<'a> {
                 self.create_shard(shard.survive, purpose, load.stored_bytes);
             }
         }
+    }
+
+    fn find_vacant_shard(&self, database: &DatabaseRecord) -> Option<&'a ShardRecord> {
+        self.iter_shards().find(|shard| {
+            shard.purpose == ShardPurpose::Vacant
+                && shard.survive == database.survive
+                && self.has_space_for_database(shard.id, database)
+                && self.is_ready_for_move(shard.id)
+                && !self.observation.databases.counts.contains_key(&shard.id)
+        })
+    }
+
+    /// Returns whether a vacant or a new shard has space for `database`.
+    fn can_isolate_database(&self, database: &DatabaseRecord, load: &DatabaseReport) -> bool {
+        self.find_vacant_shard(database).is_some()
+            || (self.count_unreserved_shards() > 0
+                && self.plan_shard(database.survive, ShardPurpose::Vacant, load.stored_bytes).is_some())
     }
 
     /// Returns the number of shards that the region may still dedicate: it has at most one per node.
@@ -179,8 +190,10 @@ impl<'a> Planner<'a> {
     pub(super) fn has_isolable_database(&self, report: &ShardReport) -> bool {
         report.databases.iter().filter(|load| is_dominant(self.config, load)).any(|load| {
             let record = self.observation.databases.records.get(&load.database);
-            self.count_unreserved_shards() > 0
-                || record.is_some_and(|record| self.find_dedicated_shard(record).is_some())
+            record.is_some_and(|record| match self.find_dedicated_shard(record) {
+                Some(shard) => record.move_target.is_some() || self.has_space_for_database(shard.id, record),
+                None => self.can_isolate_database(record, load),
+            })
         })
     }
 }

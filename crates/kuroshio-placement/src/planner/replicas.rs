@@ -20,6 +20,8 @@ pub(super) const MAX_REPAIR_TRANSFER_COUNT: usize = 3;
 
 /// A node's disk reserve grows with its data, by up to about this much.
 const MAX_RESERVE_GROWTH_BYTES: u64 = 4 << 30;
+/// The space for the log of a replica that moves only to be nearer.
+const LOG_MARGIN_BYTES: u64 = 256 << 20;
 /// The first backoff of the transfers to a node that could not hold a replica, in balance delays.
 const RECEIVER_BACKOFF_DELAY_COUNT: u32 = 10;
 
@@ -329,8 +331,15 @@ impl Planner<'_> {
                 let other_members = list_other_members(shard, Some(member));
                 let cost = Some(self.compute_domain_cost(shard, member, &other_members))
                     .filter(|&cost| cost > DomainCost::default())?;
-                let candidates = self.find_candidates(shard, &other_members)?;
-                (candidates.cost < cost).then_some((cost, member, candidates))
+                let mut candidates = self.find_candidates(shard, &other_members)?;
+                // A node may have given up this replica for lack of space, which only its own controller knows.
+                if candidates.cost.get_shared_domain_counts() == cost.get_shared_domain_counts() {
+                    candidates.nodes.retain(|&node| {
+                        self.observation.reports[&node].spare_bytes
+                            > 2 * self.sum_incoming_bytes(node, Some(shard.id)) + LOG_MARGIN_BYTES
+                    });
+                }
+                (candidates.cost < cost && !candidates.nodes.is_empty()).then_some((cost, member, candidates))
             });
             // Among equals this is the last member, so that the leader stays.
             let improvement = improvements.max_by_key(|&(cost, ..)| cost);
@@ -367,10 +376,22 @@ impl Planner<'_> {
         }
     }
 
-    /// Records a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
-    /// It waits for a zone whose nodes are silent but not yet dead, or have no disk space for `stored_bytes`.
     pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose, stored_bytes: u64) {
-        let Some(index) = self.last_shard_index.checked_add(1) else { return };
+        if let Some(shard) = self.plan_shard(survive, purpose, stored_bytes) {
+            self.last_shard_index = shard.id.get_index();
+            self.write_shard(shard);
+        }
+    }
+
+    /// Returns a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
+    /// It waits for a zone whose nodes are silent but not yet dead, or have no disk space for `stored_bytes`.
+    pub(super) fn plan_shard(
+        &self,
+        survive: Survive,
+        purpose: ShardPurpose,
+        stored_bytes: u64,
+    ) -> Option<ShardRecord> {
+        let index = self.last_shard_index.checked_add(1)?;
         let mut shard =
             ShardRecord::from_founders(ShardId::new(self.region, index), survive, purpose, Vec::new());
         while shard.members.len() < REPLICA_COUNT
@@ -379,7 +400,7 @@ impl Planner<'_> {
         {
             nodes.retain(|&node| self.compute_move_capacity_bytes(&[node]) >= stored_bytes);
             if nodes.is_empty() {
-                return;
+                return None;
             }
             if shard.members.is_empty() {
                 let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + 1.0);
@@ -392,10 +413,8 @@ impl Planner<'_> {
             self.topology.iter_region_nodes(self.region).filter(|node| node.is_active()).count();
         let required_count =
             if survive == Survive::Zone { active_count.clamp(1, REPLICA_COUNT) } else { REPLICA_COUNT };
-        if shard.members.len() >= required_count && !has_avoidable_deficit(self.topology, &shard) {
-            self.last_shard_index = index;
-            self.write_shard(shard);
-        }
+        (shard.members.len() >= required_count && !has_avoidable_deficit(self.topology, &shard))
+            .then_some(shard)
     }
 }
 

@@ -118,3 +118,38 @@ fn full_region_gives_a_replica_to_a_farther_one() {
     model.run_controllers(&[1, 0]);
     assert_eq!(model.list_member_regions(shard), [0, 2, 3]);
 }
+
+#[test]
+fn large_database_without_space_blocks_neither_a_hot_one_nor_the_balance() {
+    let mut model = Model::new(&[3]);
+    let size_bytes = model.config.get_large_database_bytes();
+    let index = iter_shared_shards(&model.topology, HOME, Survive::Zone).next().unwrap().id.get_index();
+    model.add_database(index, 0.0, size_bytes);
+    model.add_database(index, 2.0 * f64::from(model.config.hot_requests_per_s), 1);
+    (0..10).for_each(|_| model.add_database(index, 0.0, size_bytes / 50));
+    (0..3).for_each(|index| limit_spare_bytes(&mut model, NodeId(index), size_bytes));
+    model.run_until_stable();
+    assert!(matches!(model.get_shard(1).purpose, ShardPurpose::Dedicated(_)));
+    assert!((2..12).any(|database_index| model.get_shard(database_index).id.get_index() != index));
+
+    model.add_node("zone-0", 64);
+    model.run_until_stable();
+    assert!(model.transfer_count > 0);
+}
+
+#[test]
+fn replica_returns_from_a_farther_region_only_if_it_fits_with_its_log() {
+    let mut model = Model::new(&[3, 1, 3, 3]);
+    let shard = iter_shared_shards(&model.topology, HOME, Survive::Region).next().unwrap().id;
+    let node = NodeId::new(RegionId(1), 0);
+    model.shard_reports.insert(shard, ShardReport { size_bytes: SHARD_BYTES, ..ShardReport::default() });
+    model.full_nodes.insert(node);
+    model.run_controllers(&[1, 0, 2, 3].repeat(6));
+    assert_eq!(model.list_member_regions(shard), [0, 2, 3]);
+    model.full_nodes.clear();
+    for (capacity_bytes, expected_regions) in [(3 * SHARD_BYTES, [0, 2, 3]), (4 * SHARD_BYTES, [0, 1, 2])] {
+        model.capacities_bytes.insert(node, capacity_bytes);
+        model.run_until_stable();
+        assert_eq!(model.list_member_regions(shard), expected_regions);
+    }
+}
