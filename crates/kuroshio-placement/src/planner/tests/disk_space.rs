@@ -144,7 +144,7 @@ fn replica_returns_from_a_farther_region_only_if_it_fits_with_its_log() {
     let node = NodeId::new(RegionId(1), 0);
     model.shard_reports.insert(shard, ShardReport { size_bytes: SHARD_BYTES, ..ShardReport::default() });
     model.full_nodes.insert(node);
-    model.run_controllers(&[1, 0, 2, 3].repeat(6));
+    model.run_controllers(&[1, 2, 3, 0].repeat(6));
     assert_eq!(model.list_member_regions(shard), [0, 2, 3]);
     model.full_nodes.clear();
     for (capacity_bytes, expected_regions) in [(3 * SHARD_BYTES, [0, 2, 3]), (4 * SHARD_BYTES, [0, 1, 2])] {
