@@ -96,7 +96,9 @@ impl Backup {
             let mut backup = Self::new(&location, manifest, start_reader(FeedPosition::Identified(start)));
             backup.directory.location.create_subdirectory().await?;
             let scan = write_snapshot(connection.clone(), backup.directory.clone(), start, progress.clone());
-            (backup.manifest.snapshot, page_points) = backup.copy_feed_during(scan, None).await?;
+            let snapshot = backup.copy_feed_during(scan, None).await?;
+            (backup.manifest.snapshot, page_points) = (snapshot.series, snapshot.points);
+            backup.manifest.snapshot_horizon_ms = snapshot.horizon_ms;
             backup.manifest.first_point = page_points.last().copied().unwrap_or(start);
             (backup, progress)
         };
@@ -114,6 +116,12 @@ impl Backup {
             backup.copy_feed_during(validation, None).await?;
         }
         backup.extend_to_present(page_timeout).await?;
+        if let Some(lead_ms) = backup.manifest.find_excessive_lead_ms(backup.manifest.snapshot_horizon_ms) {
+            print_notice!(
+                "warning: the database may include UUIDv7s without a record whose time is up to {lead_ms} ms ahead of the \
+                 cluster's clock, so this backup cannot be restored before then"
+            );
+        }
         Ok(backup)
     }
 
@@ -237,6 +245,7 @@ impl Backup {
             {
                 Some(size_bytes) => {
                     self.manifest.feed.add_object(size_bytes);
+                    self.manifest.raise_feed_horizon(events);
                     self.manifest.last_point = point;
                     self.manifest.min_next_time_ms = page.min_next_time_ms;
                 }

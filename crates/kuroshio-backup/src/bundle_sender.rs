@@ -29,7 +29,7 @@ impl ClusterClock {
         Ok(Self { start_time_ms, start_instant: Instant::now() })
     }
 
-    fn generate_request_id(self) -> RequestId {
+    pub fn generate_request_id(self) -> RequestId {
         let time_ms = self.start_time_ms + self.start_instant.elapsed().as_millis() as u64;
         RequestId::from_time(time_ms, &rand::random())
     }
@@ -118,26 +118,26 @@ impl BundleSender {
         self.commit_bundle(self.start_bundle().into()).await
     }
 
-    /// Returns the value of the counter, and the sequence number at which it was read.
-    pub async fn read_bundle_count(&self) -> Result<(i64, u64)> {
+    pub async fn read_bundle_count(&self) -> Result<i64> {
         let keys = vec![build_load_key(self.load_id), self.count_key.clone()];
         let mut response = self.connection.send_read(&ReadRequest { keys, ..ReadRequest::default() }).await?;
         let value = response.entries.pop().flatten().map(|entry| entry.value);
-        Ok((if let Some(Value::Int(count)) = value { count } else { 0 }, response.sequence))
+        Ok(if let Some(Value::Int(count)) = value { count } else { 0 })
     }
 
-    /// Returns `None`, and changes nothing, if the counter is below `expected_count`.
-    pub async fn remove_counter(&self, expected_count: i64) -> Result<Option<Commit>> {
+    /// Returns `false`, and changes nothing, if the counter is below `expected_count`. A repetition under `request_id`
+    /// checks the counter again if the shard has lost the removal.
+    pub async fn remove_counter(&self, request_id: &RequestId, expected_count: i64) -> Result<bool> {
         let bundle = self.start_bundle().check_at_least(self.count_key.clone(), expected_count);
         let bundle =
             Bundle { mutations: vec![Mutation::Delete { key: self.count_key.clone() }], ..bundle.into() };
-        match self.send_bundle(&self.clock.generate_request_id(), &bundle).await? {
+        match self.send_bundle(request_id, &bundle).await? {
             CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
                 if rejection.reason == RejectionReason::CheckFailed =>
             {
-                Ok(None)
+                Ok(false)
             }
-            outcome => require_commit(outcome).map(Some),
+            outcome => require_commit(outcome).map(|_| true),
         }
     }
 }

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use kuroshio_client::{DatabaseDefinition, DatabaseDescription, DatabaseRecord, SettingsUpdate};
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::transfer::{
-    ExportedOutcome, build_bundle_count_key, build_load_key, build_unknown_outcome_key,
+    ExportedOutcome, LoadEnd, build_bundle_count_key, build_load_key, build_unknown_outcome_key,
 };
 use kuroshio_proto::{
     Commit, DatabaseSettings, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
@@ -214,7 +214,7 @@ impl Load {
             current,
             ClusterClock::fetch_clock(connection).await?,
         )?;
-        load.bundle_count = wait_for_request(connection, load_id, load.sender.read_bundle_count()).await?.0;
+        load.bundle_count = wait_for_request(connection, load_id, load.sender.read_bundle_count()).await?;
         Ok(Some(load))
     }
 
@@ -346,45 +346,56 @@ impl Load {
         Ok((page, response.time_ms))
     }
 
-    /// Applies the definition's settings, and opens the database to all clients. Fails if it lacks a bundle.
-    pub async fn finish_load(mut self) -> Result<()> {
+    /// Applies the definition's settings, and opens the database to all clients. Fails if it lacks a bundle. For
+    /// `horizon_s`, see [`LoadEnd::horizon_s`].
+    pub async fn finish_load(mut self, horizon_s: u32) -> Result<()> {
         self.flush_writes().await?;
         if self.has_unknown_outcome_key {
             self.write_key(build_unknown_outcome_key(self.sender.load_id), None, None).await?;
             self.flush_writes().await?;
         }
-        let sender @ &BundleSender { ref connection, load_id, .. } = &self.sender;
-        let Some(Commit { versionstamp, time_ms, .. }) =
-            wait_for_request(connection, load_id, sender.remove_counter(self.bundle_count)).await?
-        else {
-            bail!(
-                "database {:?} has lost commits of this run, and stays incomplete; run the command again",
-                connection.get_name()
-            )
-        };
+        let &BundleSender { ref connection, load_id, clock, .. } = &self.sender;
+        let (defaults, requested) = (DatabaseSettings::default(), self.settings);
+        let request_id = clock.generate_request_id();
+        loop {
+            let term = wait_for_request(connection, load_id, self.verify_bundles(&request_id)).await?;
+            let end_id = LoadEnd { term, horizon_s }.encode_load_id();
+            let settings = SettingsUpdate {
+                next_load_id: Some(end_id),
+                max_size_bytes: requested.max_size_bytes.or(Some(defaults.max_size_bytes)),
+                max_feed_bytes: requested.max_feed_bytes.or(Some(defaults.max_feed_bytes)),
+                ..requested
+            };
+            let Some(current_id) = update_load(connection, load_id, settings).await?.load_id else {
+                return Ok(());
+            };
+            if current_id == end_id {
+                // The term has changed, through an election, a move or a loss of commits.
+                let settings = SettingsUpdate {
+                    next_load_id: Some(load_id),
+                    max_size_bytes: Some(u64::MAX),
+                    ..SettingsUpdate::default()
+                };
+                update_load(connection, end_id, settings).await?;
+            }
+        }
+    }
+
+    /// Removes the counter under `request_id`, and returns a term in which the shard has every bundle.
+    async fn verify_bundles(&self, request_id: &RequestId) -> Result<u16> {
+        let Commit { versionstamp, time_ms, .. } = self.sender.advance_time().await?;
         // A backup would take a small skew between the two clocks for a lead of one more unit.
-        if let skew_us @ 1..=MAX_CLOCK_SKEW_US =
+        if let skew_us @ 0..=MAX_CLOCK_SKEW_US =
             versionstamp.sequence.wrapping_sub(time_ms * 1000) % SEQUENCE_LEAD_UNIT
         {
             sleep(Duration::from_micros(skew_us) + Duration::from_millis(2)).await;
-            wait_for_request(connection, load_id, sender.advance_time()).await?;
         }
-        let (defaults, requested) = (DatabaseSettings::default(), self.settings);
-        let settings = SettingsUpdate {
-            finishes_load: true,
-            max_size_bytes: requested.max_size_bytes.or(Some(defaults.max_size_bytes)),
-            max_feed_bytes: requested.max_feed_bytes.or(Some(defaults.max_feed_bytes)),
-            ..requested
-        };
-        let settings = update_load(connection, load_id, settings).await?;
-        ensure!(settings.load_id.is_none(), build_replacement_error(connection));
-        let (bundle_count, sequence) = sender.read_bundle_count().await?;
         ensure!(
-            bundle_count == 0 && sequence >= versionstamp.sequence,
-            "database {:?} has lost commits while it was opened to clients; delete it and run the command again",
-            connection.get_name()
+            self.sender.remove_counter(request_id, self.bundle_count).await?,
+            "database {:?} has lost commits of this run, and stays incomplete; run the command again",
+            self.sender.connection.get_name()
         );
-        Ok(())
+        Ok(versionstamp.term)
     }
 
     /// Deletes the incomplete database, unless another process has replaced it.

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::{DatabaseDefinition, DatabaseDescription};
 use kuroshio_proto::FeedEvent;
 use object_store::PutMode;
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::feed_reader::validate_succession;
 use crate::object::{Object, ObjectDirectory};
-use crate::restore::MAX_CLOCK_WAIT_MS;
+use crate::restore::{MAX_CLOCK_WAIT_MS, compute_event_horizon_ms};
 use crate::settings::{SettingsChange, SourceSettings};
 use crate::{Location, RestorePoint};
 
@@ -78,10 +78,16 @@ pub struct Manifest {
     /// No event after `last_point` has an earlier commit time.
     #[serde(default)]
     pub(crate) min_next_time_ms: u64,
-    /// The commit time at the start, if it was ahead of the source's clocks. Up to it, the backup has every UUIDv7 that
-    /// was ahead of those clocks, so a restore need not wait for that time.
+    /// The commit time at the start, if it was ahead of the source's clocks. A restore waits for it only if a horizon
+    /// requires that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) leading_time_ms: Option<u64>,
+    /// The snapshot omits only UUIDv7s with an earlier time. It is 0 if an earlier release served or wrote the backup.
+    #[serde(default)]
+    pub(crate) snapshot_horizon_ms: u64,
+    /// The same for the feed. Only [`Self::require_restorable_end`] uses it; a restore computes it from the events.
+    #[serde(default)]
+    feed_horizon_ms: u64,
     /// The pages of keys and of permanent request ids.
     pub snapshot: ObjectSeries,
     /// The pages of the change feed.
@@ -135,6 +141,8 @@ impl Manifest {
             last_point: start,
             min_next_time_ms: 0,
             leading_time_ms: None,
+            snapshot_horizon_ms: 0,
+            feed_horizon_ms: 0,
             snapshot: ObjectSeries::default(),
             feed: ObjectSeries::default(),
             has_origin: false,
@@ -204,7 +212,13 @@ impl Manifest {
         self.last_point = validate_succession(&object.elements, self.last_point.sequence)?;
         self.min_next_time_ms = object.min_next_time_ms.unwrap_or(0);
         self.feed.add_object(object.size_bytes);
+        self.raise_feed_horizon(&object.elements);
         Ok(())
+    }
+
+    pub(crate) fn raise_feed_horizon(&mut self, events: &[FeedEvent]) {
+        self.feed_horizon_ms =
+            events.iter().map(compute_event_horizon_ms).fold(self.feed_horizon_ms, u64::max);
     }
 
     pub(crate) fn count_appended_objects(&self) -> u64 {
@@ -216,16 +230,22 @@ impl Manifest {
         self.first_point.time_ms..self.last_point.time_ms.max(self.min_next_time_ms)
     }
 
+    /// Returns how far `time_ms` is ahead of the source's clock, if a restore would not wait that long.
+    pub(crate) fn find_excessive_lead_ms(&self, time_ms: u64) -> Option<u64> {
+        let lead_ms = time_ms.saturating_sub(self.min_next_time_ms);
+        (self.min_next_time_ms > 0 && lead_ms > MAX_CLOCK_WAIT_MS).then_some(lead_ms)
+    }
+
     /// Fails if a restore would refuse the end of the backup, because the source's clocks were set back since its start.
     pub fn require_restorable_end(&self) -> Result<()> {
-        let lead_ms = self.last_point.time_ms.saturating_sub(self.min_next_time_ms);
-        ensure!(
-            self.min_next_time_ms == 0
-                || lead_ms <= MAX_CLOCK_WAIT_MS
-                || self.leading_time_ms == Some(self.last_point.time_ms),
-            "the backup's last commit time is {lead_ms} ms ahead of the cluster's clock, and cannot be restored before \
-             then; back up to a new location, which can be restored at once"
-        );
+        let is_leading = self.leading_time_ms == Some(self.last_point.time_ms);
+        let time_ms = if is_leading { self.feed_horizon_ms } else { self.last_point.time_ms };
+        if let Some(lead_ms) = self.find_excessive_lead_ms(time_ms) {
+            bail!(
+                "the backup's last commit time is {lead_ms} ms ahead of the cluster's clock, and cannot be restored before \
+                 then; back up to a new location"
+            );
+        }
         Ok(())
     }
 

@@ -96,21 +96,30 @@ pub async fn restore_database(
     };
     let fill_database = async {
         restore.load_snapshot(manifest).await?;
-        let point = restore.replay_feed(manifest, target).await?;
-        let time_ms = match manifest.leading_time_ms == Some(point.time_ms) {
-            true => point.time_ms.min(restore.load.get_start_time_ms()),
-            false => point.time_ms,
-        };
-        restore.wait_for_clock(time_ms + HORIZON_MARGIN_MS).await?;
-        anyhow::Ok(point)
+        let (point, feed_horizon_ms) = restore.replay_feed(manifest, target).await?;
+        let time_ms =
+            match manifest.leading_time_ms == Some(point.time_ms) && manifest.snapshot_horizon_ms > 0 {
+                true => point.time_ms.min(restore.load.get_start_time_ms()),
+                false => point.time_ms,
+            };
+        let horizon_ms = (time_ms + HORIZON_MARGIN_MS).max(manifest.snapshot_horizon_ms).max(feed_horizon_ms);
+        let horizon_s = horizon_ms.div_ceil(1000);
+        restore.wait_for_clock(horizon_s * 1000).await?;
+        anyhow::Ok((point, horizon_s.try_into()?))
     };
     match fill_database.await {
-        Ok(point) => restore.load.finish_load().await.map(|()| point),
+        Ok((point, horizon_s)) => restore.load.finish_load(horizon_s).await.map(|()| point),
         Err(error) => match restore.load.abort_load().await {
             Ok(()) => Err(error),
             Err(_) => Err(error.context(format!("database {:?} remains incomplete", definition.name))),
         },
     }
+}
+
+/// Returns the horizon that excludes the request of `event`, or 0 if the event exports its id.
+pub(crate) fn compute_event_horizon_ms(event: &FeedEvent) -> u64 {
+    let has_request_id = event.changes.iter().any(|change| parse_request_key(&change.key).is_some());
+    if has_request_id { 0 } else { event.time_ms + HORIZON_MARGIN_MS }
 }
 
 struct Restore {
@@ -160,10 +169,11 @@ impl Restore {
         Ok(())
     }
 
-    async fn replay_feed(&mut self, manifest: &Manifest, target: RestorePoint) -> Result<Point> {
+    /// Returns the restored point, and the horizon that the events up to it require.
+    async fn replay_feed(&mut self, manifest: &Manifest, target: RestorePoint) -> Result<(Point, u64)> {
         let mut pages = self.read_objects::<FeedEvent>(manifest.feed);
         let (mut sequence, mut point) = (manifest.start_sequence, manifest.first_point);
-        let (mut window, mut window_bytes) = (BTreeMap::new(), 0);
+        let (mut window, mut window_bytes, mut horizon_ms) = (BTreeMap::new(), 0, 0);
         // Objects after the target are not used, so their damage does not prevent the restore.
         let mut has_reached_target = matches!(target, RestorePoint::Sequence(last) if last == sequence);
         while !has_reached_target && let Some(events) = pages.try_next().await? {
@@ -174,6 +184,7 @@ impl Restore {
             };
             for event in events.into_iter().take_while(|event| target.includes_event(event)) {
                 point = point.max(Point::from(&event));
+                horizon_ms = horizon_ms.max(compute_event_horizon_ms(&event));
                 for change in event.changes {
                     window_bytes += measure_change(&change);
                     window_bytes -=
@@ -192,7 +203,7 @@ impl Restore {
         );
         self.write_window(window).await?;
         self.load.flush_writes().await?;
-        Ok(point)
+        Ok((point, horizon_ms))
     }
 
     async fn write_window(&mut self, window: BTreeMap<Key, Change>) -> Result<()> {
@@ -208,7 +219,8 @@ impl Restore {
             ensure!(
                 wait_ms <= MAX_CLOCK_WAIT_MS,
                 "the cluster's clock is {wait_ms} ms behind the backup, expected at most {MAX_CLOCK_WAIT_MS}; if the \
-                 source's clocks were ahead, restore an earlier --time or --sequence, or a backup that began after their correction"
+                 source's clocks were ahead, restore an earlier --time or --sequence, \
+                 or a backup that began after their correction and printed no warning"
             );
             tokio::time::sleep(Duration::from_millis(wait_ms)).await;
         }

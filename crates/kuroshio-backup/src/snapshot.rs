@@ -37,26 +37,38 @@ struct ScannedPage {
     remainder: Option<KeyRange>,
     /// The last key of the range, if it was requested.
     last_key: Option<Key>,
+    /// That of a page of request ids, or 0.
+    horizon_ms: u64,
 }
 
-/// Stores every key and exported request id as of `start` or later. Returns the points of the pages, except `start`.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    pub series: ObjectSeries,
+    /// The points of the pages, except that of the start.
+    pub points: BTreeSet<Point>,
+    /// See [`crate::Manifest::snapshot_horizon_ms`].
+    pub horizon_ms: u64,
+}
+
+/// Stores every key and exported request id as of `start` or later.
 pub(crate) async fn write_snapshot(
     connection: Connection,
     directory: ObjectDirectory,
     start: Point,
     progress: ProgressBar,
-) -> Result<(ObjectSeries, BTreeSet<Point>)> {
+) -> Result<Snapshot> {
     let scan = Arc::new(Scan { connection, directory, start, next_index: AtomicU64::new(0) });
-    let (mut series, mut points) = (ObjectSeries::default(), BTreeSet::new());
+    let mut snapshot = Snapshot::default();
     let mut scanners = JoinSet::new();
     for range in [KeyRange::from_prefix(&Key::default()), REQUEST_KEY_RANGE] {
         scanners.spawn(scan.clone().copy_page(range));
     }
     while let Some(result) = scanners.join_next().await {
         let page = result??;
-        points.extend((page.point != start).then_some(page.point));
+        snapshot.horizon_ms = snapshot.horizon_ms.max(page.horizon_ms);
+        snapshot.points.extend((page.point != start).then_some(page.point));
         if let Some(size_bytes) = page.size_bytes {
-            series.add_object(size_bytes);
+            snapshot.series.add_object(size_bytes);
             progress.inc(size_bytes);
         }
         let Some(mut range) = page.remainder else { continue };
@@ -68,7 +80,7 @@ pub(crate) async fn write_snapshot(
         }
         scanners.spawn(scan.clone().copy_page(range));
     }
-    Ok((series, points))
+    Ok(snapshot)
 }
 
 /// Fails unless each of `points` is that of an event in `feed`. Otherwise a page has commits that the source has lost.
@@ -96,7 +108,8 @@ impl Scan {
     async fn copy_page(self: Arc<Self>, range: KeyRange) -> Result<ScannedPage> {
         let page_read = RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false };
         let mut request = ReadRequest { ranges: vec![page_read.clone()], ..ReadRequest::default() };
-        if parse_request_key(&page_read.range.start).is_none() {
+        let has_request_ids = parse_request_key(&page_read.range.start).is_some();
+        if !has_request_ids {
             request.ranges.push(RangeRead { limit: 1, reverse: true, count_only: true, ..page_read });
         }
         let mut response = self.connection.send_read(&request).await?;
@@ -115,6 +128,7 @@ impl Scan {
             point: Point { sequence: response.sequence, time_ms: response.time_ms },
             size_bytes,
             remainder: page.remainder,
+            horizon_ms: if has_request_ids { u128::from_be_bytes(page.token.digest).try_into()? } else { 0 },
             last_key: response.ranges.pop().and_then(|result| Some(result.remainder?.end)),
         })
     }

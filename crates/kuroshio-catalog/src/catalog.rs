@@ -259,7 +259,9 @@ impl Catalog {
             return Ok(None);
         };
         self.cache.merge_database(&record, versionstamp.sequence);
-        if matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting) {
+        if matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting)
+            || record.is_ending_load()
+        {
             // Other nodes may be routing to the shard, so this answer must agree with the shard's.
             let finished = self.finish_change(name.into(), record.revision).await?;
             self.cache.merge_database(&finished.record, finished.versionstamp.sequence);
@@ -461,6 +463,7 @@ impl Catalog {
             // A later count would present the record's placement as the result of that move.
             status.move_count = record.move_count;
         } else if record.move_target.is_some()
+            || record.is_ending_load()
             || database.as_ref().is_none_or(|status| {
                 (status.revision, status.move_count) != (record.revision, record.move_count)
             })

@@ -4,6 +4,7 @@
 //! pending state, which ends once the shard has confirmed that revision.
 
 use kuroshio_proto::limits::MAX_TTL_MS;
+use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{
     DatabaseSettings, InvalidRequest, Operation, RegionId, RequestError, Route, Unknown, UnknownReason,
 };
@@ -115,6 +116,12 @@ impl DatabaseRecord {
     /// Returns whether the name's first creation is pending. No node has then sent a client's request to `route`.
     pub(crate) fn is_first_creation(&self) -> bool {
         (self.revision, self.state) == FIRST_CREATION
+    }
+
+    /// Returns whether a [`LoadEnd`] is pending. Only the shard then knows whether the database is open.
+    pub(crate) fn is_ending_load(&self) -> bool {
+        self.state == DatabaseState::Updating
+            && self.settings.load_id.and_then(LoadEnd::from_load_id).is_some()
     }
 
     /// Returns the latest revision that the shard has confirmed. If clients see the database, every state of the

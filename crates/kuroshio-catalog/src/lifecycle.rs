@@ -401,7 +401,14 @@ impl Lifecycle {
             .map(|(_, record)| ShardRequest::new(record.route, &record.build_shard_operation()))
             .collect();
         let (mut first_error, mut corrected) = (None, Vec::new());
-        for ((index, record), result) in pending.into_iter().zip(self.client.call_requests(&requests).await) {
+        for ((index, mut record), result) in
+            pending.into_iter().zip(self.client.call_requests(&requests).await)
+        {
+            if record.is_ending_load()
+                && let Ok(Response::Database(status)) = &result
+            {
+                record.settings.load_id = status.settings.load_id;
+            }
             let is_absent = matches!(
                 &result,
                 Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound

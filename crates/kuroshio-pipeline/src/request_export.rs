@@ -47,12 +47,17 @@ pub(crate) fn read_request_ids(
         page.insert_entry(id_text, outcome.into(), outcome.get_sequence());
         Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
-    page.insert_timed_ids(view, &header, now_ms)?;
+    let min_time_ms = header.time_ms.min(now_ms) + HORIZON_MARGIN_MS;
+    page.insert_timed_ids(view, &header, min_time_ms)?;
+    // Trimmed and restored ids have no record, and `id_time_limit_ms` bounds only the former.
+    let may_be_restored = header.settings.initial_sequence >= LEGACY_RESTORE_GAP;
+    let id_time_limit_ms = if may_be_restored { u64::MAX } else { header.id_time_limit_ms };
+    let horizon_ms = header.horizon_ms.min(id_time_limit_ms).max(min_time_ms);
 
     let next_entry = if page.is_full() { page.entries.pop_last() } else { None };
     let remainder = next_entry.map(|(start, _)| KeyRange { start, end: REQUEST_KEY_RANGE.end });
     let entries: Vec<Entry> = page.entries.into_values().collect();
-    let token = RangeToken { range: read.range.clone(), digest: [0; 16] };
+    let token = RangeToken { range: read.range.clone(), digest: u128::from(horizon_ms).to_be_bytes() };
     let ranges = vec![RangeResult { count: entries.len() as u32, entries, remainder, token }];
     Ok(Some(ReadResponse { sequence: header.sequence, time_ms: header.time_ms, entries: Vec::new(), ranges }))
 }
@@ -100,13 +105,10 @@ impl Page<'_> {
         &mut self,
         view: StoreView<'_>,
         header: &Header,
-        now_ms: u64,
+        min_time_ms: u64,
     ) -> Result<(), ReadError> {
         let first_id = str::from_utf8(self.first_id).ok().and_then(|text| text.parse::<RequestId>().ok());
-        let start_ms = first_id
-            .and_then(|id| id.get_time_ms())
-            .unwrap_or(0)
-            .max(header.time_ms.min(now_ms) + HORIZON_MARGIN_MS);
+        let start_ms = first_id.and_then(|id| id.get_time_ms()).unwrap_or(0).max(min_time_ms);
         let start_ms = start_ms - start_ms % BUCKET_MS;
         if start_ms >= header.id_time_limit_ms {
             return Ok(());

@@ -39,10 +39,10 @@ struct EventRequest {
 
 impl EventRequest {
     /// Returns the id, with whether its bundle committed, if the feed exports it.
-    fn get_exported_id(&self, time_ms: u64) -> Option<(Cow<'_, str>, bool)> {
+    fn get_exported_id(&self, min_time_ms: u64) -> Option<(Cow<'_, str>, bool)> {
         let text = match &self.id {
             RequestId::Permanent(text) => Cow::Borrowed(&**text),
-            id if id.get_time_ms() >= Some(time_ms + HORIZON_MARGIN_MS) => Cow::Owned(id.to_string()),
+            id if id.get_time_ms() >= Some(min_time_ms) => Cow::Owned(id.to_string()),
             RequestId::Timed(_) => return None,
         };
         Some((text, self.is_committed))
@@ -58,8 +58,8 @@ struct Event {
 pub(crate) struct ResolvedBatch {
     pub first_versionstamp: Versionstamp,
     pub time_ms: u64,
-    /// The feed exports the UUIDv7s that are ahead of this time.
-    clock_ms: u64,
+    /// The feed exports the UUIDv7s from this time on.
+    min_exported_time_ms: u64,
     /// The writes of all events, in sequence order.
     pub row_writes: Vec<RowWrite>,
     /// The encoded writes other than the feed record and the request records.
@@ -89,7 +89,12 @@ impl ResolvedBatch {
         Self {
             first_versionstamp,
             time_ms,
-            clock_ms,
+            // A restore cannot wait for a commit time that leads the clocks, so it needs every id.
+            min_exported_time_ms: if time_ms > clock_ms + HORIZON_MARGIN_MS {
+                0
+            } else {
+                time_ms + HORIZON_MARGIN_MS
+            },
             row_writes: Vec::with_capacity(2 * bundle_count),
             other_writes: Vec::new(),
             finished_bundles: Vec::new(),
@@ -152,7 +157,8 @@ impl ResolvedBatch {
     }
 
     fn add_event(&mut self, write_count: usize, request: Option<EventRequest>) {
-        let exported_id = request.as_ref().and_then(|request| request.get_exported_id(self.clock_ms));
+        let exported_id =
+            request.as_ref().and_then(|request| request.get_exported_id(self.min_exported_time_ms));
         self.event_bytes +=
             measure_event(exported_id, &self.row_writes[self.row_writes.len() - write_count..]);
         self.events.last().into_iter().for_each(prefetch_later_element);
@@ -211,7 +217,7 @@ impl ResolvedBatch {
             let writes = later_writes.split_off_mut(..*write_count).expect("every event added its writes");
             writes.sort_unstable_by(|first, second| first.0.cmp(&second.0));
             append_event(
-                request.as_ref().and_then(|request| request.get_exported_id(self.clock_ms)),
+                request.as_ref().and_then(|request| request.get_exported_id(self.min_exported_time_ms)),
                 writes,
                 entry,
             );

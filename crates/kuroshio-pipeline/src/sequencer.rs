@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
+use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{
     Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, RequestId, Versionstamp,
 };
@@ -447,6 +448,30 @@ impl Sequencer {
         Versionstamp { sequence: self.header.sequence, term: term as u16 }
     }
 
+    /// Returns the load id that results from a request for `requested_id`, and raises the horizon if that ends a load.
+    fn change_load_id(
+        &mut self,
+        requested_id: Option<u64>,
+        is_next_revision: bool,
+        time: BatchTime,
+        term: u64,
+    ) -> Option<u64> {
+        let current_id = self.header.settings.load_id;
+        if current_id.is_none() || current_id == requested_id {
+            return requested_id;
+        }
+        let horizon_ms = match requested_id.map(LoadEnd::from_load_id) {
+            Some(Some(end)) if end.term == term as u16 => u64::from(end.horizon_s) * 1000,
+            Some(_) => return requested_id,
+            None if is_next_revision => time.commit_ms,
+            // The shard has lost the revision that ended the load, and possibly a part of the load.
+            None => return current_id,
+        };
+        // The loaded data may hold the effects of any earlier UUIDv7, without its record.
+        self.raise_horizon(horizon_ms.max(time.clock_ms));
+        None
+    }
+
     fn change_state(
         &mut self,
         revision: u64,
@@ -455,16 +480,14 @@ impl Sequencer {
         term: u64,
     ) -> FinalEffect {
         let was_active = self.header.is_active();
+        let is_next_revision = revision == self.header.revision + 1;
         self.header.revision = revision;
         self.header.state = if settings.is_some() { DatabaseState::Active } else { DatabaseState::Deleted };
         match settings {
             Some(settings) if was_active => {
-                if self.header.settings.load_id.is_some() && settings.load_id.is_none() {
-                    // The loaded data may hold the effects of any earlier UUIDv7, without its record.
-                    self.raise_horizon(time.clock_ms);
-                }
+                let load_id = self.change_load_id(settings.load_id, is_next_revision, time, term);
                 let initial_sequence = self.header.settings.initial_sequence;
-                self.header.settings = DatabaseSettings { initial_sequence, ..settings };
+                self.header.settings = DatabaseSettings { initial_sequence, load_id, ..settings };
                 FinalEffect::None
             }
             Some(settings) => {

@@ -2,11 +2,11 @@
 //!
 //! **Loads.** While `DatabaseSettings::load_id` is set, a database serves only the bundles whose first check,
 //! and the reads whose first key, is the load key of that id. A bundle with any other load key is never
-//! executed, which fences an earlier load.
+//! executed, which fences an earlier load. A [`LoadEnd`] opens the database.
 //!
 //! **Request ids** are exported as pseudo entries if they are permanent, or lie [`HORIZON_MARGIN_MS`] or more ahead
-//! of the commit time or of the clocks. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter of
-//! its [`ExportedOutcome`].
+//! of the commit time or of the clocks. While the commit time leads the clocks by more than that, the feed exports every
+//! id. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter of its [`ExportedOutcome`].
 
 use bytes::Bytes;
 
@@ -19,6 +19,8 @@ const UNKNOWN_OUTCOME_KEY_SUFFIX: &[u8] = b"\x02$unknown\x00";
 /// The tuple part `"$count"`.
 const BUNDLE_COUNT_KEY_SUFFIX: &[u8] = b"\x02$count\x00";
 const REQUEST_KEY_TAG: u8 = 0xff;
+/// The high 16 bits of a load id that encodes a [`LoadEnd`].
+const LOAD_END_TAG: u64 = 0xffff;
 
 /// The end of a load expires all earlier UUIDv7s. A restore ends at least this long after the restored point, which
 /// covers the UUIDv7s that are not exported.
@@ -26,7 +28,8 @@ pub const HORIZON_MARGIN_MS: u64 = 2000;
 /// As the `prefix` of a feed request, it selects all changes and the pseudo entry of each exported request id.
 pub const EXPORT_FEED_PREFIX: Key = Key(Bytes::from_static(b"\x02$export\x00"));
 /// A read of only this range, or of its remainder, returns the pseudo entries of the exported request ids. Its
-/// `sequence` is that of the applied state, which can trail the committed state.
+/// `sequence` is that of the applied state, which can trail the committed state. The digest of its token is the
+/// page's horizon in ms, in big-endian order: the page omits only UUIDv7s with an earlier time.
 pub const REQUEST_KEY_RANGE: KeyRange = KeyRange {
     start: Key(Bytes::from_static(&[REQUEST_KEY_TAG])),
     end: Key(Bytes::from_static(&[REQUEST_KEY_TAG, 0xff])),
@@ -39,6 +42,29 @@ pub fn build_load_key(load_id: u64) -> Key {
 
 fn parse_load_key(key: &[u8]) -> Option<u64> {
     str::from_utf8(key.strip_prefix(LOAD_KEY_PREFIX)?.strip_suffix(&[0])?).ok()?.parse().ok()
+}
+
+/// A conditional end of a load. It travels as the load's next id, so that a pending catalog record holds it. The shard
+/// opens the database if it is in `term`, and otherwise keeps it incomplete under that id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LoadEnd {
+    /// The term in which the load was verified. A shard that loses commits resumes in another.
+    pub term: u16,
+    /// The Unix time in seconds before which the data may include a UUIDv7 without its record.
+    pub horizon_s: u32,
+}
+
+impl LoadEnd {
+    /// Returns the load id that requests this end.
+    pub fn encode_load_id(self) -> u64 {
+        LOAD_END_TAG << 48 | u64::from(self.term) << 32 | u64::from(self.horizon_s)
+    }
+
+    /// Returns `None` for an ordinary load id.
+    pub fn from_load_id(load_id: u64) -> Option<Self> {
+        (load_id >> 48 == LOAD_END_TAG)
+            .then_some(Self { term: (load_id >> 32) as u16, horizon_s: load_id as u32 })
+    }
 }
 
 /// What a backup records about a request id that must not be executed again.

@@ -4,8 +4,8 @@
 //! 2. The copy continues after the last key that the new database has, which resumes an interrupted import. Each run
 //!    has its own load id, which fences the earlier runs.
 //! 3. A comparison of all keys, values and deadlines repairs each difference. The load finishes only after a
-//!    comparison that found none. A URL does not expose deadlines, and its keys keep expiring without writers. So if a
-//!    comparison found only removals, the last one counts further removals instead, and the copy keeps those keys.
+//!    comparison that found none. A URL does not expose deadlines, and its keys keep expiring without writers. So with
+//!    [`AcceptedLoss::accepts_removed_keys`], the last comparison only counts removals, if the one before found nothing else.
 
 mod remote;
 mod sqlite;
@@ -36,6 +36,7 @@ pub struct ImportSource {
     reader: Reader,
     /// Equal for equal sources, so that an import resumes only its own load.
     source_id: u64,
+    accepts_removed_keys: bool,
 }
 
 enum Reader {
@@ -50,6 +51,8 @@ pub struct AcceptedLoss {
     pub discards_expiry: bool,
     /// The queued messages, which KV Connect can neither expose nor deliver.
     pub discards_queue: bool,
+    /// The removals of keys during the last comparison. KV Connect does not tell an expiry from a writer's deletion.
+    pub accepts_removed_keys: bool,
 }
 
 /// The result of an import.
@@ -116,7 +119,7 @@ impl ImportSource {
         accepted_loss: AcceptedLoss,
         retry_timeout: Duration,
     ) -> Result<Self> {
-        let AcceptedLoss { discards_expiry, discards_queue } = accepted_loss;
+        let AcceptedLoss { discards_expiry, discards_queue, accepts_removed_keys } = accepted_loss;
         if text.starts_with("http://") || text.starts_with("https://") {
             ensure!(
                 discards_expiry && discards_queue,
@@ -126,7 +129,7 @@ impl ImportSource {
             );
             let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
             let reader = Reader::Remote(RemoteSource::new(text, token, allow_plaintext, retry_timeout)?);
-            return Ok(Self { reader, source_id: xxh3_64(text.as_bytes()) });
+            return Ok(Self { reader, source_id: xxh3_64(text.as_bytes()), accepts_removed_keys });
         }
         let path = std::fs::canonicalize(text).with_context(|| format!("cannot open {text}"))?;
         let source =
@@ -137,7 +140,11 @@ impl ImportSource {
             "{text} has {message_count} queued messages, expected 0, because they cannot be imported; let \
              listenQueue handle them first, or pass --discard-queue"
         );
-        Ok(Self { reader: Reader::Sqlite(source), source_id: xxh3_64(path.as_os_str().as_encoded_bytes()) })
+        Ok(Self {
+            reader: Reader::Sqlite(source),
+            source_id: xxh3_64(path.as_os_str().as_encoded_bytes()),
+            accepts_removed_keys: false,
+        })
     }
 
     /// Returns a first part of `remainder`, and removes it. The parts cover the whole range.
@@ -200,10 +207,11 @@ pub async fn import_database(
     let mut had_only_removals = false;
     for number in 1..=MAX_COMPARISON_COUNT {
         let written_key_count = import.written_key_count;
-        let Comparison { equal_count, removed_count, .. } =
-            import.compare_keys(had_only_removals && number == MAX_COMPARISON_COUNT).await?;
+        let keeps_removed_keys =
+            import.source.accepts_removed_keys && had_only_removals && number == MAX_COMPARISON_COUNT;
+        let Comparison { equal_count, removed_count, .. } = import.compare_keys(keeps_removed_keys).await?;
         if import.written_key_count == written_key_count {
-            import.load.finish_load().await?;
+            import.load.finish_load(0).await?;
             return Ok(ImportSummary {
                 verified_key_count: equal_count,
                 written_key_count,
@@ -212,8 +220,14 @@ pub async fn import_database(
         }
         had_only_removals = import.written_key_count == written_key_count + removed_count;
     }
+    let removal_advice = match had_only_removals {
+        true => {
+            ". The last found only removed keys: if all writers are stopped and those keys expired, pass --accept-removed-keys"
+        }
+        false => "",
+    };
     bail!(
-        "the source changed during each of {MAX_COMPARISON_COUNT} comparisons; stop its writers and run again"
+        "the source changed during each of {MAX_COMPARISON_COUNT} comparisons; stop its writers and run again{removal_advice}"
     )
 }
 

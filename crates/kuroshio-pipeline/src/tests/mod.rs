@@ -11,6 +11,7 @@ mod full_disk;
 mod generator;
 pub(crate) mod host;
 mod imports;
+mod load_ends;
 mod loads;
 mod model;
 mod oracle;

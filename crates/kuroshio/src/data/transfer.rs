@@ -32,6 +32,10 @@ pub struct ImportArguments {
     /// Accept that queued messages are lost. A KV Connect URL requires it, because it does not expose the queue.
     #[arg(long)]
     discard_queue: bool,
+    /// Accept that the copy keeps the keys that a KV Connect URL removes during the last comparison. Pass it only if all
+    /// writers are stopped, so that those keys expired: otherwise the copy can hold a part of a transaction.
+    #[arg(long)]
+    accept_removed_keys: bool,
     #[command(flatten)]
     placement: PlacementArguments,
     #[command(flatten)]
@@ -86,9 +90,21 @@ fn parse_time_ms(text: &str) -> Result<u64> {
 }
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
-    let ImportArguments { name, from, source_token, discard_expiry, discard_queue, placement, common } =
-        arguments;
-    let accepted_loss = AcceptedLoss { discards_expiry: discard_expiry, discards_queue: discard_queue };
+    let ImportArguments {
+        name,
+        from,
+        source_token,
+        discard_expiry,
+        discard_queue,
+        accept_removed_keys,
+        placement,
+        common,
+    } = arguments;
+    let accepted_loss = AcceptedLoss {
+        discards_expiry: discard_expiry,
+        discards_queue: discard_queue,
+        accepts_removed_keys: accept_removed_keys,
+    };
     let source = ImportSource::open(
         &from,
         source_token,

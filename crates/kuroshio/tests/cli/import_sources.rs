@@ -1,5 +1,6 @@
 //! Imports from a mock of KV Connect, whose replies are stale or delayed.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -11,7 +12,8 @@ use kuroshio_client::{Value, key};
 use kuroshio_verify::copy_directory;
 use prost::Message;
 use serde_json::json;
-use tokio::process::Child;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{Child, Command};
 use tokio::sync::watch;
 
 use crate::common::{TestCluster, assert_failure, wait_until};
@@ -95,15 +97,13 @@ impl MockSource {
         Ok(SnapshotReadOutput { ranges, read_is_strongly_consistent, ..Default::default() }.encode_to_vec())
     }
 
-    fn start_import(&self, cluster: &TestCluster) -> Child {
-        self.start_import_with_timeout(cluster, 1800)
+    fn build_import(&self, cluster: &TestCluster) -> Command {
+        let flags = "--source-token test --discard-expiry --discard-queue";
+        build_command(cluster, &format!("import game --home-region {REGION} --from {} {flags}", self.url))
     }
 
-    fn start_import_with_timeout(&self, cluster: &TestCluster, timeout_s: u32) -> Child {
-        let flags = format!("--source-token test --discard-expiry --discard-queue --timeout-s {timeout_s}");
-        build_command(cluster, &format!("import game --home-region {REGION} --from {} {flags}", self.url))
-            .spawn()
-            .unwrap()
+    fn start_import(&self, cluster: &TestCluster) -> Child {
+        self.build_import(cluster).spawn().unwrap()
     }
 
     async fn wait_for_read(&self, read_number: usize) {
@@ -176,17 +176,96 @@ async fn load_finishes_after_a_move_and_fails_after_a_recreation() {
 }
 
 #[tokio::test]
-async fn import_warns_of_keys_that_keep_expiring_and_refuses_a_writer() {
+async fn import_accepts_removed_keys_only_with_its_flag_and_refuses_a_writer() {
     let (cluster, source) = (start_cluster().await, MockSource::start_server(0).await);
     source.expiring_key_count.store(20, Ordering::SeqCst);
     source.gold_increment.store(1, Ordering::SeqCst);
-    assert_failure(&wait_for_output(source.start_import(&cluster)).await, "stop its writers");
+    let import_with_flag =
+        || wait_for_output(source.build_import(&cluster).arg("--accept-removed-keys").spawn().unwrap());
+    assert_failure(&import_with_flag().await, "stop its writers");
 
     source.gold_increment.store(0, Ordering::SeqCst);
-    let output = wait_for_output(source.start_import(&cluster)).await;
+    assert_failure(&wait_for_output(source.start_import(&cluster)).await, "pass --accept-removed-keys");
+    assert_eq!(run_json_command(&cluster, "db show game").await["state"], "incomplete");
+    let output = import_with_flag().await;
     assert!(expect_exit_code(&output, 0).contains("unverified_key_count"));
     assert!(String::from_utf8_lossy(&output.stderr).contains("still has the last 1 of them"));
     assert_eq!(read_gold(&cluster).await, Value::Int(source.gold.load(Ordering::SeqCst) as i64));
+}
+
+/// Restarts the only node without its watermarks, after replacing the directory `to` by a copy of `from`.
+async fn restart_with_copy(cluster: &mut TestCluster, from: &Path, to: &Path) {
+    let node = cluster.file.nodes[0].name.clone();
+    cluster.kill_node(&node).await;
+    copy_directory(from, to).unwrap();
+    std::fs::remove_dir_all(cluster.get_log_path(&node).with_file_name("watermarks")).unwrap();
+    cluster.restart_node(&node);
+    cluster.wait_until_ready().await;
+}
+
+/// Forwards connections to the only node, and returns its URL. The first request that ends a load sets `is_holding`, and
+/// each such request waits until that is reset.
+async fn start_load_end_proxy(cluster: &TestCluster, is_holding: watch::Sender<Option<bool>>) -> String {
+    /// The protobuf field `max_size_bytes` with its default of 16 GiB.
+    const DEFAULT_SIZE_FIELD: [u8; 6] = [0x08, 0x80, 0x80, 0x80, 0x80, 0x40];
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let address = cluster.file.nodes[0].url.trim_start_matches("http://").to_owned();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let Ok(node) = tokio::net::TcpStream::connect(&address).await else { continue };
+            let ((mut client_reader, mut client_writer), (mut node_reader, mut node_writer)) =
+                (client.into_split(), node.into_split());
+            tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
+            let (is_holding, mut buffer) = (is_holding.clone(), vec![0; 1 << 16]);
+            tokio::spawn(async move {
+                while let Ok(length @ 1..) = client_reader.read(&mut buffer).await {
+                    if buffer[..length].windows(6).any(|bytes| bytes == DEFAULT_SIZE_FIELD) {
+                        is_holding.send_modify(|state| _ = state.get_or_insert(true));
+                        _ = is_holding.subscribe().wait_for(|state| *state == Some(false)).await;
+                    }
+                    _ = node_writer.write_all(&buffer[..length]).await;
+                }
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn load_stays_incomplete_if_commits_are_lost_after_its_last_bundle() {
+    // The image precedes the creation, precedes the copy, or has every bundle.
+    for image_read_number in [Some(1), Some(3), None] {
+        let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+        let (source, is_holding) = (MockSource::start_server(0).await, watch::Sender::new(None));
+        let data_directory = cluster.get_data_directory(&cluster.file.nodes[0].name).to_owned();
+        let image_directory = cluster.directory.path().join("image");
+        let url = start_load_end_proxy(&cluster, is_holding.clone()).await;
+        source.held_reads.send_replace(image_read_number.into_iter().collect());
+        let mut command = source.build_import(&cluster);
+        command.env_clear().args([format!("--url={url}"), format!("--token={}", cluster.file.admin_token)]);
+        let import = command.spawn().unwrap();
+        let wait_for_end =
+            || wait_until("the end of the load has arrived", async || is_holding.borrow().is_some());
+        match image_read_number {
+            Some(read_number) => source.wait_for_read(read_number).await,
+            None => wait_for_end().await,
+        }
+        restart_with_copy(&mut cluster, &data_directory, &image_directory).await;
+        source.held_reads.send_replace(Vec::new());
+        wait_for_end().await;
+        restart_with_copy(&mut cluster, &image_directory, &data_directory).await;
+        is_holding.send_replace(Some(false));
+
+        let mut output = wait_for_output(import).await;
+        if image_read_number.is_some() {
+            expect_exit_code(&output, 1);
+            // An import refuses a database that is open.
+            output = wait_for_output(source.start_import(&cluster)).await;
+        }
+        expect_exit_code(&output, 0);
+        assert_eq!(read_gold(&cluster).await, Value::Int(100));
+    }
 }
 
 #[tokio::test]
@@ -202,11 +281,7 @@ async fn load_fails_if_the_shard_has_lost_its_commits() {
         [(3, &data_directory, &image_directory), (6, &image_directory, &data_directory)]
     {
         source.wait_for_read(read_number).await;
-        cluster.kill_node(&node).await;
-        copy_directory(from, to).unwrap();
-        std::fs::remove_dir_all(cluster.get_log_path(&node).with_file_name("watermarks")).unwrap();
-        cluster.restart_node(&node);
-        cluster.wait_until_ready().await;
+        restart_with_copy(&mut cluster, from, to).await;
         source.held_reads.send_modify(|numbers| numbers.retain(|&number| number != read_number));
     }
     assert_failure(&wait_for_output(import).await, "has lost commits");
@@ -221,7 +296,7 @@ async fn import_retries_an_unavailable_source_until_its_timeout() {
     let run_import = async |timeout_s, failure_count| {
         let source = MockSource::start_server(0).await;
         source.held_reads.send_replace(vec![1]);
-        let import = source.start_import_with_timeout(&cluster, timeout_s);
+        let import = source.build_import(&cluster).arg(format!("--timeout-s={timeout_s}")).spawn().unwrap();
         source.wait_for_read(1).await;
         source.failure_count.store(failure_count, Ordering::SeqCst);
         source.held_reads.send_replace(Vec::new());
