@@ -9,7 +9,7 @@ the entry and two appends. Page faults took most of the time of those copies, an
 **Fix.** The overlay shares long keys, the evaluation hashes them less often, and a job encodes the entry. A turn sends it to one follower, together with a heartbeat.
 With a third of a core per node, the longest pause of the loop fell from 0.30 to 0.84 s to 0.18 to 0.55 s, in 8 deletions each with a debug build.
 
-**Still open.** The evaluation, and the copy for each follower, are still one turn of about 50 ms of CPU time each. A leader that got an eighth of a core
+**Open.** The evaluation, and the copy for each follower, are still one turn of about 50 ms of CPU time each. A leader that got an eighth of a core
 lost its term in 4 of 6 deletions, and with a quarter in 1 of 18.
 
 **Tried.** [Halving the entry](bug-range-deletes-exceed-memory.md) was not enough: 5 of 6 runs still had one election.
