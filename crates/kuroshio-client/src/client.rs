@@ -132,18 +132,24 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         let shared = &self.0.shared;
         let now_ms = shared.read_clock_ms();
-        let was_idle = shared.dispatcher.lock().start_call(
+        let start_result = shared.dispatcher.lock().start_call(
             now_ms,
             tag,
             ThrottleKey { database: database.clone(), class },
             request.into(),
             CallOptions { wait_ms, is_bulk, has_deadline, has_string_id },
             sender,
-        )?;
-        if was_idle {
+        );
+        if start_result == Ok(true) {
             shared.timer_signal.notify_one();
         }
-        Ok(async {
+        let refusal = start_result.err().map(Box::new);
+        Ok(async move {
+            if let Some(refusal) = refusal {
+                // A caller that retries at once would otherwise keep the pending calls of its thread from completing.
+                tokio::task::yield_now().await;
+                return Err((*refusal).into());
+            }
             receiver.await.expect("the dispatcher answers each call, and outlives it")?.parse_result()
         })
     }

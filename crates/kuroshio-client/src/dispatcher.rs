@@ -635,6 +635,7 @@ impl Dispatcher {
         // In any other state, a later attempt is already under way.
         let is_latest_attempt = call.state == CallState::Sent(index);
         call.ineffective_attempt_count += u32::from(refusal.reason.excludes_effect());
+        let is_overloaded = refusal.reason == UnknownReason::Overloaded;
         call.last_refusal = Some(Box::new(refusal));
         let must_wait = is_latest_attempt && credit_count == Some(0);
         if must_wait {
@@ -651,7 +652,11 @@ impl Dispatcher {
             if must_wait {
                 throttle.add_refused_call(tag, start_ms);
             }
-            throttle.record_reply(now_ms, index, credit_count, false);
+            if is_overloaded {
+                throttle.record_reply(now_ms, index, credit_count, false);
+            } else {
+                throttle.record_failure(now_ms, index, credit_count);
+            }
             self.serve_throttle(now_ms, throttle_index);
         }
     }
@@ -1026,6 +1031,23 @@ mod tests {
         dispatcher.handle_timers(1000);
         assert_eq!(take_sent_tags(&mut dispatcher, 1000), [3, 2, 1]);
         assert!(dispatcher.throttles.is_empty());
+    }
+
+    #[test]
+    fn errors_of_a_stall_end_no_call() {
+        for (reason, has_new_calls) in [(UnknownReason::Timeout, false), (UnknownReason::Unavailable, true)] {
+            let (mut dispatcher, mut receivers) = build_refused_dispatcher(Some(0));
+            for now_ms in (10..3000).step_by(10) {
+                receivers.extend(has_new_calls.then(|| start_commit(&mut dispatcher, now_ms, now_ms)));
+                dispatcher.handle_timers(now_ms);
+                for tag in take_sent_tags(&mut dispatcher, now_ms) {
+                    let reply = StreamReply::new(tag, Err(Unknown::new(reason, "no reply").into()));
+                    send_reply(&mut dispatcher, now_ms, reply, Some(0));
+                }
+            }
+            assert_eq!(dispatcher.calls.len(), receivers.len(), "reason is {reason:?}");
+            assert_eq!(dispatcher.metrics.refusal_count, 301, "expected probes and one retry");
+        }
     }
 
     #[test]

@@ -20,8 +20,8 @@ const UNLIMITED_CREDIT_COUNT: u32 = 8;
 const PROBE_INTERVAL_MS: u64 = 10;
 /// The time without a reply that names credits after which the throttle ends.
 const EXPIRY_MS: u64 = 1000;
-/// The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall of any length counts once.
-/// The refusals that a stall causes name no credits, and do not reach the throttle.
+/// The interval at which the growth of the backlog is tested. Only an answer or a refusal as `Overloaded` ends one, so a stall
+/// of any length counts once.
 const GROWTH_INTERVAL_MS: u64 = 100;
 /// The backlog has grown if it exceeds its maximum by more than one call for this many answers.
 const ANSWERS_PER_EXCESS_CALL: i64 = 32;
@@ -90,14 +90,7 @@ impl Throttle {
         self.waiting_calls.remove(&tag);
     }
 
-    /// Records an answer or a refusal from the gateway with `gateway_index`.
-    pub(crate) fn record_reply(
-        &mut self,
-        now_ms: u64,
-        gateway_index: usize,
-        credit_count: Option<u32>,
-        is_answer: bool,
-    ) {
+    fn record_credits(&mut self, now_ms: u64, gateway_index: usize, credit_count: Option<u32>) {
         if credit_count.is_some() {
             self.last_limit_ms = now_ms;
         }
@@ -106,6 +99,25 @@ impl Throttle {
         if let count @ 1.. = credit_count.unwrap_or(UNLIMITED_CREDIT_COUNT) {
             self.credit_counts.insert(gateway_index, unspent_count.saturating_add(count));
         }
+    }
+
+    /// Records a retryable error other than `Overloaded`. A stall causes those, so they prolong the throttle but not its overload.
+    pub(crate) fn record_failure(&mut self, now_ms: u64, gateway_index: usize, credit_count: Option<u32>) {
+        self.record_credits(now_ms, gateway_index, credit_count);
+        if now_ms >= self.interval_start_ms + EXPIRY_MS {
+            (self.growth_ms, self.refusal_ms, self.is_overloaded) = (0, 0, false);
+        }
+    }
+
+    /// Records an answer or a refusal as `Overloaded` from the gateway with `gateway_index`.
+    pub(crate) fn record_reply(
+        &mut self,
+        now_ms: u64,
+        gateway_index: usize,
+        credit_count: Option<u32>,
+        is_answer: bool,
+    ) {
+        self.record_credits(now_ms, gateway_index, credit_count);
         self.excess_count -= i64::from(is_answer);
         self.interval_answer_count += i64::from(is_answer);
         if now_ms >= self.interval_start_ms + GROWTH_INTERVAL_MS {
@@ -282,6 +294,21 @@ mod tests {
             }
             assert_eq!(model.refused_waits_ms.last(), expected_wait_ms);
         }
+    }
+
+    #[test]
+    fn failures_of_a_stall_end_an_overload() {
+        let mut model = Model::new();
+        model.run_load(2000, 3 * CAPACITY_PER_MS, CAPACITY_PER_MS);
+        let refusal_counts = [(); 2].map(|()| {
+            for _ in 0..EXPIRY_MS {
+                model.run_load(1, 1, 0);
+                model.throttle.record_failure(model.now_ms, 0, Some(0));
+            }
+            model.refused_waits_ms.len()
+        });
+        assert!(refusal_counts[0] > 0);
+        assert_eq!(refusal_counts[1], refusal_counts[0]);
     }
 
     #[test]

@@ -489,6 +489,32 @@ fn refusal_for_a_lack_of_buffers_names_no_credits_during_a_stall() {
 }
 
 #[test]
+fn refusal_of_a_retransmitted_commit_becomes_unavailable() {
+    let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
+    for (operation, send_count, expected_reason) in [
+        (&commit, 1, UnknownReason::Overloaded),
+        (&commit, 2, UnknownReason::Unavailable),
+        (&Operation::Read(ReadRequest::default()), 2, UnknownReason::Overloaded),
+    ] {
+        let mut model = Model::new(1, 10);
+        (0..100).for_each(|_| model.advance_server());
+        model.service_per_ms = 0;
+        model.submit_operation(HEAVY_DATABASE, operation);
+        while model.queue.len() < send_count {
+            model.advance_server();
+        }
+        let refusal = Unknown::new(UnknownReason::Overloaded, "from the test");
+        let reply = ShardReply::from_result(&Err(refusal.into()));
+        model.router.handle_local_reply(model.get_now(), model.queue[0].token, reply);
+        let [RouterOutput::Result(_, result, _)] = &model.router.take_outputs()[..] else {
+            panic!("expected one result")
+        };
+        let Err(RequestError::Unknown(cause)) = decode_result(result) else { panic!("expected Unknown") };
+        assert_eq!(cause.reason, expected_reason, "send_count is {send_count}");
+    }
+}
+
+#[test]
 fn stall_ends_an_overload() {
     let mut model = Model::new(1, 10);
     let overload_ms = model.run_load(2000, 2 * CAPACITY_PER_MS);
@@ -497,6 +523,22 @@ fn stall_ends_an_overload() {
     let stall_ms = model.run_load(2000, 5);
     assert!(model.count_refusals(&overload_ms) > 0);
     assert_eq!(model.count_refusals(&stall_ms), 0);
+}
+
+#[test]
+fn stall_ends_an_overload_that_follows_an_earlier_stall() {
+    let mut model = Model::new(1, 10);
+    for stall_index in 0..3 {
+        model.service_per_ms = 10 * CAPACITY_PER_MS;
+        model.run_load(500, 1);
+        model.service_per_ms = CAPACITY_PER_MS;
+        let overload_ms = model.run_load(2000, 3 * CAPACITY_PER_MS);
+        model.service_per_ms = 0;
+        model.run_load(400, 1);
+        let stall_ms = model.run_load(4000, 1);
+        assert!(model.count_refusals(&overload_ms) > 0, "stall_index is {stall_index}");
+        assert_eq!(model.count_refusals(&stall_ms), 0, "stall_index is {stall_index}");
+    }
 }
 
 /// Returns the refusals of `caller_count` callers that start evenly within `start_ms`.

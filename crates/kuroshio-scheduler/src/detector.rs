@@ -17,6 +17,8 @@ const MAX_ONSET_DELAY_US: u64 = 500_000;
 pub const MIN_ONSET_DELAY_US: u64 = 250_000;
 /// The time without a result, beyond twice the recent intervals between results, that is a stall.
 const STALL_MARGIN_US: u64 = 300_000;
+/// A stall that begins within this time after the previous one shows a slow server, whose results come in batches.
+const MAX_BATCH_DURATION_US: u64 = 500_000;
 
 /// A period in which requests are served late.
 #[derive(Default)]
@@ -140,8 +142,12 @@ impl GrowthTracker {
 #[derive(Default)]
 pub struct StallDetector {
     wait_start_us: u64,
-    /// The longest recent wait for a result. It decays by a quarter of the elapsed time.
+    /// The longest recent wait for a result that was no stall. It decays by a quarter of the elapsed time.
     peak_wait_us: u64,
+    /// The end of the latest stall, plus [`MAX_BATCH_DURATION_US`].
+    batch_end_us: u64,
+    /// Like `peak_wait_us`, for the stalls of a slow server. It applies to a wait that begins before `batch_end_us`.
+    batch_interval_us: u64,
 }
 
 impl StallDetector {
@@ -152,12 +158,27 @@ impl StallDetector {
 
     /// Records that the server has returned a result.
     pub fn record_progress(&mut self, now_us: u64) {
-        let wait_us = now_us.saturating_sub(std::mem::replace(&mut self.wait_start_us, now_us));
-        self.peak_wait_us = wait_us.max(self.peak_wait_us.saturating_sub(wait_us / 4));
+        let wait_us = now_us.saturating_sub(self.wait_start_us);
+        let update_peak = |peak_us: u64| wait_us.max(peak_us.saturating_sub(wait_us / 4));
+        if self.is_overdue(now_us, self.peak_wait_us) {
+            self.batch_interval_us = self.get_batch_interval_us().map_or(0, update_peak);
+            self.batch_end_us = now_us + MAX_BATCH_DURATION_US;
+        } else {
+            self.peak_wait_us = update_peak(self.peak_wait_us);
+        }
+        self.wait_start_us = now_us;
+    }
+
+    fn get_batch_interval_us(&self) -> Option<u64> {
+        (self.wait_start_us < self.batch_end_us).then_some(self.batch_interval_us)
+    }
+
+    fn is_overdue(&self, now_us: u64, expected_wait_us: u64) -> bool {
+        now_us > self.wait_start_us + 2 * expected_wait_us + STALL_MARGIN_US
     }
 
     /// Returns whether a result is overdue, provided that the server has a request.
     pub fn is_stalled(&self, now_us: u64) -> bool {
-        now_us > self.wait_start_us + 2 * self.peak_wait_us + STALL_MARGIN_US
+        self.is_overdue(now_us, self.peak_wait_us.max(self.get_batch_interval_us().unwrap_or(0)))
     }
 }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use kuroshio_scheduler::{
-    FairQueue, RequestWindow, ResultKind, TARGET_DELAY_US, Terms, TurnBudget, Verdict, WindowPolicy,
+    FairQueue, RequestWindow, ResultKind, StallDetector, TARGET_DELAY_US, Terms, TurnBudget, Verdict,
+    WindowPolicy,
 };
 
 const HEAVY: u32 = 0;
@@ -229,4 +230,17 @@ fn turn_budget_follows_the_speed_of_the_core() {
         cost_us
     });
     assert_eq!(costs_us, [32, 64, 128, 256, 512, 1000, 1000, 1000, 100, 100, 32, 64]);
+}
+
+#[test]
+fn long_waits_are_no_stalls_only_while_they_are_consecutive() {
+    let mut detector = StallDetector::default();
+    let stall_flags = [2_000_000, 4_000_000, 6_000_000].map(|now_us| {
+        detector.record_progress(now_us);
+        detector.record_progress(now_us + 1000);
+        detector.is_stalled(now_us + 2_000_000)
+    });
+    assert_eq!(stall_flags, [true, false, false]);
+    (6_010_000..=6_600_000).step_by(10_000).for_each(|now_us| detector.record_progress(now_us));
+    assert!(detector.is_stalled(7_000_000));
 }

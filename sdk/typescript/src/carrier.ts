@@ -8,6 +8,7 @@ import type { Exchange, HttpRequest, HttpResponse, StartExchange } from "./http.
 import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
 import { HAS_SHARED_IO } from "./runtime.js";
+import type { ReplyKind } from "./throttle.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
 const SILENCE_TICK_COUNT = 3;
@@ -23,7 +24,7 @@ export interface CarrierContext {
   readonly attemptTimeoutMs: number;
   readonly silenceTimeoutMs: number;
   /** Handles the credits in the reply of `gateway` to `call`. */
-  recordReply(call: Call, gateway: Gateway, creditCount: number | undefined, isAnswer: boolean): void;
+  recordReply(call: Call, gateway: Gateway, creditCount: number | undefined, kind: ReplyKind): void;
   /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got a batch with `calls`. */
   handleSilence(gateway: Gateway, calls: Call[]): void;
 }
@@ -233,7 +234,10 @@ export class HttpCarrier implements Carrier {
       if (feedDatabase) this.#context.pool.recordFeedGateway(feedDatabase, this.gateway);
     }
     call.handleResult(this, result, isFromNode, creditCount);
-    const isRefusal = result instanceof RequestError && result.retryable;
-    if (!isRefusal || creditCount !== undefined) this.#context.recordReply(call, this.gateway, creditCount, !isRefusal);
+    let kind: ReplyKind = "answer";
+    if (result instanceof RequestError && result.retryable)
+      kind = result.reason === "overloaded" ? "refusal" : "failure";
+    if (kind === "answer" || creditCount !== undefined)
+      this.#context.recordReply(call, this.gateway, creditCount, kind);
   }
 }

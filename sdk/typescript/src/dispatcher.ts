@@ -44,9 +44,9 @@ export class Dispatcher implements CallContext {
       startExchange,
       attemptTimeoutMs: config.attemptTimeoutMs,
       silenceTimeoutMs: Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS),
-      recordReply: (call, gateway, creditCount, isAnswer) => {
+      recordReply: (call, gateway, creditCount, kind) => {
         const throttle = creditCount === 0 ? this.#startThrottle(call) : this.#findThrottle(call);
-        throttle?.recordReply(gateway, creditCount, isAnswer);
+        throttle?.recordReply(gateway, creditCount, kind);
       },
       handleSilence: (gateway, calls) => this.#handleSilence(gateway, calls),
     });
@@ -64,7 +64,9 @@ export class Dispatcher implements CallContext {
       const { maxPendingCallCount } = this.config;
       if (this.#calls.size >= maxPendingCallCount) {
         const message = `the client has reached maxPendingCallCount ${maxPendingCallCount}`;
-        throw new RequestError("overloaded", message, { retryable: true });
+        // Without the timer, a caller that retries at once would keep the pending calls from completing.
+        setTimeout(reject, 0, new RequestError("overloaded", message, { retryable: true }));
+        return;
       }
       const call = new Call(this, request, decodeReply, options, resolve, reject);
       this.#callCount++;

@@ -17,7 +17,7 @@ const UNLIMITED_CREDIT_COUNT = 8;
 const PROBE_INTERVAL_MS = 10;
 /** The probes without a reply that names credits after which the throttle ends, and releases all calls. */
 const MAX_PROBE_COUNT = 100;
-/** The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall counts once. */
+/** The interval at which the growth of the backlog is tested. Only an answer or a refusal ends one. */
 const GROWTH_INTERVAL_MS = 100;
 /** The backlog has grown if it exceeds its maximum by more than one call for this many answers. */
 const ANSWERS_PER_EXCESS_CALL = 32;
@@ -27,6 +27,9 @@ const STEEP_GROWTH_RATIO = 0.8;
 const PEAK_RETENTION_RATIO = 0.9;
 /** The longest wait for a credit during an overload. */
 const MAX_OVERLOAD_WAIT_MS = 40;
+
+/** A refusal has the reason `overloaded`. A failure is any other retryable error, which a stall can cause. */
+export type ReplyKind = "answer" | "refusal" | "failure";
 
 export class Throttle {
   /** Oldest first, from `#headIndex` on. Calls that have finished are skipped. */
@@ -43,7 +46,7 @@ export class Throttle {
   #peakAnswerCount = 0;
   /** The duration of the intervals with growth, minus that of the others. It is at most `overloadTimeoutMs`. */
   #growthMs = 0;
-  /** The duration of the consecutive intervals without an answer. Refusals due to a stall do not reach the throttle. */
+  /** The duration of the consecutive intervals without an answer. */
   #refusalMs = 0;
   /** Whether the previous interval had steep growth. */
   #wasGrowthSteep = false;
@@ -70,20 +73,26 @@ export class Throttle {
     this.#calls.push(call);
     if (refusal) return;
     this.#excessCount++;
-    this.#serveCalls();
+    // No call fails here. Its caller could add the next one in a microtask, and so block the event loop.
+    this.#spendCredits();
   }
 
-  /** Records an answer or a refusal from `gateway`, and spends its credits. */
-  recordReply(gateway: Gateway, creditCount: number | undefined, isAnswer: boolean): void {
+  /** Records a reply from `gateway`, and spends its credits. */
+  recordReply(gateway: Gateway, creditCount: number | undefined, kind: ReplyKind): void {
     if (creditCount !== undefined) this.#probeCount = 0;
     const unspentCount = this.#creditCounts.get(gateway) ?? 0;
     // A gateway that withholds a credit has enough requests, so its earlier credits are obsolete.
     if (creditCount === 0) this.#creditCounts.delete(gateway);
     else this.#creditCounts.set(gateway, unspentCount + (creditCount ?? UNLIMITED_CREDIT_COUNT));
-    this.#excessCount -= Number(isAnswer);
-    this.#intervalAnswerCount += Number(isAnswer);
+    this.#excessCount -= Number(kind === "answer");
+    this.#intervalAnswerCount += Number(kind === "answer");
     const nowMs = performance.now();
-    if (nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
+    if (kind !== "failure") {
+      if (nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
+    } else if (nowMs >= this.#intervalStartMs + MAX_PROBE_COUNT * PROBE_INTERVAL_MS) {
+      // Failures prolong the throttle, but not its overload.
+      [this.#growthMs, this.#refusalMs, this.#isOverloaded] = [0, 0, false];
+    }
     this.#serveCalls(nowMs);
   }
 
@@ -130,6 +139,10 @@ export class Throttle {
     for (let call; this.#isOverloaded && (call = this.#findOldestCall()); call.failWithRefusal()) {
       if (nowMs <= call.throttleStartMs! + MAX_OVERLOAD_WAIT_MS) break;
     }
+    this.#spendCredits();
+  }
+
+  #spendCredits(): void {
     while (this.#creditCounts.size > 0 && this.#findOldestCall()) {
       // The credits of one gateway are spent before those of the next, which keeps batches large.
       const [gateway, creditCount] = this.#creditCounts.entries().next().value!;

@@ -208,6 +208,52 @@ for (const [senderName, sender] of [
     assert.deepEqual(statuses, new Set(["committed", "overloaded"]));
   });
 
+  test(`${senderName}: the timeouts of a stall end no call`, async (context) => {
+    // This many probes take more than twice the overload timeout.
+    const TIMEOUT_COUNT = 150;
+    const handleRequest = (request: ReceivedRequest, requestIndex: number) => {
+      if (requestIndex >= TIMEOUT_COUNT) return answerRequest(request);
+      const replies = request.lines.map((_, index) =>
+        formatReply(index, { ...REFUSAL, reason: "timeout" }, { status_code: 504, credit_count: 0 }),
+      );
+      request.response.writeHead(200, LINES_HEADERS).end(replies.join(""));
+    };
+    const { requests, expectCommits } = await startGateways(context, 1, handleRequest, { totalTimeoutMs: 600_000 });
+    await expectCommits(200);
+    const retryCount = requests.slice(1, TIMEOUT_COUNT).flatMap(({ lines }) => lines).length;
+    assert.ok(retryCount < 200, `retryCount is ${retryCount}, expected only probes`);
+  });
+
+  test(`${senderName}: callers that retry at once do not block the event loop`, async (context) => {
+    const CALLER_COUNT = 20;
+    for (const config of [{}, { maxPendingCallCount: 3 }]) {
+      const handleRequest = (request: ReceivedRequest, index: number) => index > 0 && refuseBatch(request);
+      const { requests, client, database } = await startGateways(context, 1, handleRequest, {
+        overloadTimeoutMs: 100,
+        ...config,
+      });
+      // The throttle of a client without pending calls would end.
+      const otherCommit = client.getDatabase("other").commit(new BundleBuilder(), "1");
+      await waitUntil("the other commit has arrived", () => requests.length > 0);
+      let [totalCount, turnCount, maxTurnCount] = [0, 0, 0];
+      const runCaller = async () => {
+        while (totalCount < 4 * CALLER_COUNT) {
+          await database.commit(new BundleBuilder());
+          totalCount++;
+          maxTurnCount = Math.max(maxTurnCount, ++turnCount);
+          // It runs once the microtask queue is empty.
+          process.nextTick(() => (turnCount = 0));
+          // One pass over the callers exceeds the longest wait for a credit.
+          Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5);
+        }
+      };
+      await Promise.all(createRange(CALLER_COUNT).map(runCaller));
+      answerRequest(requests[0]!);
+      requireCommitted(await otherCommit);
+      assert.ok(maxTurnCount <= 2 * CALLER_COUNT, `maxTurnCount is ${maxTurnCount} with ${JSON.stringify(config)}`);
+    }
+  });
+
   test(`${senderName}: credits release waiting calls to the gateway that granted them`, async (context) => {
     const handleRequest = (request: ReceivedRequest, index: number) => {
       if (index === 0) return refuseBatch(request);

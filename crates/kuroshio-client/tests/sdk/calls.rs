@@ -331,6 +331,20 @@ async fn pending_calls_are_bounded() {
 }
 
 #[tokio::test]
+async fn caller_that_retries_at_the_call_limit_does_not_block_its_thread() {
+    let cluster = MockCluster::start(1, None);
+    let client = cluster.connect_client(|config| config.max_pending_call_count = 1).await;
+    let _pending_call = spawn_commit(&client);
+    wait_until("the call has started", async || client.get_metrics().call_count == 1).await;
+    let other_task = tokio::spawn(async {});
+    for _ in 0..1000 {
+        let outcome = client.get_database("game").commit(BundleBuilder::new()).await;
+        assert_eq!(get_unknown_reason(outcome), UnknownReason::Overloaded);
+    }
+    assert!(other_task.is_finished());
+}
+
+#[tokio::test]
 async fn feed_resumes_after_a_failover_and_ends_when_trimmed() {
     let mut cluster = MockCluster::start(2, None);
     let client = cluster.connect_client(|_| {}).await;
