@@ -83,8 +83,11 @@ impl Node {
     }
 
     /// Runs a `step` of RocksDB or of the history. Each plans with all the free space, so they run concurrently only if
-    /// that suffices for both.
+    /// that suffices for both. Each may flush the store, and so waits until that fits.
     fn run_reclamation<T>(&self, step: impl FnOnce() -> T) -> T {
+        while !self.budget.has_flush_space() {
+            std::thread::sleep(DISK_POLL_INTERVAL);
+        }
         let disk = *self.disk.lock();
         let _guard = (disk.free_bytes < disk.compaction_bytes).then(|| self.store.reclamation_lock.lock());
         step()
@@ -155,6 +158,7 @@ impl Node {
 
     fn measure_disk(&self) -> anyhow::Result<DiskReport> {
         let compaction_bytes = self.store.estimate_compaction_bytes()?;
+        self.budget.set_flush_bytes(self.store.estimate_flush_bytes()?);
         let (free_bytes, total_bytes) = self.directory.measure_space()?;
         if let Err(error) = self.store.rocksdb.limit_compactions(free_bytes) {
             tracing::warn!(%error, "cannot pause or resume the compactions");

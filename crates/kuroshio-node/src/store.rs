@@ -19,6 +19,8 @@ const HISTORY_DIRECTORY: &str = "history";
 const MAX_TAIL_BYTES: usize = 256 << 20;
 /// The store's memory per running job of each queue.
 const JOB_MEMORY_BYTES: usize = 20 << 20;
+/// The memory that the memtables may have allocated beyond their records.
+const MEMTABLE_OVERHEAD_BYTES: u64 = 8 << 20;
 
 pub(crate) struct NodeStore {
     /// Only for statistics and compaction. Reads and writes go through `segmented`.
@@ -53,6 +55,13 @@ impl NodeStore {
     pub fn estimate_shard_bytes(&self, ShardId(shard): ShardId) -> u64 {
         self.rocksdb.estimate_range_bytes(&shard.to_be_bytes(), &(shard + 1).to_be_bytes())
             + self.segmented.get_statistics().shard_bytes.get(&shard).unwrap_or(&0)
+    }
+
+    /// Estimates the size that a flush would write now. It blocks.
+    pub fn estimate_flush_bytes(&self) -> Result<u64, StorageError> {
+        let memory_bytes =
+            self.rocksdb.get_statistics()?.memtable_bytes + self.segmented.get_unsealed_bytes() as u64;
+        Ok(memory_bytes.saturating_sub(MEMTABLE_OVERHEAD_BYTES))
     }
 
     /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. It blocks.

@@ -56,6 +56,7 @@ pub struct NodeBudget {
     disk_state: AtomicU8,
     available_disk_bytes: AtomicU64,
     free_disk_bytes: AtomicU64,
+    flush_bytes: AtomicU64,
     results: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ExpansionBudget>; 2],
@@ -82,6 +83,7 @@ impl NodeBudget {
             disk_state: AtomicU8::new(DiskState::Available as u8),
             available_disk_bytes: AtomicU64::new(u64::MAX),
             free_disk_bytes: AtomicU64::new(u64::MAX),
+            flush_bytes: AtomicU64::new(0),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
             expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
@@ -151,6 +153,16 @@ impl NodeBudget {
     /// Sets the result of [`Self::get_free_disk_bytes`].
     pub fn set_free_disk_bytes(&self, free_bytes: u64) {
         self.free_disk_bytes.store(free_bytes, Relaxed);
+    }
+
+    /// Takes an estimate of the size that a flush of the store would write.
+    pub fn set_flush_bytes(&self, flush_bytes: u64) {
+        self.flush_bytes.store(flush_bytes, Relaxed);
+    }
+
+    /// Returns whether a flush of the store fits on the disk. One that does not would end the process.
+    pub fn has_flush_space(&self) -> bool {
+        !self.is_disk_full() || self.flush_bytes.load(Relaxed) <= self.get_free_disk_bytes()
     }
 
     /// Returns whether the node's disk is at its free-space reserve.

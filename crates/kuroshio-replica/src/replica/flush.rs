@@ -65,7 +65,7 @@ impl Replica {
         };
         flush.due_us = self.context.clock.age_us + self.context.config.flush_interval_us;
         flush.previous_index = applied_index;
-        if required_index <= flush.durable_index {
+        if required_index <= flush.durable_index || !self.context.budget.has_flush_space() {
             return self.compact_log();
         }
         flush.is_running = true;

@@ -185,3 +185,41 @@ async fn node_starts_on_a_disk_that_an_incomplete_history_segment_has_filled() {
     deployment.start_cluster().await;
     assert_committed(increment_counter(&deployment.create_database("game").await).await);
 }
+
+#[tokio::test]
+async fn flush_waits_while_a_foreign_file_has_taken_its_space() {
+    let file_system = SmallFileSystem::mount_tmpfs();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    file_system.adopt_data_directory(&deployment);
+    // The memtables and the tail of the history then hold all values.
+    let config_path = deployment.get_machine_directory(0).join("node.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    assert!(config.contains("memory_mib = 512"), "{config}");
+    fs::write(config_path, config.replace("memory_mib = 512", "memory_mib = 4096")).unwrap();
+    deployment.start_cluster().await;
+    let archive = deployment.create_database("archive").await;
+    assert_committed(increment_counter(&archive).await);
+    for bundle_index in 0..30 {
+        assert_committed(write_values(&archive, bundle_index).await);
+    }
+
+    let filler_path = file_system.path.join("filler");
+    let filler = File::create(&filler_path).unwrap();
+    // It also takes the space that the log releases.
+    for _ in 0..50 {
+        let statistics = rustix::fs::statvfs(&file_system.path).unwrap();
+        if let size_bytes @ 1.. = (statistics.f_bavail * statistics.f_frsize).saturating_sub(20 << 20) {
+            let flags = rustix::fs::FallocateFlags::empty();
+            // It fails if the node has written more than 20 MiB meanwhile.
+            let _ = rustix::fs::fallocate(&filler, flags, filler.metadata().unwrap().len(), size_bytes);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let log = deployment.read_log(0);
+    assert!(!log.contains("No space left on device"), "{log}");
+    assert_eq!(read_counter(&archive).await, Value::Int(1));
+
+    drop(filler);
+    fs::remove_file(filler_path).unwrap();
+    assert_committed(write_values(&archive, 0).await);
+}
