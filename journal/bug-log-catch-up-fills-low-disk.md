@@ -4,5 +4,5 @@
 - **Cause.** Only snapshots paused at the reserve, and the log did not.
 - **Fix.** A follower below its reserve reports its free space. The leader sends it no backlog above a quarter of that, unless commits need this voter.
   Pausing every catch-up at the reserve would also withhold the deletions that free space.
-- **Cost.** Such a replica lags until it has space, or needs a snapshot.
+- **Cost.** Such a replica lags until it has space, or [gets a snapshot](bug-withheld-log-blocks-deletion.md).
 - **Test.** `follower_at_its_reserve_gets_a_log_that_does_not_fit_only_if_commits_need_it`.

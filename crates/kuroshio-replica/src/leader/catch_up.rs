@@ -20,6 +20,8 @@ use crate::throttle::CATCH_UP_FACTOR;
 
 /// The fraction of `max_log_bytes` from which a learner limits the proposals of a shard that lacks a healthy voter.
 const REPAIR_LAG_DIVISOR: u64 = 8;
+/// The time after which a snapshot replaces a backlog that does not fit on the disk of a follower.
+const MAX_WITHHELD_US: u64 = 10_000_000;
 /// A follower is throttled if the committed entries that it has not been sent fill more than this many chunks.
 pub(super) const THROTTLED_CHUNK_COUNT: u64 = 4;
 
@@ -169,6 +171,13 @@ impl Leader {
         let mut recipients = Vec::new();
         for (&id, peer) in &mut self.peers {
             let snapshot_index = peer.find_snapshot_index(context);
+            // A snapshot first deletes the follower's copy, which may be the only way to free its disk.
+            let is_withheld = snapshot_index.is_none()
+                && peer.is_reachable(time_us, context.detector.timeout_us)
+                && peer.is_log_withheld(context);
+            peer.withheld_since_us = is_withheld.then(|| peer.withheld_since_us.unwrap_or(time_us));
+            let lacks_space =
+                peer.withheld_since_us.is_some_and(|since_us| time_us - since_us >= MAX_WITHHELD_US);
             let progress = context.get_progress_mut(id);
             if let Some(index) = snapshot_index {
                 progress.become_probe();
@@ -176,7 +185,7 @@ impl Leader {
             }
             let is_interrupted = snapshot_index.is_none() && peer.install == InstallState::Interrupted;
             // The snapshot may be empty: a follower with an interrupted install accepts no entry until it has completed one.
-            if (is_interrupted || progress.next_idx <= base_index)
+            if (is_interrupted || lacks_space || progress.next_idx <= base_index)
                 && peer.install != InstallState::Suspended
                 && peer.is_reachable(time_us, context.detector.timeout_us)
             {

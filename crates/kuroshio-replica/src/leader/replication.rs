@@ -47,6 +47,8 @@ pub(super) struct Peer {
     pub is_probe_durable: bool,
     pub disk_state: DiskState,
     pub remaining_disk_bytes: Option<u64>,
+    /// The time since which [`Self::is_log_withheld`] holds, outside a snapshot.
+    pub withheld_since_us: Option<u64>,
     /// Whether the peer became quiescent in `answered_round`.
     pub is_quiescent: bool,
     /// The last round that had begun when the peer reported that it is stopping.
@@ -88,6 +90,7 @@ impl Peer {
             is_probe_durable: false,
             disk_state: DiskState::Available,
             remaining_disk_bytes: None,
+            withheld_since_us: None,
             is_quiescent: false,
             stop_round: None,
             is_unavailable: false,
@@ -128,6 +131,22 @@ impl Peer {
             }
             _ => {}
         }
+    }
+
+    /// Returns the size of the committed entries that the peer has not been sent, if they are sent at the bulk rate.
+    fn find_backlog_bytes(&self, context: &Context) -> Option<u64> {
+        let sent_index = context.get_progress(self.address.id).next_idx - 1;
+        let lag_bytes = context.raft.store().measure_bytes(sent_index, context.raft.raft_log.committed);
+        (lag_bytes > THROTTLED_CHUNK_COUNT * context.config.snapshot_chunk_bytes as u64).then_some(lag_bytes)
+    }
+
+    /// Returns whether the backlog does not fit on the peer's disk. A node exits when that is full, so it risks that only if
+    /// commits need it.
+    pub fn is_log_withheld(&self, context: &Context) -> bool {
+        self.remaining_disk_bytes.is_some_and(|free_bytes| {
+            self.find_backlog_bytes(context)
+                .is_some_and(|lag_bytes| free_bytes < ENTRY_SPACE_FACTOR * lag_bytes)
+        }) && !(context.throttle.is_bypassed && context.membership.has_voter(self.address.id))
     }
 
     /// Returns the fetched entries from `index` on, and drops the earlier ones.
@@ -177,14 +196,8 @@ impl Peer {
                 return self.build_append(context, reader, last_index);
             }
             let chunk_bytes = context.config.snapshot_chunk_bytes as u64;
-            let lag_bytes = log.measure_bytes(previous.index, context.raft.raft_log.committed);
-            let is_throttled = lag_bytes > THROTTLED_CHUNK_COUNT * chunk_bytes;
-            // A node exits when its disk is full, so it risks that only if commits need it.
-            let lacks_space = self
-                .remaining_disk_bytes
-                .is_some_and(|free_bytes| free_bytes < ENTRY_SPACE_FACTOR * lag_bytes)
-                && !(context.throttle.is_bypassed && context.membership.has_voter(self.address.id));
-            if is_throttled && (lacks_space || !context.permits_bulk_message()) {
+            let is_throttled = self.find_backlog_bytes(context).is_some();
+            if is_throttled && (self.is_log_withheld(context) || !context.permits_bulk_message()) {
                 return None;
             }
             let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };

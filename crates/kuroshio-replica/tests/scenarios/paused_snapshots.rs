@@ -91,24 +91,41 @@ fn sources_replace_their_views_while_a_write_of_the_recipient_hangs() {
     cluster.assert_convergence(&[0, 1, 2, LEARNER]);
 }
 
+/// Returns a cluster in which node 2 lacks a log that does not fit on its disk.
+fn start_with_withheld_log() -> Cluster {
+    let mut cluster = Cluster::start(3, |config| config.snapshot_chunk_bytes = 64 << 10);
+    cluster.isolate_node(2);
+    cluster.run_for(3 * SECOND);
+    for id in 1000..1020 {
+        cluster.send_commit_with_value(0, id, Value::Bytes(vec![7; 60_000].into()));
+    }
+    cluster.run_for(SECOND);
+    cluster.nodes[2].budget.set_disk_state(DiskState::AtReserve);
+    cluster.nodes[2].budget.set_free_disk_bytes(2 << 20);
+    cluster.blocked_links.clear();
+    cluster
+}
+
 #[test]
 fn follower_at_its_reserve_gets_a_log_that_does_not_fit_only_if_commits_need_it() {
     let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[2].budget.set_free_disk_bytes(10 << 20);
     for change_cluster in [add_space, |cluster| cluster.isolate_node(1)] {
-        let mut cluster = Cluster::start(3, |config| config.snapshot_chunk_bytes = 64 << 10);
-        cluster.isolate_node(2);
-        cluster.run_for(3 * SECOND);
-        for id in 1000..1020 {
-            cluster.send_commit_with_value(0, id, Value::Bytes(vec![7; 60_000].into()));
-        }
-        cluster.run_for(SECOND);
-        cluster.nodes[2].budget.set_disk_state(DiskState::AtReserve);
-        cluster.nodes[2].budget.set_free_disk_bytes(2 << 20);
-        cluster.blocked_links.clear();
-        cluster.run_for(30 * SECOND);
+        let mut cluster = start_with_withheld_log();
+        cluster.run_for(8 * SECOND);
         assert!(cluster.list_store_items(2).len() < cluster.list_store_items(0).len());
         change_cluster(&mut cluster);
         cluster.run_for(10 * SECOND);
         assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
+        assert_eq!(count_sent_snapshots(&cluster), 0);
     }
+}
+
+#[test]
+fn deletion_reaches_a_follower_whose_log_is_withheld_through_a_snapshot() {
+    let mut cluster = start_with_withheld_log();
+    cluster.run_for(5 * SECOND);
+    cluster.call_leader(&Operation::Delete { revision: 9 }).unwrap();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
+    assert_eq!(count_sent_snapshots(&cluster), 1);
 }
