@@ -5,5 +5,5 @@
 - **Fix.** At the reserve, a maintenance run removes 250 keys. Once half of the fixed reserve is used it removes none, and only trims. A strong read
   that meets an overdue key then advances the commit time with an empty system bundle.
 - **Failed attempt.** Pausing only together with pops. Beside a foreign file they go on with a few MiB free, and a compaction of the tombstones filled the disk.
-- **Cost.** Meanwhile expired keys keep their space, and their feed events are late. The empty bundles still take a little space.
+- **Cost.** Meanwhile expired keys keep their space [until a `delete_range`](bug-expired-keys-cannot-be-deleted.md), and their feed events are late. The empty bundles still [take a little space](bug-reads-fill-exhausted-disk.md).
 - **Tests.** `tests/full_disk.rs` of `kuroshio-pipeline`.

@@ -14,12 +14,12 @@ use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
 use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
-use crate::{DatabaseLoad, DiskState};
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -149,7 +149,7 @@ impl Floors {
 pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     pub time_ms: u64,
-    max_overdue_key_count: usize,
+    pub max_overdue_key_count: usize,
     pub overdue_keys: Vec<Key>,
     /// Whether further keys are overdue.
     pub has_expiry_backlog: bool,
@@ -176,16 +176,6 @@ impl MaintenanceScan {
             overdue_keys: Vec::new(),
             has_expiry_backlog: false,
             plan,
-        }
-    }
-
-    /// Limits the run to what `disk_state` permits. A removal writes a log entry, a feed event and two tombstones, long
-    /// before a compaction returns any space. At the reserve runs are small, because a started one is always completed.
-    pub fn limit_expiry(&mut self, disk_state: DiskState) {
-        match disk_state {
-            DiskState::Available => {}
-            DiskState::AtReserve => self.max_overdue_key_count = EXPIRY_BUNDLE_KEY_COUNT,
-            _ => self.max_overdue_key_count = 0,
         }
     }
 

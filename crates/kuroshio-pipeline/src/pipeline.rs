@@ -409,7 +409,8 @@ impl Pipeline {
 
     fn run_timers(&mut self) {
         if let Some(id) = self.context.disk_throttle.pop_due_database(self.context.now.monotonic_us) {
-            self.wake_database(id);
+            let (database, context) = self.wake_database(id);
+            database.handle_maintenance_timer(context);
         }
         if !self.context.databases_awaiting_memory.is_empty() && !self.context.expansion_budget.is_full() {
             for id in std::mem::take(&mut self.context.databases_awaiting_memory) {

@@ -29,6 +29,9 @@ use crate::{DiskState, PipelineConfig};
 
 /// The rate quota permits a burst of this duration's worth of commits.
 const BURST_NS: u64 = 1_000_000_000;
+/// What a system bundle counts in the disk throttle while requests are refused. It is far more than its size, because strong
+/// reads need these bundles without end: 16 MiB of free space permit 8 per second.
+const EXHAUSTED_BUNDLE_COST_BYTES: u64 = 64 << 10;
 
 /// An element of the sequencer's queue.
 pub(crate) enum Input {
@@ -302,8 +305,20 @@ impl Sequencer {
                     }
                 }
                 Input::Expiry(keys, queries) => {
+                    // Any bundle advances the commit time.
+                    let needs_bundle =
+                        self.header.is_active() && (!keys.is_empty() || batch.bundles.is_empty());
+                    if needs_bundle && context.get_disk_state(database) == DiskState::Exhausted {
+                        if !context.disk_throttle.admit_database(database, context.now.monotonic_us) {
+                            self.queue.push_front((round, Input::Expiry(keys, queries)));
+                            break;
+                        }
+                        context
+                            .disk_throttle
+                            .charge_bytes(EXHAUSTED_BUNDLE_COST_BYTES, context.now.monotonic_us);
+                    }
                     batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));
-                    if self.header.is_active() {
+                    if needs_bundle {
                         let is_full_bundle = keys.len() >= EXPIRY_BUNDLE_KEY_COUNT;
                         cost_bytes += keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>();
                         let versionstamp = self.issue_versionstamp(time_ms, context.term);

@@ -8,12 +8,14 @@
 //! That pass follows at its first missing key.
 
 use bytes::Bytes;
-use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp};
+use kuroshio_proto::limits::MAX_RANGE_KEY_COUNT;
+use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, Versionstamp};
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use super::expansion::MAX_RANGE_WRITE_BYTES;
 use super::fetches::MIN_ROUND_BYTES;
+use crate::DiskState;
 use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
@@ -368,6 +370,11 @@ impl Database {
             return false;
         }
         self.expansion.finish_bundle(output_bytes);
+        if context.disk_state > DiskState::Available
+            && bundle.mutations.iter().any(|mutation| matches!(mutation, Mutation::DeleteRange { .. }))
+        {
+            self.permitted_expiry_count = MAX_RANGE_KEY_COUNT as usize;
+        }
         context.disk_throttle.charge_bytes(expansion_bytes as u64, context.now.monotonic_us);
         true
     }

@@ -97,6 +97,8 @@ pub(crate) struct Database {
     has_expiry_backlog: bool,
     /// The deadlines that were written during the latest maintenance run.
     written_deadline_count: usize,
+    /// The overdue keys that may be removed although expiry is paused. A range deletion skips them, so it grants this count.
+    permitted_expiry_count: usize,
     move_state: Option<Box<MoveState>>,
     /// Whether the database is in `Context::databases_awaiting_apply`.
     awaits_apply: bool,
@@ -141,6 +143,7 @@ impl Database {
             maintenance_floors: None,
             has_expiry_backlog: false,
             written_deadline_count: 0,
+            permitted_expiry_count: 0,
             move_state: None,
             awaits_apply: false,
             in_flight_bytes: 0,
@@ -189,7 +192,11 @@ impl Database {
 
     /// Returns whether expired keys stay in the store, because a disk has no space for their removal.
     fn is_expiry_paused(&self, context: &Context) -> bool {
-        context.get_disk_state(self.id) >= DiskState::WithoutCompactionSpace
+        match context.get_disk_state(self.id) {
+            DiskState::Available | DiskState::AtReserve => false,
+            DiskState::WithoutCompactionSpace | DiskState::Low => self.permitted_expiry_count == 0,
+            DiskState::Exhausted => true,
+        }
     }
 
     fn get_maintenance_time_ms(&self, context: &Context) -> Option<u64> {
@@ -289,6 +296,12 @@ impl Database {
             }
             Task::ScanForMaintenance(scan) => {
                 self.has_expiry_backlog = scan.has_expiry_backlog;
+                self.permitted_expiry_count =
+                    self.permitted_expiry_count.saturating_sub(scan.overdue_keys.len());
+                if context.get_disk_state(self.id) > DiskState::Available {
+                    let key_bytes = scan.overdue_keys.iter().map(|key| key.len() as u64).sum();
+                    context.disk_throttle.charge_bytes(key_bytes, context.now.monotonic_us);
+                }
                 for keys in scan.overdue_keys.chunks(EXPIRY_BUNDLE_KEY_COUNT).map(<[Key]>::to_vec) {
                     self.sequencer.raise_commit_time(scan.time_ms);
                     self.sequencer.push_input(Input::Expiry(keys, Vec::new()), context);
@@ -312,6 +325,15 @@ impl Database {
         if !self.is_maintenance_due(context) {
             return Ok(());
         }
+        let (is_disk_full, is_paused) =
+            (context.get_disk_state(self.id) > DiskState::Available, self.is_expiry_paused(context));
+        if is_disk_full
+            && !is_paused
+            && self.applied.contents.earliest_deadline_ms.is_some()
+            && !context.disk_throttle.admit_database(self.id, context.now.monotonic_us)
+        {
+            return Ok(());
+        }
         let floors = self.evaluated_batches.iter().map(|batch| batch.floors);
         self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_floors));
         let mut scan = MaintenanceScan::new(
@@ -319,7 +341,10 @@ impl Database {
             context.quorum_time.confirmed_ms,
             std::mem::take(&mut self.written_deadline_count),
         );
-        scan.limit_expiry(context.get_disk_state(self.id));
+        if is_disk_full {
+            // A started run is always completed, so it is small.
+            scan.max_overdue_key_count = if is_paused { 0 } else { EXPIRY_BUNDLE_KEY_COUNT };
+        }
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
     }
 

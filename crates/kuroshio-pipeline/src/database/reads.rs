@@ -13,6 +13,7 @@ use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use crate::DiskState;
 use crate::context::Context;
 use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
@@ -193,7 +194,12 @@ impl Database {
             if let QueryKind::Read { start_time_ms, .. } = &mut query.kind {
                 *start_time_ms = Some(0);
             }
-            let keys = if self.is_expiry_paused(context) { Vec::new() } else { output.overdue_keys };
+            // Only maintenance runs limit what their removals write to a full disk.
+            let keys = if context.get_disk_state(self.id) > DiskState::Available {
+                Vec::new()
+            } else {
+                output.overdue_keys
+            };
             self.sequencer.push_overdue_read(keys, query, context);
         }
     }

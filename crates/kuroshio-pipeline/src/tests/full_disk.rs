@@ -93,3 +93,69 @@ fn bundles_that_expand_are_throttled_near_the_disk_reserve_so_that_later_ones_ca
         assert_eq!(host.count_replies(UnknownReason::DiskFull), 17);
     }
 }
+
+#[test]
+fn each_range_deletion_on_a_low_disk_removes_up_to_10_000_expired_keys() {
+    for disk_state in [DiskState::WithoutCompactionSpace, DiskState::Low] {
+        let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+        host.fill_queue(11_000, 10, Some(Expiry::AfterMs(1000)));
+        host.pipeline.set_follower_disk_state(disk_state);
+        host.advance_time(2000);
+        for expected_row_count in [1000, 0] {
+            let range = KeyRange::from_prefix(&key!["queue"]);
+            host.execute_mutations(vec![Mutation::DeleteRange { range }]).unwrap();
+            host.advance_time(1000);
+            host.run_until_idle();
+            assert_eq!(host.replica.list_records(Table::Data).len(), expected_row_count);
+        }
+    }
+}
+
+#[test]
+fn throttled_expiry_resumes_after_a_pause() {
+    let mut host = start_host_with_overdue_keys(DiskState::AtReserve);
+    host.pipeline.set_follower_free_bytes(Some(256 << 10));
+    for (disk_state, expected_row_count) in
+        [(DiskState::AtReserve, 750), (DiskState::Low, 750), (DiskState::AtReserve, 500)]
+    {
+        host.pipeline.set_follower_disk_state(disk_state);
+        host.advance_time(1000);
+        host.run_until_idle();
+        assert_eq!(host.replica.list_records(Table::Data).len(), expected_row_count);
+    }
+}
+
+#[test]
+fn strong_reads_of_expiring_keys_share_few_bundles_on_an_exhausted_disk() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    let mutations = (1..=500u32).map(|index| build_set(key![index], 1, Some(Expiry::AfterMs(index.into()))));
+    host.execute_mutations(mutations.collect()).unwrap();
+    host.replies.clear();
+    host.pipeline.set_follower_disk_state(DiskState::Exhausted);
+    host.pipeline.set_follower_free_bytes(Some(16 << 20));
+    let initial_record_count = host.replica.list_records(Table::History).len();
+    for index in 1..=500u32 {
+        host.advance_time(1);
+        let read = ReadRequest { keys: vec![key![index]], ..ReadRequest::default() };
+        host.send_request(DATABASE, Operation::Read(read));
+        host.run_until_idle();
+    }
+    host.advance_time(125);
+    host.run_until_idle();
+    let is_absent =
+        |reply: &&OperationResult| matches!(reply, Ok(Response::Read(read)) if read.entries == [None]);
+    assert_eq!(host.replies.values().filter(is_absent).count(), 500);
+    let record_count = host.replica.list_records(Table::History).len() - initial_record_count;
+    assert!(record_count <= 6, "record_count is {record_count}, expected at most 6");
+}
+
+/// An open bug: see `journal/bug-reads-fill-exhausted-disk.md`.
+#[test]
+#[should_panic(expected = "the read has proposed an entry")]
+fn strong_read_writes_nothing_to_an_exhausted_disk() {
+    let mut host = start_host_with_overdue_keys(DiskState::Exhausted);
+    let read = ReadRequest { keys: vec![key!["queue", 0]], ..ReadRequest::default() };
+    let batch_count = host.pipeline.get_metrics().batch_count;
+    host.execute_operation(Operation::Read(read)).unwrap();
+    assert_eq!(host.pipeline.get_metrics().batch_count, batch_count, "the read has proposed an entry");
+}
