@@ -568,3 +568,19 @@ fn callers_that_start_gradually_are_not_refused_despite_long_waits() {
         "bounded callers were refused"
     );
 }
+
+#[test]
+fn limit_ends_soon_if_a_stall_leaves_a_longer_path() {
+    let mut model = Model::new(1, 10);
+    model.run_callers(2000, 2000);
+    model.service_per_ms = 0;
+    model.run_callers(8000, 2000);
+    let address = model.queue.pop_front().unwrap();
+    model.replies.push_back((model.time_ms, address, Verdict::Refuse));
+    (model.service_per_ms, model.latency_ms) = (CAPACITY_PER_MS, 60);
+    model.run_callers(4000, 2000);
+    let start_ms = model.time_ms;
+    model.run_callers(2000, 2000);
+    let goodput_percent = model.compute_goodput_percent(&(start_ms..model.time_ms));
+    assert!(goodput_percent >= 90, "goodput_percent is {goodput_percent}");
+}

@@ -39,6 +39,8 @@ const HIGHER_RATE_WEIGHT: f64 = 0.25;
 /// The part of that rate which a short queue restores at once, and that below which a long queue is none of these requests.
 const RESTORED_RATE_FRACTION: f64 = 0.9;
 const INEFFECTIVE_RATE_FRACTION: f64 = 0.65;
+/// The most that the latency of an earlier round adds to the peak. That of a stall would let the size shrink for three times as long.
+const MAX_RETAINED_LATENCY_US: u64 = 1_000_000;
 /// The requests that every size has in addition, so that large windows behind one bottleneck yield to small ones.
 const SPARE_REQUEST_COUNT: f64 = 1.0;
 /// The round trips that a limit lasts in addition, in which a size that refusals have emptied recovers.
@@ -284,7 +286,8 @@ impl Limit {
         let sustained_per_us = self.sustained_answers_per_us.get_or_insert(measured_per_us);
         if delay_us > target_delay_us {
             self.last_congestion_us = now_us;
-            self.peak_latency_us = self.peak_latency_us.max(round.min_latency_us);
+            self.peak_latency_us =
+                self.peak_latency_us.min(MAX_RETAINED_LATENCY_US).max(round.min_latency_us);
         } else {
             (self.last_effective_us, self.peak_latency_us) = (now_us, 0);
         }
