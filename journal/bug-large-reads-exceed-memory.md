@@ -8,6 +8,8 @@ Found by model-run tests of the exceptions to `memory_mib`.
   HTTP/1.1 input is read 16 KiB at a time, which gave the rest.
 - **Failed attempt.** Releasing freed memory every 10 ms did not lower the peak.
 - **Cost.** Such a reply has no `Content-Length`, and a large upload takes more system calls.
-- **What remains.** A result still counts as half of its budget at most. A replica holds two copies while it encodes one, as do gRPC and KV Connect
-  replies, so a node of 512 MiB with full caches has no room for the largest.
-- **Test.** `large_read_is_formatted_in_parts_that_form_the_same_reply`.
+- **gRPC and KV Connect** replies are encoded in parts too. With full caches and 800 connections, the highest peak fell from 551 MiB to
+  484 for gRPC (3 runs each), and from 570 to 449 for JSON values in KV Connect (1 run). Each value is converted twice, first for the
+  length. On a loaded machine, gRPC completed 15 to 38% fewer such reads, and KV Connect 47% fewer.
+- **What remains.** [Beside a bulk load](bug-largest-reads-exceed-memory.md), such a node has no room for the largest reads.
+- **Tests.** `large_read_is_formatted_in_parts_that_form_the_same_reply` and `large_read_is_encoded_in_parts_for_grpc_and_kv_connect`.

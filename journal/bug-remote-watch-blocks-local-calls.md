@@ -4,5 +4,6 @@ Found by model-run tests of the [fix for silent watches](bug-kv-watch-stays-on-f
 
 - **Cause.** A healthy node sent a GOAWAY for one database's outage, and the other watches kept that connection open. Node.js held a queued call until they ended.
 - **Fix.** Only a node without a ready replica retires the connection, and all of its watches end.
-- **What remains.** The GOAWAY at 16,000 streams cannot end the watches, which would fill the next connection. It was not run with Node.js 26.
+- **Not affected.** The GOAWAY at 16,000 streams cannot end the watches, which would fill the next connection. Node.js 26 does not get it,
+  because it opens a connection for every 100 watches. 16,500 watches, started singly, in groups of 70 or at once, caused no GOAWAY and no pending call.
 - **Test.** `watch_ends_with_its_connection_only_on_a_cut_off_node`.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
-use super::admission::Protocol;
+use super::admission::{Protocol, is_feed_route};
 use super::incomplete_head::{HeadReader, HeadState, IncompleteHead};
 use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
 
@@ -41,6 +41,9 @@ pub async fn serve_http1(
     let stream = tokio::io::join(HeadReader { reader, state: state.clone() }, writer);
     let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
         slot.attach_to_request(request.extensions_mut());
+        let open_call = (request.extensions().get::<Arc<ConnectionSlot>>())
+            .filter(|_| !is_feed_route(request.uri().path()))
+            .and_then(ConnectionSlot::track_call);
         state.lock().head = IncompleteHead::default();
         let body_guard = state.lock().body_guard.clone();
         let (head, body) = request.map(|body| DiscardOnDrop(Some((body, body_guard)))).into_parts();
@@ -60,6 +63,7 @@ pub async fn serve_http1(
                 }
                 Err(refusal) => refusal,
             };
+            drop(open_call);
             if shutdown.is_cancelled() || !is_admitted {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

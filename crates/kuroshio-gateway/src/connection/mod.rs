@@ -77,8 +77,8 @@ pub async fn serve_connections(
     let mut connections = JoinSet::new();
     let slots = SlotTable::new(handler.service.catalog.clone(), max_connection_count);
     let mut last_warning_time: Option<Instant> = None;
-    let serve_connection = |stream, address: SocketAddr| {
-        let connection = slots.add_connection(|slot| {
+    let serve_connection = |stream, address: SocketAddr, has_evicted_call| {
+        let connection = slots.add_connection(has_evicted_call, |slot| {
             serve_tcp_stream(stream, tls_acceptor.clone(), handler.clone(), slot, shutdown.child_token())
         });
         async move {
@@ -94,7 +94,8 @@ pub async fn serve_connections(
             accepted = listener.accept() => match accepted {
                 Ok((stream, address)) => {
                     while connections.try_join_next().is_some() {}
-                    if connections.len() >= max_connection_count && slots.evict_connection() {
+                    let eviction = if connections.len() >= max_connection_count { slots.evict_connection() } else { None };
+                    if eviction.is_some() {
                         if last_warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
                             last_warning_time = Some(Instant::now());
                             tracing::warn!(max_connection_count, "evicting client connections at the limit");
@@ -102,7 +103,7 @@ pub async fn serve_connections(
                         // The evicted connection holds its file descriptor until its task has ended.
                         connections.join_next().await;
                     }
-                    connections.spawn(serve_connection(stream, address));
+                    connections.spawn(serve_connection(stream, address, eviction == Some(true)));
                     handler.refusal_pacer.yield_to_refusals().await;
                 }
                 Err(error) => {
@@ -113,7 +114,7 @@ pub async fn serve_connections(
         }
     }
     for (stream, address) in close_listener(listener) {
-        connections.spawn(serve_connection(stream, address));
+        connections.spawn(serve_connection(stream, address, false));
     }
     if timeout(shutdown_timeout, async { while connections.join_next().await.is_some() {} }).await.is_err() {
         tracing::debug!(

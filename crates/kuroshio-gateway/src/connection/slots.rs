@@ -3,8 +3,11 @@
 //! A connection is evictable unless it has presented a secret that is still valid, and the oldest evictable one is closed
 //! first. So clients without a token can neither lock out nor disconnect a client that has one. A token other than the
 //! admin token protects at most twice as many connections as can still be protected, and its further ones stay evictable.
+//!
+//! Each HTTP/1.1 call to a silent shard holds a connection, so its client's pool grows until every new connection ends a call
+//! in flight. Such a connection is surplus. Its calls to silent shards are refused, so that the pool reuses it and stops growing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::http::Extensions;
@@ -21,6 +24,7 @@ type Connections = BTreeMap<u64, AbortHandle>;
 /// The open connections of a gateway.
 pub(super) struct SlotTable {
     catalog: Arc<Catalog>,
+    max_connection_count: usize,
     max_protected_count: usize,
     state: Mutex<SlotState>,
 }
@@ -29,6 +33,8 @@ pub(super) struct SlotTable {
 struct SlotState {
     next_slot_id: u64,
     evictable_connections: Connections,
+    /// The slot ids of the evictable connections with an [`OpenCall`].
+    busy_connections: HashSet<u64>,
     /// Has no empty values.
     protected_connections: HashMap<Credential, Connections>,
     protected_count: usize,
@@ -40,8 +46,19 @@ struct SlotState {
 pub struct ConnectionSlot {
     table: Arc<SlotTable>,
     id: u64,
+    /// Whether the connection has replaced one with an [`OpenCall`].
+    has_evicted_call: bool,
     /// The secret that has last protected the connection, and a token revision at which it was valid.
     protection: Mutex<Option<(Credential, u64)>>,
+}
+
+/// An unanswered HTTP/1.1 request, other than a feed request.
+pub(super) struct OpenCall(Arc<ConnectionSlot>);
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.0.table.state.lock().busy_connections.remove(&self.0.id);
+    }
 }
 
 impl SlotState {
@@ -72,12 +89,13 @@ impl SlotState {
 impl SlotTable {
     pub fn new(catalog: Arc<Catalog>, max_connection_count: usize) -> Arc<Self> {
         let max_protected_count = max_connection_count - max_connection_count.div_ceil(EVICTABLE_DIVISOR);
-        Arc::new(Self { catalog, max_protected_count, state: Mutex::default() })
+        Arc::new(Self { catalog, max_connection_count, max_protected_count, state: Mutex::default() })
     }
 
     /// Returns the future that `serve_connection` builds, which ends early if the connection is evicted.
     pub fn add_connection<F>(
         self: &Arc<Self>,
+        has_evicted_call: bool,
         serve_connection: impl FnOnce(Arc<ConnectionSlot>) -> F,
     ) -> Abortable<F> {
         let (handle, registration) = AbortHandle::new_pair();
@@ -86,17 +104,19 @@ impl SlotTable {
         state.next_slot_id += 1;
         state.evictable_connections.insert(id, handle);
         drop(state);
-        let slot = ConnectionSlot { table: self.clone(), id, protection: Mutex::default() };
+        let slot = ConnectionSlot { table: self.clone(), id, has_evicted_call, protection: Mutex::default() };
         Abortable::new(serve_connection(Arc::new(slot)), registration)
     }
 
-    /// Ends the oldest evictable connection, and returns whether there was one.
-    pub fn evict_connection(&self) -> bool {
+    /// Ends the oldest evictable connection if there is one, and returns whether it had an [`OpenCall`].
+    pub fn evict_connection(&self) -> Option<bool> {
         let mut state = self.state.lock();
         state.release_invalid_credentials(&self.catalog);
-        let oldest = state.evictable_connections.pop_first();
+        let (slot_id, handle) = state.evictable_connections.pop_first()?;
+        let had_open_call = state.busy_connections.remove(&slot_id);
         drop(state);
-        oldest.map(|(_, handle)| handle.abort()).is_some()
+        handle.abort();
+        Some(had_open_call)
     }
 }
 
@@ -113,10 +133,26 @@ impl ConnectionSlot {
         }
     }
 
+    /// Counts an evictable connection as busy until the result is dropped.
+    pub(super) fn track_call(self: &Arc<Self>) -> Option<OpenCall> {
+        let mut state = self.table.state.lock();
+        (state.evictable_connections.contains_key(&self.id) && state.busy_connections.insert(self.id))
+            .then(|| OpenCall(self.clone()))
+    }
+
+    /// Returns whether the current call must not wait for a silent shard. That ends once most evictable connections are idle.
+    pub fn is_surplus(&self) -> bool {
+        self.has_evicted_call && {
+            let SlotState { busy_connections, protected_count, .. } = &*self.table.state.lock();
+            busy_connections.contains(&self.id)
+                && protected_count + 2 * busy_connections.len() > self.table.max_connection_count
+        }
+    }
+
     /// Exempts the connection from eviction, if the share of `credential` permits it. That secret had `grant` at
     /// `token_revision`.
     pub fn protect_connection(&self, credential: &Credential, grant: &Grant, token_revision: u64) {
-        let SlotTable { catalog, max_protected_count, state } = &*self.table;
+        let SlotTable { catalog, max_protected_count, state, .. } = &*self.table;
         let (mut protection, mut state) = (self.protection.lock(), state.lock());
         if let Some((current, revision)) = &mut *protection {
             if state
@@ -142,6 +178,7 @@ impl ConnectionSlot {
         if has_share(&state)
             && let Some(handle) = state.evictable_connections.remove(&self.id)
         {
+            state.busy_connections.remove(&self.id);
             state.protected_count += 1;
             state.protected_connections.entry(*credential).or_default().insert(self.id, handle);
             state.token_revision = state.token_revision.min(token_revision);

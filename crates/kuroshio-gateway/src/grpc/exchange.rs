@@ -7,18 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kuroshio_grpc::{HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request, v1};
-use kuroshio_proto::Unknown;
+use kuroshio_proto::{Response, Unknown};
 use parking_lot::Mutex;
 use prost::Message;
 use tonic::Status;
 
-use super::reply_body::encode_message;
+use super::reply_body::{encode_message, encode_message_parts, take_large_read};
 use super::request_batches::RequestBody;
 use crate::readiness::ReadinessCache;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
-use crate::service::{MAX_INLINE_RESULT_BYTES, Service, Session, convert_result};
+use crate::service::{MAX_INLINE_RESULT_BYTES, MessageParts, Service, Session, convert_result};
 
 /// A [`v1::StreamRequest`].
 enum StreamCall {
@@ -57,8 +57,9 @@ pub fn open_exchange(
     let mut messages = Exchange::new(service, session, batches.try_flatten().boxed())
         .and_then(move |batch| {
             let is_unready = batch.replies.is_empty() && !readiness.is_ready();
-            convert_result(batch.get_conversion_bytes(), move || encode_replies(batch, is_unready)).map(Ok)
+            convert_result(batch.get_conversion_bytes(), move || encode_batch(batch, is_unready)).map(Ok)
         })
+        .try_flatten()
         .boxed();
     // Only a poll of `messages` increases `upload_duration`, so it needs no waker.
     let take_upload_report = move || {
@@ -105,6 +106,33 @@ fn split_message(
             (requests.len() > 0).then_some(requests),
         ))
     })
+}
+
+fn encode_batch(mut batch: ReplyBatch, is_unready: bool) -> impl Stream<Item = Result<Bytes, Status>> {
+    const REPLIES_FIELD_NUMBER: u32 = 1;
+    const READ_FIELD_NUMBER: u32 = 3;
+    // A large result is never batched with others.
+    if let [reply] = &mut batch.replies[..]
+        && let Ok(Response::Read(response)) = &mut reply.result
+        && let Some(read) = take_large_read(response)
+    {
+        let reply = v1::StreamReply {
+            tag: reply.client_tag,
+            result: None,
+            preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
+            credit_count: reply.credit_count.map(u32::from),
+        };
+        let reply = MessageParts::from_bytes(reply.encode_to_vec()).append_field(READ_FIELD_NUMBER, read);
+        let message = v1::ReplyBatch {
+            gateway_id: batch.local_gateway.map(|node| node.0),
+            is_unready,
+            ..Default::default()
+        };
+        let message =
+            MessageParts::from_bytes(message.encode_to_vec()).append_field(REPLIES_FIELD_NUMBER, reply);
+        return encode_message_parts(message, batch.reservation).left_stream();
+    }
+    stream::iter([Ok(encode_replies(batch, is_unready))]).right_stream()
 }
 
 fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {

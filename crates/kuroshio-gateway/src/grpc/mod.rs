@@ -23,7 +23,8 @@ use tonic::{Request, Response, Status, Streaming};
 
 use self::exchange::open_exchange;
 use self::reply_body::{
-    EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
+    EmptyStream, encode_message, encode_message_parts, install_reply_body, reply_with_message,
+    reply_with_parts, reply_with_stream, take_large_read,
 };
 use self::request_batches::RequestBody;
 use crate::readiness::ReadinessCache;
@@ -162,14 +163,17 @@ impl Kuroshio for GrpcApi {
             let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
             let _charge = self.0.charge_database(&session, database.route, body_bytes)?;
-            let response = self.0.read_entries(&session, &database, read, &mut reservation).await?;
-            let message = convert_result(reservation.get_size_bytes(), move || {
+            let mut response = self.0.read_entries(&session, &database, read, &mut reservation).await?;
+            let reply = convert_result(reservation.get_size_bytes(), move || {
+                if let Some(message) = take_large_read(&mut response) {
+                    return Ok(reply_with_parts(encode_message_parts(message, reservation)));
+                }
                 let message = v1::ReadResponse::from(response);
                 reservation
                     .resize_to(prost::Message::encoded_len(&message))
-                    .map(|()| encode_message(&message, reservation))
+                    .map(|()| reply_with_message(encode_message(&message, reservation)))
             });
-            Ok(reply_with_message(message.await?))
+            Ok(reply.await?)
         });
         response.await.map(Response::into_inner)
     }

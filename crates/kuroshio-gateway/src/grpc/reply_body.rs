@@ -10,17 +10,20 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::HeaderMap;
 use bytes::{BufMut, Bytes};
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use kuroshio_budget::Reservation;
-use kuroshio_proto::Unknown;
+use kuroshio_grpc::v1;
+use kuroshio_proto::{ReadResponse, Unknown};
 use parking_lot::Mutex;
 use prost::Message;
 use tonic::{Response, Status};
 
 use crate::connection::MAX_UNRESERVED_REPLY_BYTES;
 use crate::service::exchange::describe_discarded_result;
+use crate::service::{MessageParts, take_large_entries};
 
 /// The compression flag and the length.
 pub const MESSAGE_PREFIX_BYTES: usize = 5;
@@ -28,12 +31,20 @@ pub const MESSAGE_PREFIX_BYTES: usize = 5;
 /// The placeholder of a stream of messages.
 pub type EmptyStream<M> = stream::Empty<Result<M, Status>>;
 
+/// One message with its prefix. Every chunk is ready at once, so no other message can come between them.
+pub type MessageChunks = BoxStream<'static, Result<Bytes, Status>>;
+
 #[derive(Clone)]
 struct ReplyBody(Arc<Mutex<Body>>);
 
 /// Answers a unary call with `message`, an `M` from [`encode_message`].
 pub fn reply_with_message<M: Default>(message: Bytes) -> Response<M> {
     build_response(M::default(), stream::iter([Ok(message)]))
+}
+
+/// Like [`reply_with_message`], for an `M` from [`encode_message_parts`].
+pub fn reply_with_parts<M: Default>(parts: MessageChunks) -> Response<M> {
+    build_response(M::default(), parts)
 }
 
 /// Answers a streaming call with `messages`, which an error ends. Each is an `M` from [`encode_message`].
@@ -85,6 +96,24 @@ fn build_response<T>(
     let mut response = Response::new(placeholder);
     response.extensions_mut().insert(ReplyBody(Arc::new(Mutex::new(body))));
     response
+}
+
+/// Takes the contents of `response` if it has many large values.
+pub fn take_large_read(response: &mut ReadResponse) -> Option<MessageParts> {
+    let entries = MessageParts::from_items(take_large_entries(response)?, |entry| v1::ReadResponse {
+        entries: vec![v1::KeyResult { entry: entry.map(Into::into) }],
+        ..v1::ReadResponse::default()
+    });
+    let other_fields =
+        ReadResponse { entries: Vec::new(), ranges: std::mem::take(&mut response.ranges), ..*response };
+    Some(MessageParts::from_bytes(v1::ReadResponse::from(other_fields).encode_to_vec()).append_parts(entries))
+}
+
+/// Like [`encode_message`].
+pub fn encode_message_parts(message: MessageParts, reservation: Reservation) -> MessageChunks {
+    let prefix = [&[0][..], &(message.size_bytes as u32).to_be_bytes()].concat();
+    stream::iter(MessageParts::from_bytes(prefix).append_parts(message).encode_parts(reservation).map(Ok))
+        .boxed()
 }
 
 /// Returns `message` with its prefix, in a buffer that holds `reservation`.

@@ -23,13 +23,15 @@ use kuroshio_proto::{
 
 use super::data::{OutcomeRequest, require_request_id};
 use super::extract::{ElapsedTimes, parse_body};
-use super::read_text::{insert_entries, take_large_entries};
+use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
-use crate::service::{Reservation, Service, Session, check_escape_bytes, convert_result, reserve_escapes};
+use crate::service::{
+    Reservation, Service, Session, check_escape_bytes, convert_result, reserve_escapes, take_large_entries,
+};
 
 pub const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.

@@ -12,14 +12,14 @@ use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
 use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, ReadRequest, RequestId};
 
 use super::extract::{ElapsedTimes, PathParameters, read_json};
-use super::read_text::{insert_entries, take_large_entries};
+use super::read_text::insert_entries;
 use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_body,
     reply_with_json, reply_within_budget,
 };
 use crate::service::{
     Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_bundle_excess,
-    reserve_escapes,
+    reserve_escapes, take_large_entries,
 };
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.

@@ -3,15 +3,7 @@
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use kuroshio_json::ToJson;
-use kuroshio_proto::limits::READ_PAGE_BYTES;
-use kuroshio_proto::{Entry, ReadResponse};
-
-/// Removes the entries of the keys of `response` if their values exceed a page of a range.
-pub fn take_large_entries(response: &mut ReadResponse) -> Option<Vec<Option<Entry>>> {
-    let value_bytes: usize =
-        response.entries.iter().flatten().map(|entry| entry.value.get_size_bytes()).sum();
-    (value_bytes > READ_PAGE_BYTES).then(|| std::mem::take(&mut response.entries))
-}
+use kuroshio_proto::Entry;
 
 /// Returns `text` with one part for each of `entries` in its first array, which must be empty. The last part keeps the
 /// reservation of `text`.

@@ -1,23 +1,30 @@
 //! Snapshot reads. A client takes a short result for the end of a range, so a range is never paged by size.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::response::{IntoResponse, Response};
 use denokv_proto::datapath::{
     ReadRange, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, SnapshotReadStatus,
 };
+use futures::stream;
 use kuroshio_catalog::Access;
-use kuroshio_proto::{Consistency, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest, ReadResponse};
+use kuroshio_proto::{
+    Consistency, Entry, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest, ReadResponse, Value,
+};
 use prost::Message;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion, reply_with_protobuf};
 use crate::connection::ReservedReply;
-use crate::service::{Service, convert_result};
+use crate::service::{MessageParts, Service, convert_result, exceeds_page};
 
 /// The sum of the limits of a read's ranges, which bounds its unpaged result.
 const MAX_ENTRY_COUNT: i64 = 1000;
+/// The number of `SnapshotReadOutput.ranges`.
+const RANGES_FIELD_NUMBER: u32 = 1;
 
 pub(super) async fn read_snapshot(
     State(service): State<Arc<Service>>,
@@ -45,31 +52,56 @@ pub(super) async fn read_snapshot(
     }
 
     let response = service.read_entries(&session, &database, request, &mut reservation).await?;
-    let range_entries = response.ranges.iter().flat_map(|range| &range.entries);
-    let conversion_bytes = measure_conversion(response.entries.iter().flatten().chain(range_entries));
+    let conversion_bytes = measure_conversion(list_entries(&response));
+    let has_parts = exceeds_page(list_entries(&response));
+    // Only the conversion of a JSON value takes too long for the event loop.
+    let has_json = list_entries(&response).any(|entry| matches!(entry.value, Value::Json(_)));
+    let part_conversion_bytes = if has_json { conversion_bytes } else { 0 };
     let body = convert_result(conversion_bytes, move || {
-        let message = encode_response(response, is_point_read, consistency);
-        reservation.resize_to(message.len()).map(|()| reservation.attach_to(message))
+        let ranges = restore_range_order(response, is_point_read);
+        let output = SnapshotReadOutput {
+            ranges: Vec::new(),
+            read_disabled: false,
+            read_is_strongly_consistent: consistency == Consistency::Strong,
+            status: SnapshotReadStatus::SrSuccess.into(),
+        };
+        if has_parts {
+            let message =
+                ranges.fold(MessageParts::from_bytes(output.encode_to_vec()), |message, entries| {
+                    message.append_field(
+                        RANGES_FIELD_NUMBER,
+                        MessageParts::from_items(entries, |entry| encode_range(vec![entry])),
+                    )
+                });
+            let parts = stream::unfold(message.encode_parts(reservation), move |mut parts| {
+                convert_result(part_conversion_bytes, move || {
+                    Some((Ok::<_, Infallible>(parts.next()?), parts))
+                })
+            });
+            return Ok(Body::from_stream(parts));
+        }
+        let message =
+            SnapshotReadOutput { ranges: ranges.map(encode_range).collect(), ..output }.encode_to_vec();
+        reservation.resize_to(message.len()).map(|()| reservation.attach_to(message).into())
     });
     Ok((Extension(ReservedReply), reply_with_protobuf(body.await?)).into_response())
 }
 
-fn encode_response(response: ReadResponse, is_point_read: Vec<bool>, consistency: Consistency) -> Vec<u8> {
+fn list_entries(response: &ReadResponse) -> impl Iterator<Item = &Entry> {
+    response.entries.iter().flatten().chain(response.ranges.iter().flat_map(|range| &range.entries))
+}
+
+/// Returns the entries of each range of the request.
+fn restore_range_order(response: ReadResponse, is_point_read: Vec<bool>) -> impl Iterator<Item = Vec<Entry>> {
     let (mut point_results, mut range_results) = (response.entries.into_iter(), response.ranges.into_iter());
-    let take_result = |is_point| ReadRangeOutput {
-        values: if is_point {
-            point_results.next().flatten().into_iter().map(encode_entry).collect()
-        } else {
-            range_results.next().into_iter().flat_map(|result| result.entries).map(encode_entry).collect()
-        },
-    };
-    let output = SnapshotReadOutput {
-        ranges: is_point_read.into_iter().map(take_result).collect(),
-        read_disabled: false,
-        read_is_strongly_consistent: consistency == Consistency::Strong,
-        status: SnapshotReadStatus::SrSuccess.into(),
-    };
-    output.encode_to_vec()
+    is_point_read.into_iter().map(move |is_point| match is_point {
+        true => point_results.next().flatten().into_iter().collect(),
+        false => range_results.next().map(|result| result.entries).unwrap_or_default(),
+    })
+}
+
+fn encode_range(entries: Vec<Entry>) -> ReadRangeOutput {
+    ReadRangeOutput { values: entries.into_iter().map(encode_entry).collect() }
 }
 
 /// Recognizes Deno's `get`, which a point lookup serves without an iterator.

@@ -53,6 +53,9 @@ const WORK_UNIT_BYTES: usize = MAX_INLINE_RESULT_BYTES / YIELD_WORK_COUNT;
 /// The interval at which an idle stream authenticates its token again.
 const IDLE_AUTHENTICATION_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The interval at which deferred outcomes check their deadlines, and the memory that other streams have released.
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// One request of a batch.
 pub struct Call {
     /// The client's number for it.
@@ -192,6 +195,8 @@ pub struct Exchange<C: EncodedCall> {
     tasks: TaskSet,
     heartbeat_timer: Pin<Box<Sleep>>,
     authentication_timer: Interval,
+    /// Runs while `queue` has deferred outcomes.
+    deferral_timer: Option<Pin<Box<Sleep>>>,
     /// `None` once the node is shutting down.
     shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     work_count: usize,
@@ -201,8 +206,10 @@ pub struct Exchange<C: EncodedCall> {
 
 impl<C: EncodedCall> Exchange<C> {
     pub fn new(service: Arc<Service>, session: Session, batches: CallBatches<C>) -> Self {
+        let deferral_share =
+            service.deferred_writes.create_reservation(service.identify_holder(&session.grant));
         Self {
-            queue: Arc::new(ReplyQueue::new(service.create_reservation(&session))),
+            queue: Arc::new(ReplyQueue::new(service.create_reservation(&session), deferral_share)),
             refusal_reservation: service.create_request_reservation(&session),
             final_error: None,
             session,
@@ -211,6 +218,7 @@ impl<C: EncodedCall> Exchange<C> {
             tasks: TaskSet::default(),
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
             authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
+            deferral_timer: None,
             shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
             work_count: 0,
             local_gateway: None,
@@ -287,6 +295,8 @@ impl<C: EncodedCall> Exchange<C> {
                         preferred_gateway,
                         credit_count: None,
                         small_read,
+                        write: None,
+                        is_repeated: false,
                     });
                     dispatches.push(dispatch);
                 }
@@ -385,6 +395,7 @@ impl<C: EncodedCall> Exchange<C> {
             }
         }
         if !submissions.is_empty() {
+            self.queue.retain_writes(&submissions, timeout);
             self.service.submit_requests(&self.session, submissions, timeout, self.queue.clone());
         }
         for (name, operations) in unresolved_operations {
@@ -428,6 +439,7 @@ impl<C: EncodedCall> Exchange<C> {
                 Err(error) => return queue.deliver_result(tag, Err(error), None, reservation),
             };
             let mut attempts = QueryAttempts::new(database.route, timeout);
+            attempts.has_surplus_connection = session.has_surplus_connection;
             let result = service
                 .run_query(
                     &mut attempts,
@@ -476,7 +488,8 @@ impl<C: EncodedCall> Exchange<C> {
                     };
                     let (kv_commits, operations): (Vec<_>, Vec<_>) =
                         operations.partition(|(_, operation)| has_request_id_check(operation));
-                    let submissions = operations.into_iter().map(build_submission).collect();
+                    let submissions: Vec<_> = operations.into_iter().map(build_submission).collect();
+                    queue.retain_writes(&submissions, timeout);
                     service.submit_requests(&session, submissions, timeout, queue.clone());
                     let run_commit =
                         |commit| run_kv_commit(&service, &session, &queue, record.route, commit, timeout);
@@ -487,14 +500,36 @@ impl<C: EncodedCall> Exchange<C> {
         });
     }
 
-    fn take_replies(&mut self, context: &Context<'_>) -> (Vec<Reply>, Reservation) {
-        let Deliveries { results, reservation, large_reads } = self.queue.take_deliveries(context.waker());
+    /// Repeats the writes whose deferred outcomes fit now. Their shards answer with the recorded outcomes.
+    fn repeat_writes(&mut self, context: &mut Context<'_>) {
+        while let Some((submission, timeout)) = self.queue.reserve_deferred_outcome() {
+            self.service.submit_requests(&self.session, vec![submission], timeout, self.queue.clone());
+        }
+        let timer = self.deferral_timer.get_or_insert_with(|| Box::pin(sleep(DEFERRAL_POLL_INTERVAL)));
+        if timer.as_mut().poll(context).is_ready() {
+            self.deferral_timer = None;
+            self.queue.expire_deferred_outcomes();
+            context.waker().wake_by_ref();
+        }
+    }
+
+    fn take_replies(&mut self, context: &mut Context<'_>) -> (Vec<Reply>, Reservation) {
+        let Deliveries { results, reservation, large_reads, has_deferred_outcomes } =
+            self.queue.take_deliveries(context.waker());
+        if has_deferred_outcomes {
+            self.repeat_writes(context);
+        }
         for (tag, request) in large_reads {
             self.spawn_large_read(tag, &request);
         }
         let replies = results.into_iter().map(|(request, result)| Reply {
             client_tag: request.client_tag,
-            result: self.service.catalog.resolve_fenced_result(result.into_result()),
+            result: match self.service.catalog.resolve_fenced_result(result.into_result()) {
+                Err(RequestError::Unknown(refusal)) => {
+                    Err(describe_discarded_result(refusal, request.is_repeated).into())
+                }
+                result => result,
+            },
             preferred_gateway: request.preferred_gateway,
             credit_count: request.credit_count,
         });

@@ -16,6 +16,7 @@ mod escapes;
 pub(crate) mod exchange;
 mod feed_end;
 mod feed_tail;
+mod message_parts;
 mod open_requests;
 mod outcome;
 mod outcome_queue;
@@ -46,6 +47,7 @@ pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess
 pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
+pub(crate) use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
 use self::outcome_queue::OutcomeQueues;
 pub use self::page_stream::PageStream;
 use self::query::WaitQueues;
@@ -53,6 +55,9 @@ pub use self::session::Session;
 use self::stream_pages::StreamMemory;
 pub use self::subscription::FeedPage;
 use crate::GatewayLimits;
+
+/// The writes whose outcomes wait for memory hold at most one part in this many of it, so that they do not block each other.
+const DEFERRED_WRITE_DIVISOR: usize = 8;
 
 /// The state that all client connections of a node share.
 pub struct Service {
@@ -65,6 +70,8 @@ pub struct Service {
     /// Cancelled when the node begins to shut down. Open streams then end cleanly.
     pub shutdown: CancellationToken,
     budget: Arc<ByteBudget>,
+    /// Limits the part of `budget` that the writes of batches hold while their outcomes wait.
+    deferred_writes: Arc<ByteBudget>,
     open_requests: Arc<ByteBudget>,
     feed_requests: Arc<ByteBudget>,
     anonymous_requests: Arc<ByteBudget>,
@@ -86,6 +93,10 @@ impl Service {
             request_timeout: limits.request_timeout,
             shutdown: CancellationToken::new(),
             budget: limits.memory.in_flight.clone(),
+            deferred_writes: ByteBudget::new(
+                "the deferred writes",
+                limits.memory.in_flight.get_max_bytes() / DEFERRED_WRITE_DIVISOR,
+            ),
             open_requests: limits.memory.open_requests.clone(),
             feed_requests: limits.memory.feed_requests.clone(),
             anonymous_requests: limits.memory.anonymous_requests.clone(),

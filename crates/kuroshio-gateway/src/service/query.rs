@@ -59,6 +59,7 @@ impl WaitQueues {
 pub struct QueryAttempts {
     route: FencedRoute,
     timeout: Duration,
+    pub(super) has_surplus_connection: bool,
     /// The credits that the latest attempt returned.
     pub credit_count: Option<u8>,
 }
@@ -66,7 +67,7 @@ pub struct QueryAttempts {
 impl QueryAttempts {
     /// Each attempt goes to `route`, and may take `timeout`.
     pub fn new(route: FencedRoute, timeout: Duration) -> Self {
-        Self { route, timeout, credit_count: None }
+        Self { route, timeout, has_surplus_connection: false, credit_count: None }
     }
 }
 
@@ -110,6 +111,7 @@ impl Service {
         request.validate_limits()?;
         let _charge = self.charge_decoded_read(session, database.route, &request)?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
+        attempts.has_surplus_connection = session.has_surplus_connection;
         let operation = build_read_operation(&self.catalog, database, request);
         match self.authorize_result(session, self.run_query(&mut attempts, operation, reservation).await)? {
             Response::Read(response) => Ok(response),
@@ -141,7 +143,11 @@ impl Service {
         let caller_memory = match operation {
             // Feed requests wait by design, and have a budget of their own.
             Operation::Changes(_) | Operation::SmallChanges(_) => CallerMemory::UNLIMITED,
-            _ => self.measure_share_memory(reservation.get_share_index(), REQUEST_OVERHEAD_BYTES),
+            _ => self.measure_share_memory(
+                reservation.get_share_index(),
+                REQUEST_OVERHEAD_BYTES,
+                attempts.has_surplus_connection,
+            ),
         };
         let Delivery { result, credit_count, .. } =
             self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;

@@ -2,16 +2,20 @@
 //!
 //! The router delivers results from its own thread, so this does no more than move bytes under a lock. One
 //! reservation covers the requests and the results. The part for a result passes to the message that carries it.
+//!
+//! The outcome of a write that does not fit is deferred: it is dropped, and the write is repeated once its size is reserved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kuroshio_budget::PartitionCharge;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
-use kuroshio_routing::{Delivery, ResultSink, decode_result};
+use kuroshio_routing::{Delivery, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Reservation;
 use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
@@ -44,6 +48,24 @@ pub struct PendingRequest {
     pub credit_count: Option<u8>,
     /// A `SmallRead`, which is repeated if its result is too large.
     pub small_read: Option<Box<ShardRequest>>,
+    /// A routed write, which is repeated if its outcome does not fit.
+    pub write: Option<Box<RoutedWrite>>,
+    /// Whether it was repeated for a deferred outcome, which `size_bytes` then covers.
+    pub is_repeated: bool,
+}
+
+pub struct RoutedWrite {
+    /// Shares its operation with the router's copy.
+    request: ShardRequest,
+    deadline: Instant,
+}
+
+/// A pending write whose outcome waits for memory.
+struct DeferredOutcome {
+    write: Box<RoutedWrite>,
+    /// The answer at the deadline.
+    refusal: Bytes,
+    _deferral_charge: Reservation,
 }
 
 /// A result that waits to be sent.
@@ -71,6 +93,7 @@ pub struct Deliveries {
     pub reservation: Reservation,
     /// The tags and requests of the reads that need a reservation for their results. They are still pending.
     pub large_reads: Vec<(u64, Box<ShardRequest>)>,
+    pub has_deferred_outcomes: bool,
 }
 
 pub struct ReplyQueue(Mutex<QueueState>);
@@ -84,18 +107,27 @@ struct QueueState {
     results: VecDeque<(PendingRequest, QueuedResult)>,
     result_bytes: usize,
     large_reads: Vec<(u64, Box<ShardRequest>)>,
+    /// By size and tag, so that no outcome waits behind a larger one.
+    deferred_outcomes: BTreeMap<(usize, u64), DeferredOutcome>,
+    /// An empty reservation in the limit of the requests of `deferred_outcomes`.
+    deferral_share: Reservation,
+    /// The `size_bytes` of the repeated writes in flight.
+    repeated_bytes: usize,
     waker: Option<Waker>,
 }
 
 impl ReplyQueue {
-    /// `reservation` must be empty.
-    pub fn new(reservation: Reservation) -> Self {
+    /// Both reservations must be empty.
+    pub fn new(reservation: Reservation, deferral_share: Reservation) -> Self {
         Self(Mutex::new(QueueState {
             pending_requests: TagTable::new(),
             reservation,
             results: VecDeque::new(),
             result_bytes: 0,
             large_reads: Vec::new(),
+            deferred_outcomes: BTreeMap::new(),
+            deferral_share,
+            repeated_bytes: 0,
             waker: None,
         }))
     }
@@ -121,6 +153,44 @@ impl ReplyQueue {
         let QueueState { pending_requests, reservation, .. } = &mut *self.0.lock();
         reservation.release_bytes(tags.map(|tag| pending_requests.remove_value(tag).size_bytes).sum());
         pending_requests.release_sparse_slab();
+    }
+
+    /// Keeps the writes among `submissions`, so that they can be repeated within `timeout`.
+    pub fn retain_writes(&self, submissions: &[Submission], timeout: Duration) {
+        let (deadline, mut state) = (Instant::now() + timeout, self.0.lock());
+        for Submission { tag, request } in submissions {
+            let pending = state.pending_requests.get_value_mut(*tag);
+            pending.write =
+                pending.is_write.then(|| Box::new(RoutedWrite { request: request.clone(), deadline }));
+        }
+    }
+
+    /// Reserves the smallest deferred outcome if it fits, and returns its write with the rest of its timeout.
+    pub fn reserve_deferred_outcome(&self) -> Option<(Submission, Duration)> {
+        let state = &mut *self.0.lock();
+        let (&(size_bytes, tag), outcome) = state.deferred_outcomes.first_key_value()?;
+        let timeout = outcome.write.deadline.checked_duration_since(Instant::now())?;
+        let missing_bytes = size_bytes - state.pending_requests.get_value_mut(tag).size_bytes;
+        state.reserve_result(missing_bytes).ok()?;
+        state.repeated_bytes += size_bytes;
+        let request = state.pending_requests.get_value_mut(tag);
+        (request.size_bytes, request.is_repeated) = (size_bytes, true);
+        let (_, outcome) = state.deferred_outcomes.pop_first()?;
+        Some((Submission { tag, request: outcome.write.request }, timeout))
+    }
+
+    /// Refuses the writes of the deferred outcomes whose deadlines have passed.
+    pub fn expire_deferred_outcomes(&self) {
+        let now = Instant::now();
+        self.update_state(|state| {
+            let expired: Vec<_> =
+                state.deferred_outcomes.extract_if(.., |_, outcome| outcome.write.deadline <= now).collect();
+            for ((_, tag), outcome) in expired {
+                let request = state.pending_requests.remove_value(tag);
+                let size_bytes = request.size_bytes;
+                state.push_result(request, QueuedResult::Encoded(outcome.refusal), size_bytes);
+            }
+        });
     }
 
     /// Returns the number of admitted requests whose results have not been taken.
@@ -157,6 +227,7 @@ impl ReplyQueue {
             results,
             reservation: state.reservation.split_off(batch_bytes),
             large_reads: std::mem::take(&mut state.large_reads),
+            has_deferred_outcomes: !state.deferred_outcomes.is_empty(),
         }
     }
 
@@ -200,12 +271,25 @@ impl ReplyQueue {
 impl QueueState {
     fn push_result(&mut self, request: PendingRequest, result: QueuedResult, size_bytes: usize) {
         self.result_bytes += size_bytes;
-        self.results.push_back((PendingRequest { size_bytes, small_read: None, ..request }, result));
+        self.results
+            .push_back((PendingRequest { size_bytes, small_read: None, write: None, ..request }, result));
+    }
+
+    /// Returns whether the request with `tag` stays pending until its outcome of `size_bytes` fits.
+    fn defer_outcome(&mut self, tag: u64, size_bytes: usize, refusal: &Bytes) -> bool {
+        let request = self.pending_requests.get_value_mut(tag);
+        let mut charge = self.deferral_share.create_sibling();
+        let Some(write) = request.write.take_if(|_| charge.add_bytes(request.size_bytes).is_ok()) else {
+            return false;
+        };
+        let outcome = DeferredOutcome { write, refusal: refusal.clone(), _deferral_charge: charge };
+        self.deferred_outcomes.insert((size_bytes, tag), outcome);
+        true
     }
 
     /// A stream whose client does not keep up makes bulk reservations, so that it cannot exclude small requests.
     fn reserve_result(&mut self, size_bytes: usize) -> Result<(), Unknown> {
-        if self.result_bytes > SMALL_RESULT_BYTES {
+        if self.result_bytes + self.repeated_bytes > SMALL_RESULT_BYTES {
             self.reservation.add_bulk_bytes(size_bytes)
         } else {
             self.reservation.add_bytes(size_bytes)
@@ -241,16 +325,25 @@ impl ResultSink for ReplyQueue {
                     state.large_reads.push((tag, read));
                     continue;
                 }
-                let request = state.pending_requests.remove_value(tag);
+                let PendingRequest { size_bytes: request_bytes, is_write, is_repeated, .. } =
+                    *state.pending_requests.get_value_mut(tag);
+                if is_repeated {
+                    state.repeated_bytes -= request_bytes;
+                }
                 // Backpressure alone is no bound, because a small request in flight can have a large result.
                 let mut size_bytes = MIN_REPLY_BYTES.max(result.len() + RESULT_OVERHEAD_BYTES);
-                if size_bytes <= request.size_bytes {
-                    released_bytes += request.size_bytes - size_bytes;
-                } else if let Err(refusal) = state.reserve_result(size_bytes - request.size_bytes) {
-                    let refusal = describe_discarded_result(refusal, request.is_write);
+                if size_bytes <= request_bytes {
+                    released_bytes += request_bytes - size_bytes;
+                } else if let Err(refusal) = state.reserve_result(size_bytes - request_bytes) {
+                    let refusal = describe_discarded_result(refusal, is_write);
                     result = codec::encode::<OperationResult>(&Err(refusal.into()));
-                    size_bytes = request.size_bytes;
+                    if state.defer_outcome(tag, size_bytes, &result) {
+                        state.pending_requests.get_value_mut(tag).credit_count = credit_count;
+                        continue;
+                    }
+                    size_bytes = request_bytes;
                 }
+                let request = state.pending_requests.remove_value(tag);
                 if result.len() > MAX_SHARED_RESULT_BYTES {
                     result = Bytes::copy_from_slice(&result);
                 }

@@ -20,6 +20,8 @@ pub struct Session {
     token_revision: u64,
     /// The monotonic time at which the gateway read the head of the request, or the latest batch of a stream.
     pub(crate) received_us: u64,
+    /// See [`ConnectionSlot::is_surplus`].
+    pub(super) has_surplus_connection: bool,
 }
 
 pub(super) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -47,10 +49,15 @@ impl Service {
                 .await
                 .and_then(|_| self.authenticate_token(token))?,
         };
-        if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
+        let slot = extensions.get::<Arc<ConnectionSlot>>();
+        if let Some(slot) = slot {
             slot.protect_connection(&session.credential, &session.grant, session.token_revision);
         }
-        Ok(Session { received_us, ..session })
+        Ok(Session {
+            received_us,
+            has_surplus_connection: slot.is_some_and(|slot| slot.is_surplus()),
+            ..session
+        })
     }
 
     /// Authenticates the token of an open stream again if any token has changed. It is cheap otherwise.
@@ -78,6 +85,7 @@ impl Service {
             token: token.into(),
             token_revision,
             received_us: 0,
+            has_surplus_connection: false,
         })
     }
 }

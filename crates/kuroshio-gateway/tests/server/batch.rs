@@ -174,7 +174,9 @@ async fn unread_replies_are_bounded_and_released_with_the_connection() {
 #[tokio::test]
 async fn discarded_outcomes_are_not_overloaded_and_a_retry_returns_them() {
     const COMMIT_COUNT: usize = 600;
-    let limits = GatewayLimits { memory: GatewayMemory::new(32 << 20), ..GatewayLimits::default() };
+    let request_timeout = std::time::Duration::from_secs(3);
+    let limits =
+        GatewayLimits { memory: GatewayMemory::new(32 << 20), request_timeout, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
     // Each byte takes six in JSON, so the first outcome fits the budget only until it is formatted.
     gateway.set_key(json!(["a"]), &"\u{1}".repeat(60_000)).await;
@@ -187,6 +189,8 @@ async fn discarded_outcomes_are_not_overloaded_and_a_retry_returns_them() {
     let lines = ReplyLines::send_batch(&gateway, ADMIN_TOKEN, &calls).await;
     wait_until("all commits are answered", async || gateway.cluster.count_held_results() == COMMIT_COUNT)
         .await;
+    // Until then, an outcome waits for memory.
+    tokio::time::sleep(request_timeout).await;
     gateway.cluster.set_paused(false);
     let text = lines.response.text().await.unwrap();
     let short_lines = text.lines().filter(|line| (1..1024).contains(&line.len()));

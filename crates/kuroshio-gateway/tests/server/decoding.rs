@@ -17,7 +17,7 @@ pub fn encode_grpc_message(message: &impl Message) -> Vec<u8> {
     [&message.encoded_len().to_be_bytes()[3..], &message.encode_to_vec()].concat()
 }
 
-fn encode_batch(operations: Vec<Operation>) -> Vec<u8> {
+pub fn encode_batch(operations: Vec<Operation>) -> Vec<u8> {
     let encode_request = |operation| {
         v1::StreamRequest { operation: Some(operation), ..Default::default() }.encode_to_vec().into()
     };

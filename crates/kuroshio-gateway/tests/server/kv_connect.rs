@@ -216,3 +216,22 @@ async fn endpoints_keep_the_path_prefix_of_a_proxy() {
         }
     }
 }
+
+/// A known issue: see `journal/bug-kv-write-error-lacks-cause.md`.
+#[tokio::test]
+#[should_panic(expected = "the reply lacks the cause")]
+async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
+    let gateway = TestGateway::start().await;
+    let settings = json!({"home_region": "home", "max_size_bytes": 1});
+    let (_, database) =
+        fetch_json(gateway.build_request(Method::PUT, "/v1/databases/full").json(&settings)).await;
+    assert_eq!(database["created"], true, "database is {database}");
+    let send_write = async |client: &Client| {
+        let request = client.post(format!("http://{}/kv/full/atomic_write", gateway.address));
+        request.bearer_auth(ADMIN_TOKEN).body(encode_sum(None)).send().await.unwrap().text().await.unwrap()
+    };
+    let http1_reply = send_write(&gateway.client).await;
+    assert!(http1_reply.contains("quota"), "http1_reply is {http1_reply:?}");
+    let reply = send_write(&Client::builder().no_proxy().http2_prior_knowledge().build().unwrap()).await;
+    assert!(reply.contains("quota"), "the reply lacks the cause: {reply:?}");
+}

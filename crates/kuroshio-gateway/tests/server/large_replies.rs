@@ -1,13 +1,15 @@
 //! Replies that take a large part of their budget.
 
+use denokv_proto::datapath::{ReadRange, SnapshotRead, SnapshotReadOutput};
 use futures::future::join_all;
 use kuroshio_client::{BundleBuilder, Check, key};
 use kuroshio_grpc::v1;
-use kuroshio_proto::{Bundle, UnknownReason};
+use kuroshio_proto::{Bundle, KeyRange, RangeRead, UnknownReason};
+use prost::Message;
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
-use crate::decoding::encode_grpc_message;
+use crate::decoding::{encode_batch, encode_grpc_message};
 use crate::harness::*;
 use crate::open_requests::{Http2Client, start_gateway};
 
@@ -77,5 +79,90 @@ async fn large_read_is_formatted_in_parts_that_form_the_same_reply() {
         reply["time_ms"] = expected["time_ms"].clone();
         assert!(reply == expected, "path {path}");
         wait_until("the memory is released", async || get_reserved_bytes() == 0).await;
+    }
+}
+
+/// Returns the body of the reply to `request`, and checks that it is reserved and sent in parts.
+async fn fetch_reply_parts(path: &str, request: Vec<u8>) -> Vec<u8> {
+    let (gateway, memory) = start_gateway().await;
+    for index in 0..3 {
+        gateway.set_key(json!([index]), &index.to_string().repeat(60_000)).await;
+    }
+    let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().http2_max_frame_size(1 << 20);
+    let builder = client.build().unwrap().post(format!("http://{}{path}", gateway.address));
+    let mut response = builder.bearer_auth(ADMIN_TOKEN).body(request).send().await.unwrap();
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.unwrap() {
+        assert!(
+            chunk.len() < 61_000,
+            "{path}: a frame has {} bytes, expected one value at most",
+            chunk.len()
+        );
+        body.extend_from_slice(&chunk);
+        if (1 << 20..2 << 20).contains(&body.len()) {
+            assert!(memory.in_flight.get_reserved_bytes() >= 12 << 20, "{path}: {memory:?}");
+        }
+    }
+    wait_until("the memory is released", async || memory.in_flight.get_reserved_bytes() == 0).await;
+    body
+}
+
+/// Skips the heartbeats before the last gRPC message of `body`.
+fn decode_last_message<M: Message + Default>(body: &[u8]) -> M {
+    match body[5..].split_at(u32::from_be_bytes(body[1..5].try_into().unwrap()) as usize) {
+        (message, []) => M::decode(message).unwrap(),
+        (_, later_messages) => decode_last_message(later_messages),
+    }
+}
+
+#[tokio::test]
+async fn large_read_is_encoded_in_parts_for_grpc_and_kv_connect() {
+    let keys: Vec<_> = (0..1000).map(|index| key![index % 4].0).collect();
+    let build_value = |index: usize| (index % 4 < 3).then(|| (index % 4).to_string().repeat(60_000));
+    let range = RangeRead {
+        range: KeyRange { start: key![0], end: key![3] },
+        limit: 2,
+        reverse: false,
+        count_only: true,
+    };
+    let read = v1::ReadRequest {
+        database: "game".into(),
+        keys: keys.clone(),
+        ranges: vec![range.into()],
+        consistency: 0,
+    };
+    let unary_reply = fetch_reply_parts("/kuroshio.v1.Kuroshio/Read", encode_grpc_message(&read)).await;
+    let batch = encode_batch(vec![v1::stream_request::Operation::Read(read)]);
+    let mut batch: v1::ReplyBatch =
+        decode_last_message(&fetch_reply_parts("/kuroshio.v1.Kuroshio/Exchange", batch).await);
+    let Some(v1::stream_reply::Result::Read(batched_response)) = batch.replies.remove(0).result else {
+        panic!("the reply of Exchange is not a read result");
+    };
+    for response in [decode_last_message(&unary_reply), batched_response] {
+        assert_eq!((response.sequence, response.ranges.len()), (3, 1));
+        let values = response.entries.into_iter().map(|result| result.entry?.value?.kind);
+        assert!(values.eq((0..1000).map(|index| build_value(index).map(v1::value::Kind::String))));
+    }
+
+    let ranges = keys.iter().map(|key| ReadRange {
+        start: key.to_vec(),
+        end: [key, &[0][..]].concat(),
+        limit: 1,
+        reverse: false,
+    });
+    let reply = fetch_reply_parts(
+        "/kv/game/snapshot_read",
+        SnapshotRead { ranges: ranges.collect() }.encode_to_vec(),
+    )
+    .await;
+    let output = SnapshotReadOutput::decode(&*reply).unwrap();
+    assert!(output.read_is_strongly_consistent && output.ranges.len() == keys.len());
+    for (index, range) in output.ranges.iter().enumerate() {
+        match (&range.values[..], build_value(index)) {
+            ([entry], Some(value)) => {
+                assert!(entry.key == keys[index] && entry.value.ends_with(value.as_bytes()))
+            }
+            (entries, value) => assert!(entries.is_empty() && value.is_none(), "index is {index}"),
+        }
     }
 }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kuroshio_pipeline::{Applier, NodeBudget, Pipeline, PipelineConfig};
 use kuroshio_proto::*;
-use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission};
+use kuroshio_routing::{CallerMemory, ClusterClient, Delivery, ResultSink, Submission};
 use kuroshio_storage::{MemoryStore, StateStore, WriteBatch};
 use parking_lot::Mutex;
 
@@ -22,6 +22,8 @@ pub struct ClusterState {
     pub credit_count: Option<u8>,
     /// The timeout of each element of `operations`.
     pub timeouts: Vec<Duration>,
+    /// The free memory that the gateway reported with each element of `operations`.
+    pub caller_memories: Vec<CallerMemory>,
     /// Every operation that the gateway has sent to a tenant database.
     pub operations: Vec<Operation>,
     /// The request of each element of `operations`.
@@ -178,6 +180,7 @@ impl ClusterClient for LocalCluster {
                 state.operations.push(operation.clone());
                 state.requests.push(request.clone());
                 state.timeouts.push(timeout);
+                state.caller_memories.push(sink.get_caller_memory());
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
             }
             let is_unavailable = if database.is_system() {
