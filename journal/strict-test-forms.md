@@ -9,3 +9,12 @@
 | `bulk_rate.rs` | A transfer adds at most 25% of latency, and yields to a rise of 30% | **Missed:** it adds 36%, and ignores a rise of 30%. The tolerance is 35%, and [the missed target](../docs/scale.md) is documented. Not kept |
 
 Both misses affect only latency.
+
+## Causes of intermittent failures
+
+| Cause | Change |
+|---|---|
+| `kuroshio verify` and the property tests drew new cases in each run | The suite gives them a fixed seed. Timing still varies |
+| Tests that permit no refusal shared the CPU with other clusters | They run alone |
+| A sleep stood for the commit of a removal | The test waits for the commit index first |
+| The memory limit, the 48 s of a differential round, and the need for a disk with a page cache | Unchanged, because they are what those tests check or need |

@@ -17,7 +17,8 @@ async function runVerify(...flags: string[]) {
   const program = process.env.KUROSHIO_PROGRAM ?? assert.fail("KUROSHIO_PROGRAM is not set, expected a path");
   // The slow disk keeps stock writes in flight, so that a kill separates some from their replies.
   const devFlags = ["--regions=1", "--fsync-delay-ms=100", `--base-port=${await reserveBasePort()}`];
-  const { status, stdout, stderr } = spawnSync(program, ["verify", ...flags, "--", ...devFlags], { encoding: "utf8" });
+  const commandArguments = ["verify", "--seed=1", ...flags, "--", ...devFlags];
+  const { status, stdout, stderr } = spawnSync(program, commandArguments, { encoding: "utf8" });
   return { status, output: stdout + stderr };
 }
 

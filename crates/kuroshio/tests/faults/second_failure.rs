@@ -31,8 +31,21 @@ pub async fn wait_for_removal(cluster: &TestCluster, dead: &str) {
                 .all(|replica| replica.is_ready && replica.voters.iter().all(|voter| voter != dead))
         })
         .await;
+        // The status shows a membership before its commit is known.
+        for earlier in cluster.read_status(name).await.replicas {
+            wait_until(
+                &format!("{name} knows that shard {} has committed the removal", earlier.shard),
+                async || {
+                    let replicas = cluster.read_status(name).await.replicas;
+                    replicas.iter().any(|later| {
+                        later.shard == earlier.shard && later.commit_index >= earlier.last_entry.1
+                    })
+                },
+            )
+            .await;
+        }
     }
-    // The status shows a membership before its commit is known.
+    // The next fault follows this long after the commit.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
 }
 

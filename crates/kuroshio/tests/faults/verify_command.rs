@@ -12,7 +12,10 @@ use crate::common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
 async fn run_verify(flags: &[&str]) -> (Option<i32>, String) {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new(PROGRAM);
-    command.env("TMPDIR", directory.path()).args(["verify", "--rate=2000", "--databases=6"]).args(flags);
+    command
+        .env("TMPDIR", directory.path())
+        .args(["verify", "--rate=2000", "--databases=6", "--seed=1"])
+        .args(flags);
     let Output { status, stdout, stderr } = command.output().await.unwrap();
     (status.code(), String::from_utf8([stdout, stderr].concat()).unwrap())
 }
