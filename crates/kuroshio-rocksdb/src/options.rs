@@ -136,7 +136,10 @@ impl RocksOptions {
         (Table::ALL.into_iter().map(|table| (get_family_name(table), table)))
             .chain([(DEFAULT_COLUMN_FAMILY_NAME, Table::Replica)])
             .map(|(name, table)| {
-                Ok(ColumnFamilyDescriptor::new(name, self.build_table_options(table, cache)?))
+                let mut options = self.build_table_options(table, cache)?;
+                // `RocksStore::limit_compactions` enables those of the tables.
+                options.set_disable_auto_compactions(name != DEFAULT_COLUMN_FAMILY_NAME);
+                Ok(ColumnFamilyDescriptor::new(name, options))
             })
             .collect()
     }
@@ -146,8 +149,6 @@ impl RocksOptions {
         let mut options = Options::default();
         options.set_block_based_table_factory(&build_block_options(table, cache));
         options.set_compression_type(DBCompressionType::None);
-        // `RocksStore::limit_compactions` enables them.
-        options.set_disable_auto_compactions(true);
         options.set_write_buffer_size(memtable_bytes);
         options.set_max_write_buffer_number(4);
         options.set_arena_block_size(256 << 10);

@@ -350,3 +350,10 @@ fn automatic_compactions_wait_for_free_space() {
     });
     assert!(is_compacted, "the compactions have not resumed");
 }
+
+#[test]
+fn every_column_family_has_automatic_compactions() {
+    let directory = create_flushed_store();
+    let options = fs::read_to_string(find_newest_file(directory.path(), "OPTIONS-")).unwrap();
+    assert_eq!(options.matches("disable_auto_compactions=false").count(), Table::ALL.len() + 1);
+}
