@@ -4,6 +4,7 @@
 //! The task resolves the address for every attempt, and retries with exponential backoff.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,23 +101,39 @@ async fn run_connector(context: Arc<Context>, peer: Arc<Peer>, channel: Channel)
     }
 }
 
-/// Tries each address of `host_and_port` that has the IP version of the local sockets.
 async fn connect_to_host(
     context: &Arc<Context>,
     peer: &Arc<Peer>,
     channel: Channel,
     host_and_port: &str,
 ) -> Result<(), ConnectionError> {
-    let message = format!("{host_and_port:?} has no address with the IP version of listen_address");
-    let mut result = Err(io::Error::other(message).into());
-    for address in context.resolver.resolve_host(host_and_port).await? {
-        if result.is_err() && address.is_ipv4() == context.local_address.is_ipv4() {
-            result = if peer.is_same_region {
-                tcp::connect_to_peer(context, peer, channel, address).await
-            } else {
-                wan::connect_to_peer(context, peer, address).await
-            };
+    let addresses = context.resolver.resolve_host(host_and_port).await?;
+    let connect_to_address = |address| async move {
+        if peer.is_same_region {
+            tcp::connect_to_peer(context, peer, channel, address).await
+        } else {
+            wan::connect_to_peer(context, peer, address).await
+        }
+    };
+    try_addresses(context, addresses, connect_to_address).await.map_err(|mut errors| {
+        let message = format!("{host_and_port:?} has no address with the IP version of listen_address");
+        errors.pop().unwrap_or_else(|| io::Error::other(message).into())
+    })
+}
+
+/// Tries each of `addresses` that has the IP version of the local sockets. Returns the first success, or all errors.
+pub(crate) async fn try_addresses<T, F: Future<Output = Result<T, ConnectionError>>>(
+    context: &Context,
+    mut addresses: Vec<SocketAddr>,
+    connect_to_address: impl Fn(SocketAddr) -> F,
+) -> Result<T, Vec<ConnectionError>> {
+    addresses.retain(|address| address.is_ipv4() == context.local_address.is_ipv4());
+    let mut errors = Vec::new();
+    for address in addresses {
+        match connect_to_address(address).await {
+            Ok(value) => return Ok(value),
+            Err(error) => errors.push(error),
         }
     }
-    result
+    Err(errors)
 }

@@ -78,6 +78,13 @@ impl Resolver {
         }
     }
 
+    /// Makes `addresses` the last result of a name whose lookup never ends.
+    #[cfg(test)]
+    pub fn pin_addresses(&self, host_and_port: &str, addresses: Vec<SocketAddr>) {
+        let state = NameState { result: Ok(addresses), lookup_started_at: Some(Instant::now()) };
+        self.names.lock().insert(host_and_port.into(), watch::Sender::new(state));
+    }
+
     /// Starts a lookup unless one runs, and returns its start time.
     fn ensure_lookup(&self, host_and_port: &str) -> (watch::Receiver<NameState>, Instant) {
         let mut names = self.names.lock();

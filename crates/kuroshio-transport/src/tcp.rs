@@ -27,11 +27,12 @@ use kuroshio_proto::NodeId;
 use rustls::AlertDescription;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::connector::try_addresses;
 use crate::context::Context;
 use crate::error::{ConnectionError, validate_field};
 use crate::multiplexer::{Demultiplexer, Multiplexer};
@@ -61,6 +62,7 @@ const REMOVAL_BYTE: u8 = 2;
 const REPLACEMENT_BYTE: u8 = 3;
 /// The channel of a connection that only asks for the process id.
 const PROBE_CHANNEL_BYTE: u8 = u8::MAX;
+/// Applies separately to the lookup and to each address.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
@@ -118,7 +120,7 @@ async fn open_stream(
     context: &Context,
     node: NodeId,
     channel_byte: u8,
-    address: impl ToSocketAddrs,
+    address: SocketAddr,
 ) -> Result<(Stream, u64), ConnectionError> {
     let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
     let connector = TlsConnector::from(context.tls.read().client.clone());
@@ -161,15 +163,13 @@ async fn is_process_replaced(
     let mut is_silent = false;
     // A node that starts during an outage of DNS has only the connections that it accepts.
     if let Ok(Ok(addresses)) = timeout(PROBE_TIMEOUT, context.resolver.resolve_host(&address)).await {
-        let probe = open_stream(context, peer.node, PROBE_CHANNEL_BYTE, &addresses[..]);
-        is_silent = match timeout(PROBE_TIMEOUT, probe).await {
-            Ok(Ok((_, answering_id))) => return Ok(answering_id != process_id),
-            Ok(Err(ConnectionError::Io(error))) => {
-                matches!(error.kind(), io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable)
-            }
-            Ok(Err(error)) => matches!(error, ConnectionError::Timeout(_)),
-            Err(_) => true,
+        let probe_address = |address| async move {
+            timeout(PROBE_TIMEOUT, open_stream(context, peer.node, PROBE_CHANNEL_BYTE, address)).await?
         };
+        match try_addresses(context, addresses, probe_address).await {
+            Ok((_, answering_id)) => return Ok(answering_id != process_id),
+            Err(errors) => is_silent = errors.iter().any(ConnectionError::is_unanswered),
+        }
     }
     let state = peer.state.lock();
     if state.process_id == Some(process_id) {

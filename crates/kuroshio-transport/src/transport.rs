@@ -325,6 +325,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn new_process_is_accepted_if_it_answers_at_a_later_address_of_its_name() {
+        const HOST: &str = "node.test:1";
+        let authority = ClusterAuthority::generate().unwrap();
+        let [initiator, acceptor] = [INITIATOR, ACCEPTORS[0]].map(|node| start_transport(&authority, node));
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let addresses = vec![silent_listener.local_addr().unwrap(), initiator.get_local_address()];
+        acceptor.context.resolver.pin_addresses(HOST, addresses);
+        acceptor.set_peer_address(INITIATOR, HOST.to_string());
+        initiator.set_peer_address(ACCEPTORS[0], acceptor.get_local_address().to_string());
+        initiator.keep_link_warm(ACCEPTORS[0]);
+        kuroshio_testing::wait_until("the process is accepted", async || {
+            initiator.get_link_status(ACCEPTORS[0]).is_some_and(|status| status.is_connected)
+        })
+        .await;
+    }
+
+    #[tokio::test]
     async fn refuses_an_unknown_protocol_version() {
         for node in ACCEPTORS {
             let error = wait_for_refusal(node, |_, tls| {
