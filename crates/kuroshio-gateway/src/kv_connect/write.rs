@@ -156,19 +156,22 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     /// Repeats the idempotent `send_request` until its result is final, the deadline has passed or the database is deleted.
-    /// It also ends if the memory that the waiting write holds is itself the cause of a refusal.
+    /// A write that the router has never admitted also ends at `Shortage::Caller`, because it would wait in the missing memory.
     async fn retry_request<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         send_request: impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let mut delay = FIRST_RETRY_DELAY;
+        let (mut delay, mut was_admitted) = (FIRST_RETRY_DELAY, false);
         loop {
             match send_request().await {
                 Err(RequestError::Unknown(unknown))
                     if unknown.reason.is_retryable()
-                        && unknown.shortage != Some(Shortage::Caller)
+                        && (was_admitted || unknown.shortage != Some(Shortage::Caller))
                         && Instant::now() + delay < self.deadline
-                        && !self.service.catalog.is_database_deleted(self.database) => {}
+                        && !self.service.catalog.is_database_deleted(self.database) =>
+                {
+                    was_admitted |= unknown.shortage.is_none();
+                }
                 result => return result,
             }
             sleep(delay).await;

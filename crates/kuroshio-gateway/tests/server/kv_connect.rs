@@ -158,6 +158,20 @@ async fn submitted_write_never_gets_a_status_that_causes_a_re_send() {
 }
 
 #[tokio::test]
+async fn full_share_of_silent_shards_ends_only_a_write_that_was_never_admitted() {
+    let gateway = TestGateway::start().await;
+    gateway.cluster.state.lock().is_silent_share_full = true;
+    // The last element is the result of the first attempt.
+    gateway.cluster.state.lock().commit_failures =
+        vec![UnknownReason::Unavailable, UnknownReason::Unavailable, UnknownReason::Timeout];
+    assert_eq!(send_sum(&gateway, None).await, (200, Some(AtomicWriteStatus::AwSuccess)));
+    assert_eq!((read_gold(&gateway).await, gateway.count_commits()), (Some(100), 4));
+
+    gateway.cluster.state.lock().commit_failures = vec![UnknownReason::Unavailable];
+    assert_eq!((send_sum(&gateway, None).await, gateway.count_commits()), ((409, None), 5));
+}
+
+#[tokio::test]
 async fn write_with_a_request_id_applies_once() {
     let gateway = TestGateway::start().await;
     for request_id in ["first", "first", "second"] {

@@ -30,6 +30,8 @@ pub struct ClusterState {
     pub requests: Vec<ShardRequest>,
     /// Each element replaces the reply to one commit to a tenant database, which takes effect all the same.
     pub commit_failures: Vec<UnknownReason>,
+    /// Whether each injected `Unavailable` has `Shortage::Caller`.
+    pub is_silent_share_full: bool,
     /// Whether new feed requests that may wait are lost, as on a link that has failed.
     pub drops_long_polls: bool,
     /// Whether every reply of a system database is replaced by `Unavailable`.
@@ -102,15 +104,21 @@ impl LocalCluster {
         loop {
             tokio::time::sleep(Duration::from_millis(1)).await;
             let now = self.read_clock();
-            let ClusterState { pipelines, waiters, held_results, .. } = &mut *self.state.lock();
+            let ClusterState { pipelines, waiters, held_results, is_silent_share_full, .. } =
+                &mut *self.state.lock();
             for (address, reply) in pipelines
                 .values_mut()
                 .flat_map(|(pipeline, applier, store)| advance_pipeline(pipeline, applier, store, now))
             {
                 let ShardReply::Done(result) = reply else { panic!("unexpected reply {reply:?}") };
                 let waiter = waiters.remove(&address.token).unwrap();
-                let encode_failure =
-                    |reason| codec::encode(&OperationResult::Err(Unknown::new(reason, "injected").into()));
+                let encode_failure = |reason| {
+                    let mut failure = Unknown::new(reason, "injected");
+                    if *is_silent_share_full && reason == UnknownReason::Unavailable {
+                        failure = failure.mark_shortage(Shortage::Caller);
+                    }
+                    codec::encode(&OperationResult::Err(failure.into()))
+                };
                 let result = waiter.failure.map_or(result, encode_failure);
                 match held_results {
                     Some(held_results) if waiter.is_tenant => held_results.push((waiter, result)),
