@@ -51,12 +51,12 @@ pub fn open_exchange(
     let reservation = service.create_request_reservation(&session);
     let upload_duration = Arc::<Mutex<Duration>>::default();
     let batches = body.read_batches(reservation.create_sibling(), upload_duration.clone());
-    let cluster = service.cluster.clone();
+    let (cluster, report_readiness) = (service.cluster.clone(), readiness.clone());
     let batches =
         batches.map_ok(move |message| split_message(message, cluster.read_clock().monotonic_us).map(Ok));
     let mut messages = Exchange::new(service, session, batches.try_flatten().boxed())
         .and_then(move |batch| {
-            let is_unready = batch.replies.is_empty() && !readiness.is_ready();
+            let is_unready = !readiness.is_ready();
             convert_result(batch.get_conversion_bytes(), move || encode_batch(batch, is_unready)).map(Ok)
         })
         .try_flatten()
@@ -66,7 +66,8 @@ pub fn open_exchange(
         let mut duration = upload_duration.lock();
         let upload_ms =
             (*duration >= HEARTBEAT_INTERVAL).then(|| std::mem::take(&mut *duration))?.as_millis();
-        let report = v1::ReplyBatch { upload_ms: upload_ms as u32, ..v1::ReplyBatch::default() };
+        let is_unready = !report_readiness.is_ready();
+        let report = v1::ReplyBatch { upload_ms: upload_ms as u32, is_unready, ..v1::ReplyBatch::default() };
         Some(Poll::Ready(Some(Ok(encode_message(&report, reservation.create_sibling())))))
     };
     stream::poll_fn(move |context| match messages.poll_next_unpin(context) {

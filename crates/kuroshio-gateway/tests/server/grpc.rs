@@ -399,3 +399,17 @@ async fn stream_passes_the_timeout_to_the_router_and_returns_its_credits() {
         assert_eq!(fixture.gateway.cluster.state.lock().timeouts, [expected_timeout; 4]);
     }
 }
+
+#[tokio::test]
+async fn batch_with_replies_reports_an_unready_node() {
+    let mut fixture = Fixture::start(GatewayLimits::default()).await;
+    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
+    stream.send_batch([Operation::Commit(build_commit("game", build_addition()))]);
+    loop {
+        let batch = stream.replies.message().await.unwrap().expect("the stream ended");
+        assert!(batch.is_unready, "expected is_unready from a recovering node in {batch:?}");
+        if !batch.replies.is_empty() {
+            break;
+        }
+    }
+}
