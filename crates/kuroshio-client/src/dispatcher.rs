@@ -47,8 +47,9 @@ const MIN_PACED_GATEWAY_COUNT: usize = 4;
 const MAX_TIMER_DELAY_MS: u64 = 10;
 /// The throttles that one run of the timers visits, so that its cost does not grow with the number of databases.
 const MAX_RESUMED_THROTTLE_COUNT: usize = 256;
-/// More input than this without a complete batch is a part of a message, and not only control frames of a proxy.
-const MAX_CONTROL_INPUT_BYTES: usize = 1024;
+/// A large message arrives in full TCP segments, which have at least this payload. A shorter read is the end of a message,
+/// the response to a probe, or control frames, which an HTTP/2 proxy also sends while the stream's node is paused.
+const MIN_SEGMENT_BYTES: usize = 496;
 /// A stream is busy if transfers take more than one part in this many of the attempt timeout.
 const BUSY_LINK_DIVISOR: u64 = 4;
 
@@ -193,7 +194,7 @@ struct Gateway {
     is_silent: bool,
     /// Whether its latest readiness check failed.
     is_suspected: bool,
-    /// Whether its latest batch was a heartbeat of a node that is not ready.
+    /// Whether its latest batch came from a node that is not ready.
     is_unready: bool,
     /// The reason that the latest stream ended or did not open.
     last_failure: Option<Unknown>,
@@ -209,6 +210,10 @@ struct Gateway {
     transfer_ms: u64,
     /// The later of the latest part of a batch from the gateway and the time at which `unanswered_count` left zero.
     silence_start_ms: u64,
+    /// Like `silence_start_ms`, but only complete batches count.
+    batch_wait_start_ms: u64,
+    /// Whether a unary call has ended since the latest input, which was then probably its reply and no part of a batch.
+    is_input_unary: bool,
     silence_limit_ms: u64,
 }
 
@@ -217,9 +222,9 @@ impl Gateway {
         self.is_connected && !self.is_silent
     }
 
-    /// Returns whether it owes replies, and has sent nothing for `silence_limit_ms` plus `extra_ms`.
-    fn is_overdue(&self, now_ms: u64, extra_ms: u64) -> bool {
-        self.unanswered_count > 0 && now_ms >= self.silence_start_ms + self.silence_limit_ms + extra_ms
+    /// Returns whether it owes replies, and has sent nothing for `silence_limit_ms` since `start_ms`.
+    fn is_overdue(&self, now_ms: u64, start_ms: u64) -> bool {
+        self.unanswered_count > 0 && now_ms >= start_ms + self.silence_limit_ms
     }
 
     fn wake_sender(&mut self) {
@@ -329,19 +334,17 @@ impl Dispatcher {
     }
 
     pub(crate) fn record_check(&mut self, index: usize, has_failed: bool) {
-        let gateway = &mut self.gateways[index];
-        gateway.is_suspected = has_failed;
-        // The responses to several probes must not add up to a part of a message.
-        if gateway.input_bytes <= MAX_CONTROL_INPUT_BYTES {
-            gateway.input_bytes = 0;
-        }
+        self.gateways[index].is_suspected = has_failed;
     }
 
     /// Returns whether the stream of gateway `index` ends at a node that is not ready, or has been overdue for as long as a
     /// new one may take to open.
     pub(crate) fn is_stream_unhealthy(&self, now_ms: u64, index: usize) -> bool {
         let gateway = &self.gateways[index];
-        gateway.is_unready || gateway.is_overdue(now_ms, convert_to_ms(self.config.connect_timeout))
+        let start_ms =
+            if gateway.is_input_unary { gateway.batch_wait_start_ms } else { gateway.silence_start_ms };
+        gateway.is_unready
+            || gateway.is_overdue(now_ms, start_ms + convert_to_ms(self.config.connect_timeout))
     }
 
     /// Starts the call with `tag`. Returns whether the client was idle, in which case no call of `handle_timers` is
@@ -500,6 +503,7 @@ impl Dispatcher {
         }
         if gateway.unanswered_count == 0 {
             gateway.silence_start_ms = now_ms;
+            gateway.batch_wait_start_ms = now_ms;
         }
         gateway.unanswered_count += requests.len();
         self.metrics.attempt_count += requests.len() as u64;
@@ -553,15 +557,22 @@ impl Dispatcher {
 
     /// Records a read of `size_bytes` from the connection to gateway `index`.
     pub(crate) fn record_input(&mut self, now_ms: u64, index: usize, size_bytes: usize) {
+        if size_bytes < MIN_SEGMENT_BYTES {
+            return;
+        }
         let gateway = &mut self.gateways[index];
-        if gateway.input_bytes > MAX_CONTROL_INPUT_BYTES {
+        if gateway.input_bytes > 0 {
             gateway.transfer_ms += now_ms.saturating_sub(gateway.silence_start_ms);
         }
         gateway.input_bytes += size_bytes;
         gateway.total_input_bytes += size_bytes as u64;
-        if gateway.input_bytes > MAX_CONTROL_INPUT_BYTES {
-            gateway.silence_start_ms = now_ms;
-        }
+        gateway.silence_start_ms = now_ms;
+        gateway.is_input_unary = false;
+    }
+
+    /// Records the end of a unary call to gateway `index`. An HTTP/2 proxy can pass it to another node than the stream.
+    pub(crate) fn record_unary_reply(&mut self, index: usize) {
+        self.gateways[index].is_input_unary = true;
     }
 
     /// Returns the calls that `batch` completes. The caller delivers them after releasing its lock.
@@ -581,6 +592,7 @@ impl Dispatcher {
         let batch_bytes = std::mem::take(&mut gateway.input_bytes);
         gateway.transfer_ms += u64::from(upload_ms);
         gateway.silence_start_ms = now_ms;
+        gateway.batch_wait_start_ms = now_ms;
         gateway.unanswered_count = gateway.unanswered_count.saturating_sub(replies.len());
         let mut completions = Vec::with_capacity(replies.len());
         for reply in replies {
@@ -736,7 +748,7 @@ impl Dispatcher {
     }
 
     fn detect_silent_gateways(&mut self, now_ms: u64) {
-        let is_overdue = |gateway: &Gateway| gateway.is_overdue(now_ms, 0);
+        let is_overdue = |gateway: &Gateway| gateway.is_overdue(now_ms, gateway.silence_start_ms);
         for index in (0..self.gateways.len()).filter(|&index| is_overdue(&self.gateways[index])) {
             self.request_check(index);
         }

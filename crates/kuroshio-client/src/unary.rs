@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use kuroshio_grpc::{HEARTBEAT_INTERVAL, parse_status};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
@@ -15,6 +16,8 @@ use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 
 /// The time for which a working gateway may hold a change, such as for the confirmations of other nodes.
 const CHANGE_WAIT: Duration = Duration::from_secs(10);
+/// The slowest uplink on which the replacement of a connection aborts no upload.
+const MIN_UPLOAD_BYTES_PER_S: f64 = 4000.0;
 
 /// Returns `stub` once its gateway has answered a request that involves no shard.
 async fn probe_gateway(mut stub: GatewayStub) -> Result<Response<GatewayStub>, Status> {
@@ -23,7 +26,7 @@ async fn probe_gateway(mut stub: GatewayStub) -> Result<Response<GatewayStub>, S
 
 impl Client {
     /// Calls `send` until it succeeds or fails for good. The request must be safe to repeat.
-    pub(crate) async fn call_unary<Request: Clone, Reply, Call>(
+    pub(crate) async fn call_unary<Request: Clone + Message, Reply, Call>(
         &self,
         request: Request,
         send: impl Fn(GatewayStub, Request) -> Call,
@@ -51,7 +54,7 @@ impl Client {
     }
 
     /// Like [`Self::call_unary`]. A responsive gateway has `wait` plus `attempt_timeout` for an attempt.
-    pub(crate) async fn run_attempts<Request: Clone, Reply, Call>(
+    pub(crate) async fn run_attempts<Request: Clone + Message, Reply, Call>(
         &self,
         wait: Duration,
         request: Request,
@@ -64,13 +67,17 @@ impl Client {
     }
 
     /// Runs the attempts of [`Self::run_attempts`], and also returns the index of the gateway that answered.
-    async fn find_reply<Request: Clone, Reply, Call: Future<Output = Result<Response<Reply>, Status>>>(
+    async fn find_reply<
+        Request: Clone + Message,
+        Reply,
+        Call: Future<Output = Result<Response<Reply>, Status>>,
+    >(
         &self,
         wait: Duration,
         request: Request,
         send: impl Fn(GatewayStub, Request) -> Call,
     ) -> Result<(usize, Reply), RequestError> {
-        let stubs = &self.0.stubs;
+        let (stubs, request_bytes) = (&self.0.stubs, request.encoded_len());
         let mut last_failure = self.describe_timeout();
         let mut unsettled_attempt_count = 0u32;
         let call = async {
@@ -106,7 +113,7 @@ impl Client {
                         let mut stub_receiver = stubs[index].clone();
                         let stub = stub_receiver.borrow_and_update().clone();
                         let attempt = send(stub, request.clone());
-                        attempts.push(async move { (index, self.await_attempt(index, stub_receiver, attempt).await) });
+                        attempts.push(async move { (index, self.await_attempt(index, request_bytes, stub_receiver, attempt).await) });
                     }
                 }
             }
@@ -118,17 +125,24 @@ impl Client {
         }
     }
 
-    /// Like [`Self::monitor_attempt`], but fails if its connection is replaced.
+    /// Like [`Self::monitor_attempt`], but fails if its connection is replaced. A probe waits behind an upload, which
+    /// can thus cause the replacement itself, so the attempt first gets the time to send `request_bytes`.
     async fn await_attempt<Reply>(
         &self,
         index: usize,
+        request_bytes: usize,
         mut stub_receiver: watch::Receiver<GatewayStub>,
         attempt: impl Future<Output = Result<Response<Reply>, Status>>,
     ) -> Result<Reply, RequestError> {
+        let upload_timeout = Duration::from_secs_f64(request_bytes as f64 / MIN_UPLOAD_BYTES_PER_S);
+        let replacement = async {
+            sleep(upload_timeout.min(self.0.config.total_timeout / 3 * 2)).await;
+            stub_receiver.changed().await
+        };
         tokio::select! {
             biased;
             result = self.monitor_attempt(index, attempt) => result,
-            Ok(()) = stub_receiver.changed() => Err(describe_replacement(&self.0.config.gateway_urls[index]).into()),
+            Ok(()) = replacement => Err(describe_replacement(&self.0.config.gateway_urls[index]).into()),
         }
     }
 
@@ -145,6 +159,7 @@ impl Client {
                 Err(_) => dispatcher.lock().request_check(index),
             }
         };
+        dispatcher.lock().record_unary_reply(index);
         if let Err(RequestError::Unknown(cause)) = &result {
             dispatcher.lock().request_check_after(index, cause);
         }

@@ -131,3 +131,30 @@ fn transfer_leaves_a_slow_gateway_for_one_that_has_carried_as_much_quickly() {
 fn first_transfer_leaves_a_slow_gateway_after_the_attempt_timeout() {
     assert!(list_attempts_after_answer(100, 1).len() > 3, "no call left the slow gateway");
 }
+
+/// Returns whether a stream fails its check after 6 s of `receive_input`.
+fn is_unhealthy_after_input(receive_input: fn(&mut Dispatcher, u64, usize)) -> bool {
+    let mut fixture = Fixture::new();
+    fixture.start_call(0, RequestClass::Commit, CallOptions::default());
+    fixture.advance_time(0..6000, receive_input);
+    fixture.dispatcher.is_stream_unhealthy(6000, fixture.attempt_indexes[0])
+}
+
+#[test]
+fn control_frames_of_a_proxy_do_not_hide_a_silent_stream() {
+    assert!(
+        is_unhealthy_after_input(|dispatcher, now_ms, index| dispatcher.record_input(now_ms, index, 130))
+    );
+}
+
+#[test]
+fn large_unary_replies_hide_no_silent_stream_and_interrupt_no_transfer() {
+    assert!(is_unhealthy_after_input(|dispatcher, now_ms, index| {
+        dispatcher.record_input(now_ms, index, 2000);
+        dispatcher.record_unary_reply(index);
+    }));
+    assert!(!is_unhealthy_after_input(|dispatcher, now_ms, index| {
+        dispatcher.record_unary_reply(index);
+        receive_reply_part(dispatcher, now_ms, index);
+    }));
+}

@@ -21,16 +21,20 @@ struct Balancer {
     target_index: AtomicUsize,
     /// Stops the forwarding on all open connections, without closing them.
     loss_signal: Notify,
+    /// Resumes the forwarding that `loss_signal` has stopped.
+    resume_signal: Notify,
 }
 
 impl Balancer {
     async fn forward_connection(self: Arc<Self>, mut socket: TcpStream, address: SocketAddr) {
         let Ok(mut upstream) = TcpStream::connect(address).await else { return };
+        let mut forwarding = std::pin::pin!(tokio::io::copy_bidirectional(&mut socket, &mut upstream));
         tokio::select! {
             biased;
-            () = self.loss_signal.notified() => std::future::pending().await,
-            _ = tokio::io::copy_bidirectional(&mut socket, &mut upstream) => {}
+            () = self.loss_signal.notified() => self.resume_signal.notified().await,
+            _ = &mut forwarding => return,
         }
+        let _ = forwarding.await;
     }
 }
 
@@ -175,4 +179,21 @@ async fn unary_call_leaves_a_lost_connection() {
     balancer.loss_signal.notify_waiters();
     let error = client.list_tokens().await.unwrap_err();
     assert!(error.to_string().contains("from the mock"), "{error}");
+}
+
+#[tokio::test]
+async fn large_unary_upload_continues_on_a_replaced_connection() {
+    let cluster = start_cluster(|_| {});
+    let (client, balancer) = connect_through_balancer(&cluster, 1).await;
+    balancer.loss_signal.notify_waiters();
+    let definitions = (0..1000).map(|index| DatabaseDefinition::new(format!("tenant-{index:050}"), "tokyo"));
+    let resume_upload = async {
+        wait_until("a second stream is open", async || cluster.open_stream_count.load(Ordering::SeqCst) >= 2)
+            .await;
+        assert_eq!(run_commit(&client).await, 1);
+        balancer.resume_signal.notify_waiters();
+    };
+    let (result, ()) = tokio::join!(client.create_databases(definitions.collect()), resume_upload);
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("from the mock gateway 0"), "{error}");
 }

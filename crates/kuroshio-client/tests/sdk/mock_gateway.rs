@@ -142,10 +142,13 @@ impl MockCluster {
             }
         };
         let router = router.route("/readyz", axum::routing::get(get_readiness));
-        let deny_call = async || -> axum::response::Response {
-            convert_to_status(Unknown::new(UnknownReason::PermissionDenied, "from the mock")).into_http()
+        let deny_call = move |_: axum::body::Bytes| async move {
+            let message = format!("from the mock gateway {index}");
+            convert_to_status(Unknown::new(UnknownReason::PermissionDenied, message))
+                .into_http::<axum::body::Body>()
         };
         let router = router.route("/kuroshio.v1.Kuroshio/ListTokens", axum::routing::post(deny_call));
+        let router = router.route("/kuroshio.v1.Kuroshio/CreateDatabases", axum::routing::post(deny_call));
         let mut server = Server::builder();
         if let Some(identity) = self.identity.clone() {
             server = server.tls_config(ServerTlsConfig::new().identity(identity)).unwrap();
