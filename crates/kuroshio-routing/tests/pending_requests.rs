@@ -1,5 +1,7 @@
 //! Requests that stay pending for long. The tests supply the replies of the router's own replicas.
 
+use std::sync::Arc;
+
 use kuroshio_proto::*;
 use kuroshio_routing::*;
 
@@ -106,30 +108,56 @@ fn silent_shard_without_a_pending_request_gets_one_request_and_later_all() {
     }
 }
 
-#[test]
-fn silent_shards_hold_most_of_the_memory_of_their_caller_in_a_pause_and_a_third_in_an_outage() {
+/// Returns the most pending requests in the first and in the third 10 s of the silence of `region_count` regions. The caller
+/// has memory for 130, and each region has its own router.
+fn measure_max_pending_counts(region_count: u64, is_limited_by_bytes: bool) -> [u64; 2] {
     const MAX_REQUEST_COUNT: usize = 130;
     const OVERHEAD_BYTES: usize = 4096;
-    for is_limited_by_bytes in [true, false] {
-        let mut router = create_router();
-        let mut pending_counts = Vec::new();
-        for index in 0..600 {
-            let now = build_time(50 * index);
-            router.handle_timeout(now);
-            let free_count = MAX_REQUEST_COUNT.saturating_sub(router.get_metrics().pending_count as usize);
-            let mut memory = CallerMemory { overhead_bytes: OVERHEAD_BYTES, ..CallerMemory::UNLIMITED };
-            match is_limited_by_bytes {
-                true => memory.free_bytes = free_count * OVERHEAD_BYTES,
-                false => memory.free_request_count = free_count,
-            }
-            let request = ShardRequest::new(build_route(SILENT_SHARD, index), &Operation::Describe);
-            router.submit_limited_request(now, (), request, 10_000_000, memory);
-            pending_counts.push(router.get_metrics().pending_count);
+    let mut routers: Vec<_> = (0..region_count).map(|_| create_router()).collect();
+    let totals = Arc::<SilentTotals>::default();
+    routers.iter_mut().for_each(|router| router.set_silent_totals(totals.clone()));
+    let count_pending_requests =
+        |routers: &[Router<()>]| routers.iter().map(|router| router.get_metrics().pending_count).sum::<u64>();
+    let mut pending_counts = Vec::new();
+    for index in 0..600 {
+        let now = build_time(50 * index);
+        routers.iter_mut().for_each(|router| router.handle_timeout(now));
+        let free_count = MAX_REQUEST_COUNT.saturating_sub(count_pending_requests(&routers) as usize);
+        let mut memory = CallerMemory { overhead_bytes: OVERHEAD_BYTES, ..CallerMemory::UNLIMITED };
+        match is_limited_by_bytes {
+            true => memory.free_bytes = free_count * OVERHEAD_BYTES,
+            false => memory.free_request_count = free_count,
         }
-        let max_counts =
-            [&pending_counts[..200], &pending_counts[400..]].map(|counts| *counts.iter().max().unwrap());
+        let shard = ShardId::new(RegionId((index % region_count).try_into().unwrap()), 1);
+        let request = ShardRequest::new(build_route(shard, index), &Operation::Describe);
+        routers[(index % region_count) as usize].submit_limited_request(now, (), request, 10_000_000, memory);
+        pending_counts.push(count_pending_requests(&routers));
+    }
+    [&pending_counts[..200], &pending_counts[400..]].map(|counts| *counts.iter().max().unwrap())
+}
+
+#[test]
+fn silent_shards_hold_most_of_the_memory_of_their_caller_in_a_pause_and_a_third_in_an_outage() {
+    for is_limited_by_bytes in [true, false] {
+        let max_counts = measure_max_pending_counts(1, is_limited_by_bytes);
         assert!(matches!(max_counts, [126..=128, 43..=45]), "max_counts {max_counts:?}");
     }
+}
+
+#[test]
+fn regions_in_an_outage_together_hold_a_third_of_the_memory_of_their_caller() {
+    for is_limited_by_bytes in [true, false] {
+        let [_, max_count] = measure_max_pending_counts(2, is_limited_by_bytes);
+        assert!(matches!(max_count, 43..=46), "max_count {max_count}");
+    }
+}
+
+/// An open bug: see `journal/bug-outage-start-refuses-large-requests.md`.
+#[test]
+#[should_panic(expected = "no memory is left for a large read")]
+fn start_of_an_outage_leaves_a_quarter_of_the_memory_of_the_caller() {
+    let [max_count, _] = measure_max_pending_counts(1, true);
+    assert!(max_count <= 97, "no memory is left for a large read: max_count {max_count}");
 }
 
 #[test]

@@ -4,6 +4,10 @@
 //! applies to all requests for the silent shards of one region. Those also leave a part of their callers' memory free, because
 //! a request can cost a gateway ten times what it costs here.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use kuroshio_budget::{SHARE_COUNT, compute_free_bytes, compute_share_index};
 use kuroshio_proto::{RegionId, ShardRequest};
 
@@ -17,7 +21,8 @@ const OUTAGE_TIMEOUT_US: u64 = 10_000_000;
 /// Before an outage, the silent shards of a region may hold this multiple of their caller's free memory. That is about as
 /// much as one database gets, and leaves memory for small requests.
 const SILENCE_FREE_FACTOR: usize = 32;
-/// In an outage they hold this fraction of it, which leaves memory for large requests and for the failover of another shard.
+/// In an outage those of all regions together hold this fraction of it, which
+/// leaves memory for large requests and for the failover of another shard.
 const OUTAGE_FREE_DIVISOR: usize = 2;
 /// A system database may always hold one part in this many of the limit.
 const SYSTEM_SHARE_DIVISOR: usize = 64;
@@ -50,15 +55,11 @@ struct SilentRequests {
     request_count: usize,
 }
 
-impl SilentRequests {
-    fn is_caller_share_full(&self, caller: CallerMemory, silence_us: u64) -> bool {
-        let compute_limit = |free_amount: usize| match silence_us > OUTAGE_TIMEOUT_US {
-            true => free_amount / OUTAGE_FREE_DIVISOR,
-            false => free_amount.saturating_mul(SILENCE_FREE_FACTOR),
-        };
-        self.caller_bytes > compute_limit(caller.free_bytes)
-            || self.request_count > compute_limit(caller.free_request_count)
-    }
+/// The callers' memory that requests to silent shards hold, summed over all regions and all routers of a node.
+#[derive(Default)]
+pub struct SilentTotals {
+    caller_bytes: AtomicUsize,
+    request_count: AtomicUsize,
 }
 
 pub(super) struct PendingMemory {
@@ -69,6 +70,7 @@ pub(super) struct PendingMemory {
     /// The bytes of the databases that map to each index.
     database_bytes: Box<[usize]>,
     silent_requests: DeterministicMap<RegionId, SilentRequests>,
+    pub silent_totals: Arc<SilentTotals>,
     pub silences: SilenceTable,
 }
 
@@ -80,6 +82,7 @@ impl PendingMemory {
             other_router_bytes: 0,
             database_bytes: vec![0; SHARE_COUNT].into(),
             silent_requests: DeterministicMap::default(),
+            silent_totals: Arc::default(),
             silences: SilenceTable::default(),
         }
     }
@@ -94,6 +97,18 @@ impl PendingMemory {
 
     fn is_share_full(&self, holder_bytes: usize) -> bool {
         compute_free_bytes(self.max_bytes, self.get_node_bytes(), holder_bytes) == 0
+    }
+
+    /// Returns whether `caller` has no memory for a shard that has been silent for `silence_us`, in a region with `requests`.
+    fn is_caller_share_full(&self, requests: &SilentRequests, caller: CallerMemory, silence_us: u64) -> bool {
+        if silence_us > OUTAGE_TIMEOUT_US {
+            let SilentTotals { caller_bytes, request_count } = &*self.silent_totals;
+            caller_bytes.load(Relaxed) > caller.free_bytes / OUTAGE_FREE_DIVISOR
+                || request_count.load(Relaxed) > caller.free_request_count / OUTAGE_FREE_DIVISOR
+        } else {
+            requests.caller_bytes > caller.free_bytes.saturating_mul(SILENCE_FREE_FACTOR)
+                || requests.request_count > caller.free_request_count.saturating_mul(SILENCE_FREE_FACTOR)
+        }
     }
 
     pub fn charge_request(
@@ -117,7 +132,7 @@ impl PendingMemory {
             if let Some(requests) = silent_region.and_then(|region| self.silent_requests.get(&region))
                 && self.silences.has_pending_request(request)
             {
-                if requests.is_caller_share_full(caller, silence_us) {
+                if self.is_caller_share_full(requests, caller, silence_us) {
                     return Err(FullShare::SilentShardsOfCaller);
                 }
                 if self.is_share_full(requests.size_bytes) {
@@ -135,6 +150,8 @@ impl PendingMemory {
             requests.size_bytes += size_bytes;
             requests.caller_bytes += caller_bytes;
             requests.request_count += usize::from(caller_bytes > 0);
+            self.silent_totals.caller_bytes.fetch_add(caller_bytes, Relaxed);
+            self.silent_totals.request_count.fetch_add(usize::from(caller_bytes > 0), Relaxed);
         }
         Ok(MemoryCharge { size_bytes, caller_bytes, silent_region })
     }
@@ -147,6 +164,8 @@ impl PendingMemory {
             requests.size_bytes -= charge.size_bytes;
             requests.caller_bytes -= charge.caller_bytes;
             requests.request_count -= usize::from(charge.caller_bytes > 0);
+            self.silent_totals.caller_bytes.fetch_sub(charge.caller_bytes, Relaxed);
+            self.silent_totals.request_count.fetch_sub(usize::from(charge.caller_bytes > 0), Relaxed);
         }
     }
 }

@@ -16,6 +16,7 @@ mod transit;
 mod transmission;
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -29,6 +30,7 @@ use self::deferral::Deferral;
 pub(crate) use self::deferral::DeferredBacklog;
 pub(crate) use self::feed_offload::FeedOffload;
 pub(crate) use self::member_relay::MemberRelay;
+pub use self::memory::SilentTotals;
 use self::memory::{MemoryCharge, PendingMemory};
 use self::scheduling::{Permits, Stages};
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
@@ -339,6 +341,11 @@ impl<C> Router<C> {
     /// Sets the pending bytes of the other routers that share [`RouterConfig::max_pending_bytes`].
     pub fn set_other_router_bytes(&mut self, size_bytes: usize) {
         self.memory.other_router_bytes = size_bytes;
+    }
+
+    /// Shares `totals` with the node's other routers. It must precede the first request.
+    pub fn set_silent_totals(&mut self, totals: Arc<SilentTotals>) {
+        self.memory.silent_totals = totals;
     }
 
     /// Returns the memory of the pending requests.
