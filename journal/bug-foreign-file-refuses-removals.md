@@ -6,4 +6,4 @@
 - **Fix.** Until the log has written an eighth of the free space, only minimums for the requests in flight apply: 64 MiB for checks and
   pops, and 16 MiB for the rest.
 - **Test.** `removals_are_limited_once_they_have_written_much_or_almost_no_space_is_left` in `crates/kuroshio-node/src/maintenance.rs`.
-- **Cost.** The first case left 14 MiB on a small disk. Its pop is still refused, because one large pop or failed check in each shard could end the node.
+- **Open.** `tests/known-issues/foreign-file-refuses-removals.py` shows the remainder. The first case left 14 MiB on a small disk. Its pop is still refused, because one large pop or failed check in each shard could end the node.

@@ -21,9 +21,13 @@ def count_elections(is_control):
                 raise SetupError(reply)
             return int(reply["versionstamp"][-4:], 16)
 
+        def count_stalls():
+            return sum(cluster.get_log_path(name).read_text().count("the leader has stalled") for name in names)
+
         for index in range(25):
             keys = [["k", index, os.urandom(995).hex()] for _ in range(400)]
             term = commit_mutations([{"op": "set", "key": key, "value": {"int": 1}, "ttl_ms": 10**7} for key in keys])
+        initial_stall_count = count_stalls()
         leader = cluster.nodes[cluster.describe_database(names, path)["leader"]]
         core = str(max(os.sched_getaffinity(0)))
         subprocess.run(["taskset", "-cp", core, str(leader["pid"])], capture_output=True, check=True)
@@ -32,8 +36,7 @@ def count_elections(is_control):
         for prefix in [["k", index] for index in range(25)] if is_control else [["k"]]:
             commit_mutations([{"op": "delete_range", "range": {"prefix": prefix}}])
         later_term = commit_mutations([{"op": "delete", "key": ["k"]}])
-        stall_count = sum(cluster.get_log_path(name).read_text().count("the leader has stalled") for name in names)
-        return max(0, later_term - term - stall_count)
+        return max(0, later_term - term - (count_stalls() - initial_stall_count))
 
 
 def test_range_deletion(is_control):
