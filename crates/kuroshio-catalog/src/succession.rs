@@ -222,7 +222,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Fails retryably if the answer depends on a time that the feed has not delivered.
+    /// Fails retryably if the answer depends on a time that the feed has not delivered, or that is in the future.
     fn is_deleted_during_call(
         &self,
         database: &AuthorizedDatabase,
@@ -243,6 +243,11 @@ impl Catalog {
             return Ok(false);
         }
         match self.cache.find_deletion_time_ms(id, incarnation) {
+            Some(deletion_ms) if deletion_ms > self.estimate_time_ms() + MAX_TRANSIT_US / 1000 => {
+                Err(build_succession_error(
+                    "deletion of a database of this name, whose time is ahead of this node's clock",
+                ))
+            }
             Some(deletion_ms) => {
                 let queued_us = self.client.cluster.read_clock().monotonic_us.saturating_sub(received_us);
                 Ok(self.estimate_time_ms() < deletion_ms + (queued_us + elapsed_us + MAX_TRANSIT_US) / 1000)

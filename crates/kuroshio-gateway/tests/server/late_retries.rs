@@ -108,6 +108,40 @@ async fn node_that_was_down_during_a_deletion_refuses_exactly_the_earlier_calls(
     }
 }
 
+/// Recreates the database through a node whose clock leads by 10 minutes. Returns the refusal of a later call's retry by a
+/// node that starts during that call.
+async fn check_retry_after_deletion_with_fast_clock() -> Option<UnknownReason> {
+    let gateway = TestGateway::start().await;
+    let fast_node = create_other_node(&gateway);
+    fast_node.get_client().observe_commit_time(gateway.cluster.read_clock().wall_ms + 600_000);
+    fast_node.delete_database("game", Some(1)).await.unwrap();
+    fast_node.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
+    let start_us = gateway.cluster.read_clock().monotonic_us;
+    let node = create_other_node(&gateway);
+    tokio::select! {
+        () = node.run_replication() => {}
+        () = wait_until("the node has a copy", async || node.is_ready()) => {}
+    }
+    let record = node.get_cached_database("game").unwrap();
+    let database = node.authorize_database(&Grant::ClusterAdmin, &record).unwrap();
+    let commit = Operation::new_commit("reward/1".parse().unwrap(), Bundle::default());
+    let now_us = gateway.cluster.read_clock().monotonic_us;
+    let elapsed_ms = 1 + ((now_us - start_us) / 1000) as u32;
+    node.require_start_after_deletion(&database, &commit, now_us, elapsed_ms).err().map(|error| error.reason)
+}
+
+#[tokio::test]
+async fn deletion_time_in_the_future_causes_no_final_refusal() {
+    assert_eq!(check_retry_after_deletion_with_fast_clock().await, Some(UnknownReason::Unavailable));
+}
+
+/// A known issue: see `journal/bug-fast-deletion-time-refuses-later-calls.md`.
+#[tokio::test]
+#[should_panic(expected = "a later call was refused")]
+async fn deletion_time_in_the_future_causes_no_refusal() {
+    assert_eq!(check_retry_after_deletion_with_fast_clock().await, None, "a later call was refused");
+}
+
 #[tokio::test]
 async fn batch_is_fenced_although_the_node_has_yet_to_learn_of_the_successor() {
     for (is_retry, expected_status_code) in [(false, 503), (true, 409)] {
