@@ -277,19 +277,20 @@ impl Catalog {
         &self,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
-        self.create_databases_as(&Grant::ClusterAdmin, u64::MAX, definitions).await
+        self.create_databases_as(&Grant::ClusterAdmin, u64::MAX, &definitions, |_| async { Ok(()) }).await
     }
 
     /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches. For `received_us`, see
-    /// [`Self::require_receipt_after_deletion`].
-    pub async fn create_databases_as(
+    /// [`Self::require_receipt_after_deletion`]. `check_remaining` can refuse the remaining definitions between two groups.
+    pub async fn create_databases_as<'a, F: Future<Output = Result<(), Unknown>>>(
         &self,
         grant: &Grant,
         received_us: u64,
-        definitions: Vec<DatabaseDefinition>,
+        definitions: &'a [DatabaseDefinition],
+        check_remaining: impl Fn(&'a [DatabaseDefinition]) -> F,
     ) -> Result<Vec<bool>, RequestError> {
         let region_names: Vec<_> = definitions.iter().map(|definition| &*definition.home_region).collect();
-        let home_regions = validate_definitions(&definitions, &*self.resolve_topology(&region_names).await?)?;
+        let home_regions = validate_definitions(definitions, &*self.resolve_topology(&region_names).await?)?;
         let (mut grant, mut recreated_indexes) = (grant.clone(), Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
             if self.begin_own_recreation(&mut grant, received_us, definition, home_regions[index]).await? {
@@ -300,6 +301,9 @@ impl Catalog {
         for (group, regions) in
             definitions.chunks(CREATION_GROUP_LENGTH).zip(home_regions.chunks(CREATION_GROUP_LENGTH))
         {
+            if !created_flags.is_empty() {
+                check_remaining(&definitions[created_flags.len()..]).await?;
+            }
             created_flags.extend(self.apply_definitions(&grant, received_us, group, regions).await?);
         }
         if !recreated_indexes.is_empty() {

@@ -30,7 +30,13 @@ impl Service {
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
         let _reservation = self.reserve_creation(session, definitions.len())?;
         self.check_name_count(session, &definitions).await?;
-        let creation = self.catalog.create_databases_as(&session.grant, session.received_us, definitions);
+        let check_remaining = |remaining| self.check_name_count(session, remaining);
+        let creation = self.catalog.create_databases_as(
+            &session.grant,
+            session.received_us,
+            &definitions,
+            check_remaining,
+        );
         self.catalog.confirm_refusal(&session.grant, self.perform_change(session, creation).await).await
     }
 

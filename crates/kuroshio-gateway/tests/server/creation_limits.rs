@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use kuroshio_catalog::CREATION_GROUP_LENGTH;
+use kuroshio_catalog::{CREATION_GROUP_LENGTH, DatabaseDefinition};
 use kuroshio_gateway::GatewayLimits;
 use reqwest::RequestBuilder;
 use serde_json::json;
 
 use crate::harness::*;
 use crate::open_requests::start_gateway;
+use crate::successors::create_other_node;
 
 fn build_creation(gateway: &TestGateway, token: &str, prefix: &str, indexes: Range<usize>) -> RequestBuilder {
     let databases: Vec<_> =
@@ -36,6 +37,39 @@ async fn token_adds_names_only_within_its_share() {
         assert_eq!(status, expected_status, "{prefix} {indexes:?}: {reply}");
     }
     assert_eq!(gateway.catalog.count_database_names(), 67);
+}
+
+#[tokio::test]
+async fn bulk_creation_stops_once_concurrent_creations_have_used_its_share() {
+    let limits =
+        GatewayLimits { max_database_count: CREATION_GROUP_LENGTH * 3 / 2 + 10, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let token = gateway.create_token("a*", "admin").await;
+    gateway.cluster.set_paused(true);
+    let creation =
+        tokio::spawn(fetch_json(build_creation(&gateway, &token, "a", 0..CREATION_GROUP_LENGTH + 1)));
+    wait_until("the shard has requests", async || gateway.cluster.count_held_results() > 0).await;
+    let other_creation = tokio::spawn(fetch_json(build_creation(&gateway, ADMIN_TOKEN, "b", 0..20)));
+    wait_until("the other names are recorded", async || gateway.catalog.has_database_name("b19")).await;
+    gateway.cluster.set_paused(false);
+    assert_eq!([creation.await.unwrap().0, other_creation.await.unwrap().0], [403, 200]);
+    assert!(!gateway.catalog.has_database_name(&format!("a{CREATION_GROUP_LENGTH}")));
+}
+
+/// A known issue: see `journal/bug-simultaneous-creations-exceed-name-share.md`.
+#[tokio::test]
+#[should_panic(expected = "the token has exceeded its share")]
+async fn share_of_names_includes_those_that_the_copy_lacks() {
+    let limits = GatewayLimits { max_database_count: 31, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let token = gateway.create_token("a*", "admin").await;
+    assert_eq!(fetch_json(build_creation(&gateway, &token, "a", 0..1)).await.0, 200);
+    gateway.replication.abort();
+    let definitions = (1..20).map(|index| DatabaseDefinition::new(format!("a{index}"), "home")).collect();
+    create_other_node(&gateway).create_databases(definitions).await.unwrap();
+    let (status, reply) = fetch_json(build_creation(&gateway, &token, "a", 20..30)).await;
+    assert_ne!(status, 200, "the token has exceeded its share");
+    assert_eq!(status, 403, "{reply}");
 }
 
 #[tokio::test]
