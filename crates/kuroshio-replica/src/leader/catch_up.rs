@@ -11,7 +11,7 @@
 use raft::ProgressState;
 
 use super::Leader;
-use super::replication::Peer;
+use super::replication::{ENTRY_SPACE_FACTOR, Peer};
 use crate::context::Context;
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, InstallState};
@@ -20,7 +20,7 @@ use crate::throttle::CATCH_UP_FACTOR;
 
 /// The fraction of `max_log_bytes` from which a learner limits the proposals of a shard that lacks a healthy voter.
 const REPAIR_LAG_DIVISOR: u64 = 8;
-/// The time after which a snapshot replaces a backlog that does not fit on the disk of a follower.
+/// The interval at which the leader tests whether a snapshot can replace a backlog that does not fit on the disk of a follower.
 const MAX_WITHHELD_US: u64 = 10_000_000;
 /// A follower is throttled if the committed entries that it has not been sent fill more than this many chunks.
 pub(super) const THROTTLED_CHUNK_COUNT: u64 = 4;
@@ -176,8 +176,17 @@ impl Leader {
                 && peer.is_reachable(time_us, context.detector.timeout_us)
                 && peer.is_log_withheld(context);
             peer.withheld_since_us = is_withheld.then(|| peer.withheld_since_us.unwrap_or(time_us));
-            let lacks_space =
-                peer.withheld_since_us.is_some_and(|since_us| time_us - since_us >= MAX_WITHHELD_US);
+            let is_due =
+                peer.withheld_since_us.take_if(|since_us| time_us - *since_us >= MAX_WITHHELD_US).is_some();
+            // A quorum may need a voter's copy, and its install does not pause at the reserve. So the snapshot must fit
+            // before the space of that copy returns.
+            let replaces_log = is_due
+                && (!context.membership.has_voter(id)
+                    || (self.pipeline.as_ref().and_then(|pipeline| pipeline.measure_database_bytes()))
+                        .zip(peer.remaining_disk_bytes)
+                        .is_some_and(|(shard_bytes, free_bytes)| {
+                            ENTRY_SPACE_FACTOR * shard_bytes <= free_bytes
+                        }));
             let progress = context.get_progress_mut(id);
             if let Some(index) = snapshot_index {
                 progress.become_probe();
@@ -185,7 +194,7 @@ impl Leader {
             }
             let is_interrupted = snapshot_index.is_none() && peer.install == InstallState::Interrupted;
             // The snapshot may be empty: a follower with an interrupted install accepts no entry until it has completed one.
-            if (is_interrupted || lacks_space || progress.next_idx <= base_index)
+            if (is_interrupted || replaces_log || progress.next_idx <= base_index)
                 && peer.install != InstallState::Suspended
                 && peer.is_reachable(time_us, context.detector.timeout_us)
             {

@@ -27,7 +27,7 @@ const MAX_APPEND_BYTES: u64 = 1 << 20;
 /// The host copies each append on its event loop, so a turn sends only one with a larger entry.
 const MAX_TURN_ENTRY_BYTES: usize = 4 << 20;
 /// The disk space of an entry, as a multiple of its size: the log, the history, the rows and their compaction.
-const ENTRY_SPACE_FACTOR: u64 = 4;
+pub(super) const ENTRY_SPACE_FACTOR: u64 = 4;
 const LOG_READ_BYTES: usize = 4 << 20;
 
 /// What the leader knows of another member, in addition to `raft::Progress`.

@@ -111,7 +111,7 @@ fn follower_at_its_reserve_gets_a_log_that_does_not_fit_only_if_commits_need_it(
     let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[2].budget.set_free_disk_bytes(10 << 20);
     for change_cluster in [add_space, |cluster| cluster.isolate_node(1)] {
         let mut cluster = start_with_withheld_log();
-        cluster.run_for(8 * SECOND);
+        cluster.run_for(30 * SECOND);
         assert!(cluster.list_store_items(2).len() < cluster.list_store_items(0).len());
         change_cluster(&mut cluster);
         cluster.run_for(10 * SECOND);
@@ -128,4 +128,19 @@ fn deletion_reaches_a_follower_whose_log_is_withheld_through_a_snapshot() {
     cluster.run_for(10 * SECOND);
     assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
     assert_eq!(count_sent_snapshots(&cluster), 1);
+}
+
+/// An open bug: see `journal/bug-withheld-log-blocks-deletion-on-voter.md`.
+#[test]
+#[should_panic(expected = "the deletion has not reached the voter")]
+fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {
+    let mut cluster = start_with_withheld_log();
+    cluster.run_for(5 * SECOND);
+    let settings = DatabaseSettings { feed_retention_ms: 1, ..DatabaseSettings::default() };
+    cluster.call_leader(&Operation::Configure { revision: 9, settings }).unwrap();
+    cluster.run_for(30 * SECOND);
+    assert!(
+        cluster.list_store_items(2) == cluster.list_store_items(0),
+        "the deletion has not reached the voter"
+    );
 }
