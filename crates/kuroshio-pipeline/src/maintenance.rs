@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
 use foldhash::HashMap;
-use kuroshio_proto::{DatabaseId, Key};
+use kuroshio_proto::{DatabaseId, Key, KeyRange};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +20,7 @@ use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
 use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
+use crate::format::row::Row;
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -145,11 +146,19 @@ impl Floors {
     }
 }
 
+/// The part of a deleted range whose overdue keys may be removed although expiry is paused. The deletion skips them.
+pub(crate) struct ExpiryGrant {
+    pub range: KeyRange,
+    pub remaining_key_count: usize,
+}
+
 /// Finds what is due at `time_ms`, in a snapshot at or after the `applied` descriptor.
 pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     pub time_ms: u64,
     pub max_overdue_key_count: usize,
+    /// The scan replaces it with its remainder.
+    pub expiry_grant: Option<ExpiryGrant>,
     pub overdue_keys: Vec<Key>,
     /// Whether further keys are overdue.
     pub has_expiry_backlog: bool,
@@ -173,6 +182,7 @@ impl MaintenanceScan {
             applied,
             time_ms,
             max_overdue_key_count,
+            expiry_grant: None,
             overdue_keys: Vec::new(),
             has_expiry_backlog: false,
             plan,
@@ -182,7 +192,9 @@ impl MaintenanceScan {
     pub fn scan_records(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let (database, now_ms) = (view.key_space.database, self.time_ms);
         let is_due = |time_ms: Option<u64>| time_ms.is_some_and(|time_ms| time_ms <= now_ms);
-        if self.max_overdue_key_count > 0 && is_due(self.applied.get_expiry_time_ms()) {
+        if let Some(grant) = self.expiry_grant.take() {
+            self.scan_granted_range(view, grant)?;
+        } else if self.max_overdue_key_count > 0 && is_due(self.applied.get_expiry_time_ms()) {
             self.scan_deadlines(view)?;
         }
         if is_due(self.applied.get_feed_trim_time_ms(database)) {
@@ -195,6 +207,25 @@ impl MaintenanceScan {
             }
         }
         Ok(())
+    }
+
+    fn scan_granted_range(&mut self, view: StoreView<'_>, grant: ExpiryGrant) -> Result<(), ReadError> {
+        let ExpiryGrant { range: KeyRange { start, end }, mut remaining_key_count } = grant;
+        let mut row_count = 0;
+        view.scan_section(Section::Rows, &start, Some(&end), Direction::Forward, |key, record| {
+            let key = Key(key.to_vec().into());
+            if row_count == EXPIRY_BUNDLE_KEY_COUNT {
+                let range = KeyRange { start: key, end: end.clone() };
+                self.expiry_grant = Some(ExpiryGrant { range, remaining_key_count });
+                return Ok(Break(()));
+            }
+            row_count += 1;
+            if Row::decode_deadline_ms(record).is_some_and(|deadline_ms| deadline_ms <= self.time_ms) {
+                self.overdue_keys.push(key);
+                remaining_key_count -= 1;
+            }
+            Ok(if remaining_key_count == 0 { Break(()) } else { Continue(()) })
+        })
     }
 
     fn scan_deadlines(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {

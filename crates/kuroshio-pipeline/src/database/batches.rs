@@ -25,7 +25,7 @@ use crate::format::entry::{BatchKind, DatabasePosition, append_write};
 use crate::format::layout::Section;
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
-use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
 use crate::record_limit::{RecordUsage, exceeds_size_margin};
@@ -33,6 +33,9 @@ use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
 use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 use crate::writer::EncodedBatch;
+
+/// While a database has this many grants queued, further range deletions leave their expired keys in the store.
+const MAX_EXPIRY_GRANT_COUNT: usize = 256;
 
 /// The bundles, writes and range keys that a database evaluates before the others get a turn: about 1 ms.
 const TURN_OPERATION_COUNT: usize = 4096;
@@ -371,9 +374,18 @@ impl Database {
         }
         self.expansion.finish_bundle(output_bytes);
         if context.disk_state > DiskState::Available
-            && bundle.mutations.iter().any(|mutation| matches!(mutation, Mutation::DeleteRange { .. }))
+            && matches!(evaluation.outcome, Outcome::Committed(_))
+            && self.evaluated.contents.earliest_deadline_ms.is_some_and(|time_ms| time_ms <= resolved.time_ms)
         {
-            self.permitted_expiry_count = MAX_RANGE_KEY_COUNT as usize;
+            let grants = bundle.mutations.iter().filter_map(|mutation| match mutation {
+                Mutation::DeleteRange { range } if !range.is_empty() => Some(ExpiryGrant {
+                    range: range.clone(),
+                    remaining_key_count: MAX_RANGE_KEY_COUNT as usize,
+                }),
+                _ => None,
+            });
+            self.expiry_grants
+                .extend(grants.take(MAX_EXPIRY_GRANT_COUNT.saturating_sub(self.expiry_grants.len())));
         }
         context.disk_throttle.charge_bytes(expansion_bytes as u64, context.now.monotonic_us);
         true

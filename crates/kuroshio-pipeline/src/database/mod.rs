@@ -32,7 +32,7 @@ use crate::fetch::Fetch;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::gate::Query;
 use crate::job::Task;
-use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, MaintenanceScan};
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, MaintenanceScan};
 use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
 use crate::requests::RequestTable;
@@ -97,8 +97,7 @@ pub(crate) struct Database {
     has_expiry_backlog: bool,
     /// The deadlines that were written during the latest maintenance run.
     written_deadline_count: usize,
-    /// The overdue keys that may be removed although expiry is paused. A range deletion skips them, so it grants this count.
-    permitted_expiry_count: usize,
+    expiry_grants: VecDeque<ExpiryGrant>,
     move_state: Option<Box<MoveState>>,
     /// Whether the database is in `Context::databases_awaiting_apply`.
     awaits_apply: bool,
@@ -143,7 +142,7 @@ impl Database {
             maintenance_floors: None,
             has_expiry_backlog: false,
             written_deadline_count: 0,
-            permitted_expiry_count: 0,
+            expiry_grants: VecDeque::new(),
             move_state: None,
             awaits_apply: false,
             in_flight_bytes: 0,
@@ -194,7 +193,7 @@ impl Database {
     fn is_expiry_paused(&self, context: &Context) -> bool {
         match context.get_disk_state(self.id) {
             DiskState::Available | DiskState::AtReserve => false,
-            DiskState::WithoutCompactionSpace | DiskState::Low => self.permitted_expiry_count == 0,
+            DiskState::WithoutCompactionSpace | DiskState::Low => self.expiry_grants.is_empty(),
             DiskState::Exhausted => true,
         }
     }
@@ -296,8 +295,9 @@ impl Database {
             }
             Task::ScanForMaintenance(scan) => {
                 self.has_expiry_backlog = scan.has_expiry_backlog;
-                self.permitted_expiry_count =
-                    self.permitted_expiry_count.saturating_sub(scan.overdue_keys.len());
+                if let Some(grant) = scan.expiry_grant {
+                    self.expiry_grants.push_front(grant);
+                }
                 if context.get_disk_state(self.id) > DiskState::Available {
                     let key_bytes = scan.overdue_keys.iter().map(|key| key.len() as u64).sum();
                     context.disk_throttle.charge_bytes(key_bytes, context.now.monotonic_us);
@@ -341,9 +341,12 @@ impl Database {
             context.quorum_time.confirmed_ms,
             std::mem::take(&mut self.written_deadline_count),
         );
-        if is_disk_full {
+        match context.get_disk_state(self.id) {
+            DiskState::Available => self.expiry_grants.clear(),
             // A started run is always completed, so it is small.
-            scan.max_overdue_key_count = if is_paused { 0 } else { EXPIRY_BUNDLE_KEY_COUNT };
+            DiskState::AtReserve => scan.max_overdue_key_count = EXPIRY_BUNDLE_KEY_COUNT,
+            _ if is_paused => scan.max_overdue_key_count = 0,
+            _ => scan.expiry_grant = self.expiry_grants.pop_front(),
         }
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
     }

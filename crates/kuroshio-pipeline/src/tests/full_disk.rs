@@ -112,6 +112,27 @@ fn each_range_deletion_on_a_low_disk_removes_up_to_10_000_expired_keys() {
 }
 
 #[test]
+fn range_deletion_on_a_low_disk_removes_only_the_expired_keys_of_its_ranges() {
+    let mut host = start_host_with_overdue_keys(DiskState::WithoutCompactionSpace);
+    let build_range =
+        |start: u32, end: u32| KeyRange { start: key!["queue", start], end: key!["queue", end] };
+    for (ranges, expected_row_count) in [
+        (vec![KeyRange::from_prefix(&key!["other"])], KEY_COUNT),
+        (vec![build_range(100, 400), build_range(900, 910)], KEY_COUNT - 310),
+    ] {
+        host.execute_mutations(ranges.into_iter().map(|range| Mutation::DeleteRange { range }).collect())
+            .unwrap();
+        host.advance_time(1000);
+        host.run_until_idle();
+        assert_eq!(host.replica.list_records(Table::Data).len(), expected_row_count);
+    }
+    host.pipeline.set_follower_disk_state(DiskState::Available);
+    host.advance_time(1000);
+    host.run_until_idle();
+    assert_eq!(host.replica.list_records(Table::Data).len(), 0);
+}
+
+#[test]
 fn throttled_expiry_resumes_after_a_pause() {
     let mut host = start_host_with_overdue_keys(DiskState::AtReserve);
     host.pipeline.set_follower_free_bytes(Some(256 << 10));
