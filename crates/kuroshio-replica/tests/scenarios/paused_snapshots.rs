@@ -144,3 +144,18 @@ fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {
         "the deletion has not reached the voter"
     );
 }
+
+/// An open bug: see `journal/bug-required-backlog-fills-low-disk.md`.
+#[test]
+#[should_panic(expected = "the voter has stored more than its free space")]
+fn voter_that_commits_need_gets_no_log_larger_than_its_free_space() {
+    let mut cluster = start_with_withheld_log();
+    cluster.nodes[2].budget.set_free_disk_bytes(1 << 20);
+    cluster.run_for(5 * SECOND);
+    cluster.isolate_node(1);
+    cluster.run_for(10 * SECOND);
+    assert!(
+        cluster.list_store_items(2).len() < cluster.list_store_items(0).len(),
+        "the voter has stored more than its free space"
+    );
+}
