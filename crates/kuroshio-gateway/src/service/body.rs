@@ -107,6 +107,7 @@ impl Service {
                 format!("the request body is incomplete after {BODY_TIMEOUT:?}"),
             )
         })??;
+        self.decoding_limiter.wait_for_permits(reservation.get_share_index(), content.len()).await;
         self.verify_session(session)?;
         Ok((content, reservation))
     }

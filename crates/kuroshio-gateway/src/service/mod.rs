@@ -12,6 +12,7 @@ mod caller_memory;
 mod conversion;
 mod creation_limits;
 mod decoded_size;
+mod decoding_limiter;
 mod escapes;
 pub(crate) mod exchange;
 mod feed_end;
@@ -44,6 +45,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
 pub use self::conversion::{MAX_INLINE_RESULT_BYTES, convert_result};
 pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
+use self::decoding_limiter::DecodingLimiter;
 pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
@@ -78,6 +80,7 @@ pub struct Service {
     max_database_count: usize,
     name_scan_lock: tokio::sync::Mutex<()>,
     token_hasher: RandomState,
+    decoding_limiter: DecodingLimiter,
     wait_queues: WaitQueues,
     outcome_queues: OutcomeQueues,
     stream_memory: StreamMemory,
@@ -103,6 +106,7 @@ impl Service {
             max_database_count: limits.max_database_count,
             name_scan_lock: Default::default(),
             token_hasher: RandomState::new(),
+            decoding_limiter: DecodingLimiter::new(),
             wait_queues: WaitQueues::new(),
             outcome_queues: OutcomeQueues::default(),
             stream_memory: StreamMemory::new(limits.memory.stream_pages.clone()),

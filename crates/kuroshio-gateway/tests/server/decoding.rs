@@ -146,3 +146,36 @@ async fn stream_is_not_read_beyond_its_bound_of_unsent_results() {
     assert_eq!(received_bytes / VALUE_BYTES, READ_COUNT);
     assert_eq!(replies.trailers().await.unwrap().unwrap()["grpc-status"], "0");
 }
+
+/// The gateway shares the test's only thread, so all requests are in their sockets before it reads one.
+#[tokio::test]
+async fn concurrent_bodies_of_one_token_do_not_delay_another_token() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const CONNECTION_COUNT: usize = 100;
+    const BODY_BYTES: usize = 15_000;
+
+    let gateway = TestGateway::start().await;
+    let tokens = [gateway.create_token("game", "write").await, gateway.create_token("game", "write").await];
+    let url = gateway.build_request(Method::GET, "/").build().unwrap().url().clone();
+    for path in ["/v1/databases/game/commit", "/kv/game/atomic_write", "/kuroshio.v1.Kuroshio/Commit"] {
+        let mut connections = Vec::new();
+        for _ in 0..=CONNECTION_COUNT {
+            let mut connection = tokio::net::TcpStream::connect(url.authority()).await.unwrap();
+            connection.write_all(b"HEAD /unknown HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+            assert!(connection.read(&mut [0; 4096]).await.unwrap() > 0);
+            connections.push(connection.into_std().unwrap());
+        }
+        for (index, connection) in connections.iter_mut().enumerate() {
+            let (token, body) = (&tokens[index / CONNECTION_COUNT], "?".repeat(BODY_BYTES));
+            let headers = format!("host: a\r\nauthorization: Bearer {token}\r\ncontent-length: {BODY_BYTES}");
+            let request = format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}");
+            std::io::Write::write_all(connection, request.as_bytes()).unwrap();
+        }
+        let is_answered = |connection: &std::net::TcpStream| matches!(connection.peek(&mut [0]), Ok(1));
+        let mut other_connection = tokio::net::TcpStream::from_std(connections.pop().unwrap()).unwrap();
+        other_connection.read_u8().await.unwrap();
+        let answered_count = connections.iter().filter(|connection| is_answered(connection)).count();
+        assert!(answered_count < CONNECTION_COUNT / 2, "{path}: answered_count is {answered_count}");
+        wait_until("all requests are answered", async || connections.iter().all(is_answered)).await;
+    }
+}
