@@ -11,5 +11,5 @@ Found by model-run tests of the exceptions to `memory_mib`.
 - **gRPC and KV Connect** replies are encoded in parts too. With full caches and 800 connections, the highest peak fell from 551 MiB to
   484 for gRPC (3 runs each), and from 570 to 449 for JSON values in KV Connect (1 run). Each value is converted twice, first for the
   length. On a loaded machine, gRPC completed 15 to 38% fewer such reads, and KV Connect 47% fewer.
-- **What remains.** [Beside a bulk load](bug-largest-reads-exceed-memory.md), such a node has no room for the largest reads.
+- **The replica's copies** were [a separate bug](bug-largest-reads-exceed-memory.md).
 - **Tests.** `large_read_is_formatted_in_parts_that_form_the_same_reply` and `large_read_is_encoded_in_parts_for_grpc_and_kv_connect`.

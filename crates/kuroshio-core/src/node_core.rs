@@ -16,8 +16,8 @@ use kuroshio_proto::{
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
     Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
-    encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_catalog_request,
-    is_result_message,
+    encode_control_message, encode_replica_message, is_bulk_request, is_catalog_request, is_result_message,
+    take_reply_message,
 };
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
@@ -227,8 +227,8 @@ impl NodeCore {
         mut replies: Vec<(ReplyAddress, ShardReply)>,
         outputs: &mut Outputs,
     ) {
-        for (address, reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
-            let message = encode_reply(address.token, &reply);
+        for (address, mut reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
+            let message = take_reply_message(address.token, &mut reply);
             if message.len() >= MIN_TRACKED_BYTES {
                 self.update_router(now, self.routers.get_shard_index(shard), outputs, |router, now| {
                     router.send_replica_result(now, address, message);

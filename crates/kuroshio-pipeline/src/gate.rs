@@ -109,7 +109,11 @@ impl Gate {
 
     /// Sends an encoded `OperationResult`.
     pub fn send_reply(&mut self, waiter: Waiter, reply: Bytes) {
-        self.replies.push((self.waiters.remove(waiter.0).address, ShardReply::Done(reply)));
+        self.send_shard_reply(waiter, ShardReply::Done(reply));
+    }
+
+    pub fn send_shard_reply(&mut self, waiter: Waiter, reply: ShardReply) {
+        self.replies.push((self.waiters.remove(waiter.0).address, reply));
     }
 
     pub fn forward_request(&mut self, waiter: Waiter, forwarding: Forwarding) {

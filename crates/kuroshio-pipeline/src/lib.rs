@@ -21,6 +21,7 @@ mod context;
 mod coverage;
 mod database;
 mod disk_throttle;
+mod encoded_entries;
 mod evaluator;
 mod expansion_budget;
 mod export;

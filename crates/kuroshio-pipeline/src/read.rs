@@ -16,6 +16,7 @@ use kuroshio_proto::{
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::encoded_entries::{EncodedEntries, MAX_DECODED_ENTRY_BYTES};
 use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{KeySpace, ScanAllowance, StoreView};
@@ -90,7 +91,8 @@ impl EventualRead {
             self.suspended = Some(Box::new(read));
             return Ok(Poll::Pending);
         }
-        Ok(Poll::Ready((!output.is_interrupted).then_some(ShardReply::Done(output.reply))))
+        let reply = ShardReply::from_encoding(output.reply, output.reservation);
+        Ok(Poll::Ready((!output.is_interrupted).then_some(reply)))
     }
 }
 
@@ -156,6 +158,8 @@ pub(crate) struct CapturedRead {
 pub(crate) struct ReadOutput {
     /// The encoded `OperationResult`.
     pub reply: Bytes,
+    /// The reservation of a `ShardReply::DoneInPlace`. Any other `reply` holds its own.
+    pub reservation: Option<Bytes>,
     /// The entries of the point keys, for the row cache. Only a read on the event loop returns them.
     pub entries: Vec<Option<Entry>>,
     /// Keys that are live in `reply` although their deadline has passed.
@@ -259,6 +263,7 @@ impl CapturedRead {
                 overdue_keys: Vec::new(),
                 meter,
                 entries: Vec::with_capacity(request.keys.len()),
+                encoded_entries: None,
                 ranges: Vec::with_capacity(request.ranges.len()),
                 partial_range: PartialRange::default(),
             },
@@ -280,9 +285,13 @@ impl CapturedRead {
         let Execution { entries, ranges, .. } = execution;
         let cacheable_entries = if view.mode == ReadMode::CachedOnly { entries.clone() } else { Vec::new() };
         let response = ReadResponse { sequence, time_ms, entries, ranges };
-        let reply = execution.meter.encode_response(Response::Read(response));
+        let (reply, reservation) = match execution.encoded_entries.filter(|_| !execution.meter.is_refused()) {
+            Some(entries) => (entries.encode_response(response), execution.meter.into_reservation()),
+            None => (execution.meter.encode_response(Response::Read(response)), None),
+        };
         Ok(ReadOutput {
             reply,
+            reservation,
             entries: cacheable_entries,
             overdue_keys: execution.overdue_keys,
             is_interrupted: false,
@@ -299,9 +308,14 @@ impl CapturedRead {
         for (key, captured) in request.keys.iter().zip(&self.key_rows).skip(execution.entries.len()) {
             let stored = if captured.is_none() { Row::load_record(view, key)? } else { None };
             let row = captured.as_ref().unwrap_or(&stored).as_ref();
-            let entry = row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key));
+            let mut entry =
+                row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key));
             if execution.meter.add_bytes(entry.as_ref().map_or(0, measure_entry)).is_break() {
                 return Ok(true);
+            }
+            if execution.meter.get_size_bytes() > MAX_DECODED_ENTRY_BYTES {
+                let encode_entries = || EncodedEntries::from_entries(request, &mut execution.entries);
+                execution.encoded_entries.get_or_insert_with(encode_entries).push_entry(entry.take());
             }
             execution.entries.push(entry);
         }
@@ -341,6 +355,8 @@ struct Execution {
     overdue_keys: Vec<Key>,
     meter: ResultMeter,
     entries: Vec<Option<Entry>>,
+    /// If present, it has the content of `entries`, whose elements are all `None`.
+    encoded_entries: Option<EncodedEntries>,
     ranges: Vec<RangeResult>,
     partial_range: PartialRange,
 }

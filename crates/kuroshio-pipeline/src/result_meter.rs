@@ -72,6 +72,16 @@ impl ResultMeter {
         }
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Returns the `reservation` of a `ShardReply::DoneInPlace`.
+    pub fn into_reservation(mut self) -> Option<Bytes> {
+        self.release_unused_bytes();
+        self.reservation.map(|reservation| reservation.attach_to([]))
+    }
+
     pub fn is_refused(&self) -> bool {
         self.refusal.is_some()
     }
@@ -138,16 +148,20 @@ mod tests {
 
     /// Returns the encoded reply, which holds its reservation.
     fn fetch_reply(host: &mut Host, node: u32, operation: Operation) -> Bytes {
+        let ShardReply::Done(reply) = fetch_shard_reply(host, node, operation) else {
+            panic!("expected Done")
+        };
+        reply
+    }
+
+    fn fetch_shard_reply(host: &mut Host, node: u32, operation: Operation) -> ShardReply {
         let (pipeline, now) = (&mut host.pipeline, host.now);
         pipeline.handle_request(now, ReplyAddress { node: NodeId(node), token: 0 }, DATABASE, operation);
         pipeline.advance_stages(now).unwrap();
         while let Some(job) = pipeline.poll_job() {
             pipeline.handle_job_result(now, job.perform_work()).unwrap();
         }
-        let Some((_, ShardReply::Done(reply))) = pipeline.take_replies().pop() else {
-            panic!("expected a reply")
-        };
-        reply
+        pipeline.take_replies().pop().expect("expected a reply").1
     }
 
     fn is_overloaded(reply: &[u8]) -> bool {
@@ -178,6 +192,31 @@ mod tests {
             drop(results);
             assert_eq!(budget.get_reserved_bytes(), 0);
         }
+    }
+
+    #[test]
+    fn read_of_many_large_values_returns_a_reserved_buffer_that_needs_no_copy() {
+        let mut host = start_loaded_host();
+        let budget = host.budget.get_result_budget().clone();
+        let keys: Vec<_> = (90..110).map(|index| key!["row", index]).collect();
+        let request = ReadRequest { keys: keys.clone(), ..build_scan(3) };
+        let reply = fetch_reply(&mut host, 1, Operation::Read(request.clone()));
+        let Ok(Response::Read(mut expected)) = codec::decode::<OperationResult>(&reply).unwrap() else {
+            panic!("expected a read result")
+        };
+        drop(reply);
+        expected.entries = expected.entries.into_iter().cycle().take(400).collect();
+
+        let request = ReadRequest { keys: keys.into_iter().cycle().take(400).collect(), ..request };
+        let ShardReply::DoneInPlace { result, reservation } =
+            fetch_shard_reply(&mut host, 1, Operation::Read(request))
+        else {
+            panic!("expected DoneInPlace")
+        };
+        assert!(result.is_unique() && result == encode_result(&Ok(Response::Read(expected))));
+        assert!(budget.get_reserved_bytes() > 200 * VALUE_BYTES);
+        drop(reservation);
+        assert_eq!(budget.get_reserved_bytes(), 0);
     }
 
     #[test]

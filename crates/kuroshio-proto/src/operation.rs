@@ -352,9 +352,24 @@ pub enum ShardReply {
     NotLeader(Option<NodeId>),
     /// The database is not served here. The router sends the request to the named shard.
     Moved(Forwarding),
+    /// Like `Done`, for a result that is too large to be copied.
+    DoneInPlace {
+        /// The encoded [`OperationResult`], in a buffer that the recipient can take over.
+        result: Bytes,
+        /// Has no content, and keeps the memory of `result` reserved at the replica until it is dropped.
+        reservation: Bytes,
+    },
 }
 
 impl ShardReply {
+    /// Returns `DoneInPlace` if the encoded `result` has a separate `reservation`, and otherwise `Done`.
+    pub fn from_encoding(result: Bytes, reservation: Option<Bytes>) -> Self {
+        match reservation {
+            Some(reservation) => Self::DoneInPlace { result, reservation },
+            None => Self::Done(result),
+        }
+    }
+
     /// Encodes `result` as a final answer.
     pub fn from_result(result: &OperationResult) -> Self {
         Self::Done(codec::encode(result))

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kuroshio_proto::codec::{self, DecodeError};
+use kuroshio_proto::limits::RESERVED_FEED_PAGE_BYTES;
 use kuroshio_proto::{Forwarding, NodeId, RequestClass, Route, ShardId, ShardReply, ShardRequest};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,17 @@ impl Header {
         let mut message = Vec::with_capacity(HEADER_CAPACITY_BYTES + payload.len());
         codec::encode_into(self, &mut message);
         message.extend_from_slice(payload);
+        message.into()
+    }
+
+    /// Like [`Self::encode_message`], and reuses the buffer of a `payload` above a page that has no other owner.
+    pub fn prepend_to(&self, payload: Bytes) -> Bytes {
+        if payload.len() <= RESERVED_FEED_PAGE_BYTES || !payload.is_unique() {
+            return self.encode_message(&payload);
+        }
+        let (header, mut message) = (codec::encode(self), Vec::from(payload));
+        message.reserve_exact(header.len());
+        message.splice(..0, header);
         message.into()
     }
 }
@@ -174,11 +186,23 @@ impl MessageId {
 /// Returns the message that carries a replica's `reply` to the router of another node.
 pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
     let (header, payload) = match *reply {
-        ShardReply::Done(ref result) => (Header::Done { token, leader: None }, &result[..]),
+        ShardReply::Done(ref result) | ShardReply::DoneInPlace { ref result, .. } => {
+            (Header::Done { token, leader: None }, &result[..])
+        }
         ShardReply::NotLeader(leader) => (Header::NotLeader { token, leader }, &[][..]),
         ShardReply::Moved(forwarding) => (Header::Moved { token, forwarding }, &[][..]),
     };
     header.encode_message(payload)
+}
+
+/// Like [`encode_reply`], and takes the result of a `DoneInPlace`. Its reservation stays in `reply`.
+pub fn take_reply_message(token: u64, reply: &mut ShardReply) -> Bytes {
+    match reply {
+        ShardReply::DoneInPlace { result, .. } => {
+            Header::Done { token, leader: None }.prepend_to(std::mem::take(result))
+        }
+        _ => encode_reply(token, reply),
+    }
 }
 
 /// Returns whether a router's `message` is a large request that tolerates delay, such as a chunk of a move. The

@@ -108,3 +108,15 @@ fn request_outlives_its_deadline_only_if_its_transfer_has_begun() {
         assert_eq!((metrics.pending_count, metrics.retransmitted_count), (u64::from(has_begun), 0));
     }
 }
+
+#[test]
+fn largest_result_becomes_a_message_in_its_own_buffer() {
+    let mut buffer: Vec<_> = (0..=u8::MAX).collect::<Vec<_>>().repeat(40_000);
+    buffer.reserve_exact(64);
+    let buffer_pointer = buffer.as_ptr();
+    let mut reply = ShardReply::DoneInPlace { result: buffer.into(), reservation: Default::default() };
+    let expected = encode_reply(7, &reply);
+    let message = kuroshio_routing::take_reply_message(7, &mut reply);
+    assert!(message == expected, "the message differs from that of encode_reply");
+    assert_eq!(message.as_ptr(), buffer_pointer);
+}

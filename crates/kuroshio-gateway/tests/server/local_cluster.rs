@@ -110,7 +110,9 @@ impl LocalCluster {
                 .values_mut()
                 .flat_map(|(pipeline, applier, store)| advance_pipeline(pipeline, applier, store, now))
             {
-                let ShardReply::Done(result) = reply else { panic!("unexpected reply {reply:?}") };
+                let (ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. }) = reply else {
+                    panic!("unexpected reply {reply:?}")
+                };
                 let waiter = waiters.remove(&address.token).unwrap();
                 let encode_failure = |reason| {
                     let mut failure = Unknown::new(reason, "injected");

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{ChangesResponse, Consistency, RequestId, Response, Unknown, UnknownReason};
+use kuroshio_proto::{ChangesResponse, Consistency, RequestId, Response, ShardReply, Unknown, UnknownReason};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -68,6 +68,17 @@ impl Database {
     }
 
     pub(super) fn answer_query(&mut self, query: Query, reply: Bytes, context: &mut Context) {
+        self.answer_reserved_query(query, reply, None, context);
+    }
+
+    /// Like [`Self::answer_query`], for a `reply` that may have a separate `reservation`.
+    pub(super) fn answer_reserved_query(
+        &mut self,
+        query: Query,
+        reply: Bytes,
+        reservation: Option<Bytes>,
+        context: &mut Context,
+    ) {
         self.release_memory(query.cost_bytes, context);
         // The committed state is at least as new as the state from which `reply` was computed.
         let revision = self.committed.header.revision;
@@ -78,7 +89,7 @@ impl Database {
         } else {
             reply
         };
-        context.gate.send_reply(query.waiter, reply);
+        context.gate.send_shard_reply(query.waiter, ShardReply::from_encoding(reply, reservation));
     }
 
     fn execute_query(

@@ -188,7 +188,7 @@ impl Database {
             attempt.interruption_count += 1;
             self.waiting_reads.interrupted.push_back((query, attempt));
         } else if output.overdue_keys.is_empty() {
-            self.answer_query(query, output.reply, context);
+            self.answer_reserved_query(query, output.reply, output.reservation, context);
         } else {
             // The commit time of the system bundle decides, so the read waits for only one even if the estimate was ahead.
             if let QueryKind::Read { start_time_ms, .. } = &mut query.kind {

@@ -38,7 +38,9 @@ impl<C> Router<C> {
     pub fn handle_local_reply(&mut self, now: Now, token: u64, reply: ShardReply) {
         let (now_us, node) = (now.monotonic_us, self.node);
         match reply {
-            ShardReply::Done(result) => self.handle_result(now_us, node, token, None, result),
+            ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. } => {
+                self.handle_result(now_us, node, token, None, result)
+            }
             ShardReply::NotLeader(leader) => self.handle_not_leader(now_us, node, token, leader),
             ShardReply::Moved(forwarding) => self.handle_moved(now_us, node, token, forwarding),
         }
@@ -152,7 +154,7 @@ impl<C> Router<C> {
                 self.send_result(
                     now_us,
                     address,
-                    Header::Done { token: address.token, leader }.encode_message(&result),
+                    Header::Done { token: address.token, leader }.prepend_to(result),
                 );
             }
         }

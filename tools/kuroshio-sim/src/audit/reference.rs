@@ -81,7 +81,7 @@ impl ReferenceState {
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false);
         let reply =
             EventualRead::new(request).read_slice(self.shard, &*self.store.take_snapshot(), database, limit);
-        let std::task::Poll::Ready(Some(ShardReply::Done(result))) =
+        let std::task::Poll::Ready(Some(ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. })) =
             reply.expect("the reference store has no fault")
         else {
             return None;

@@ -163,7 +163,7 @@ impl ReplicaHost {
             for (address, reply) in replies {
                 // A duplicated request has one address and several replies, so the database stays recorded.
                 let database = self.request_databases[address];
-                if let ShardReply::Done(result) = reply {
+                if let ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. } = reply {
                     let result = decode_result(result);
                     audit.check_visibility(database, &result);
                     environment.coverage.record_result(&result);
