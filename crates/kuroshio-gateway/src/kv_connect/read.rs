@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
+use axum::http::header::CONTENT_LENGTH;
 use axum::response::{IntoResponse, Response};
 use denokv_proto::datapath::{
     ReadRange, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, SnapshotReadStatus,
@@ -66,25 +67,27 @@ pub(super) async fn read_snapshot(
             status: SnapshotReadStatus::SrSuccess.into(),
         };
         if has_parts {
-            let message =
-                ranges.fold(MessageParts::from_bytes(output.encode_to_vec()), |message, entries| {
-                    message.append_field(
-                        RANGES_FIELD_NUMBER,
-                        MessageParts::from_items(entries, |entry| encode_range(vec![entry])),
-                    )
-                });
+            let message = ranges.fold(MessageParts::from_bytes(Vec::new()), |message, entries| {
+                message.append_field(
+                    RANGES_FIELD_NUMBER,
+                    MessageParts::from_items(entries, |entry| encode_range(vec![entry])),
+                )
+            });
+            let message = message.append_parts(MessageParts::from_bytes(output.encode_to_vec()));
+            // Without it, a proxy that uses HTTP/1.0 passes a truncated reply as complete.
+            let headers = [(CONTENT_LENGTH, message.size_bytes)];
             let parts = stream::unfold(message.encode_parts(reservation), move |mut parts| {
                 convert_result(part_conversion_bytes, move || {
                     Some((Ok::<_, Infallible>(parts.next()?), parts))
                 })
             });
-            return Ok(Body::from_stream(parts));
+            return Ok((headers, reply_with_protobuf(Body::from_stream(parts))).into_response());
         }
         let message =
             SnapshotReadOutput { ranges: ranges.map(encode_range).collect(), ..output }.encode_to_vec();
-        reservation.resize_to(message.len()).map(|()| reservation.attach_to(message).into())
+        reservation.resize_to(message.len()).map(|()| reply_with_protobuf(reservation.attach_to(message)))
     });
-    Ok((Extension(ReservedReply), reply_with_protobuf(body.await?)).into_response())
+    Ok((Extension(ReservedReply), body.await?).into_response())
 }
 
 fn list_entries(response: &ReadResponse) -> impl Iterator<Item = &Entry> {

@@ -91,7 +91,7 @@ async fn fetch_reply_parts(path: &str, request: Vec<u8>) -> Vec<u8> {
     let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().http2_max_frame_size(1 << 20);
     let builder = client.build().unwrap().post(format!("http://{}{path}", gateway.address));
     let mut response = builder.bearer_auth(ADMIN_TOKEN).body(request).send().await.unwrap();
-    let mut body = Vec::new();
+    let (content_length, mut body) = (response.content_length(), Vec::new());
     while let Some(chunk) = response.chunk().await.unwrap() {
         assert!(
             chunk.len() < 61_000,
@@ -104,6 +104,8 @@ async fn fetch_reply_parts(path: &str, request: Vec<u8>) -> Vec<u8> {
         }
     }
     wait_until("the memory is released", async || memory.in_flight.get_reserved_bytes() == 0).await;
+    // Unlike a gRPC message, a reply of KV Connect has no length prefix that reveals a truncation.
+    assert_eq!(content_length, path.starts_with("/kv/").then_some(body.len() as u64));
     body
 }
 
