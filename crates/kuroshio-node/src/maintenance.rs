@@ -25,6 +25,8 @@ const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 const MAX_IN_FLIGHT_RESERVE_BYTES: u64 = 128 << 20;
+/// What a follower's backlog leaves free after a flush: two log segments, and the error of the flush's estimate.
+const BACKLOG_MARGIN_BYTES: u64 = 24 << 20;
 
 fn compute_default_reserve_bytes(total_bytes: u64) -> u64 {
     (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES)
@@ -158,8 +160,10 @@ impl Node {
 
     fn measure_disk(&self) -> anyhow::Result<DiskReport> {
         let compaction_bytes = self.store.estimate_compaction_bytes()?;
-        self.budget.set_flush_bytes(self.store.estimate_flush_bytes()?);
+        let flush_bytes = self.store.estimate_flush_bytes()?;
+        self.budget.set_flush_bytes(flush_bytes);
         let (free_bytes, total_bytes) = self.directory.measure_space()?;
+        self.budget.set_backlog_space_bytes(free_bytes.saturating_sub(flush_bytes + BACKLOG_MARGIN_BYTES));
         if let Err(error) = self.store.rocksdb.limit_compactions(free_bytes) {
             tracing::warn!(%error, "cannot pause or resume the compactions");
         }

@@ -57,6 +57,7 @@ pub struct NodeBudget {
     available_disk_bytes: AtomicU64,
     free_disk_bytes: AtomicU64,
     flush_bytes: AtomicU64,
+    backlog_space_bytes: AtomicU64,
     results: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ExpansionBudget>; 2],
@@ -84,6 +85,7 @@ impl NodeBudget {
             available_disk_bytes: AtomicU64::new(u64::MAX),
             free_disk_bytes: AtomicU64::new(u64::MAX),
             flush_bytes: AtomicU64::new(0),
+            backlog_space_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
             expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
@@ -163,6 +165,19 @@ impl NodeBudget {
     /// Returns whether a flush of the store fits on the disk. One that does not would end the process.
     pub fn has_flush_space(&self) -> bool {
         !self.is_disk_full() || self.flush_bytes.load(Relaxed) <= self.get_free_disk_bytes()
+    }
+
+    /// Sets the disk space that the backlogs of all followers may take until the next measurement.
+    pub fn set_backlog_space_bytes(&self, space_bytes: u64) {
+        self.backlog_space_bytes.store(space_bytes, Relaxed);
+    }
+
+    /// Takes `size_bytes` of that space, unless less than `retained_bytes` would remain. Returns whether it did.
+    pub fn try_take_backlog_space(&self, size_bytes: u64, retained_bytes: u64) -> bool {
+        let subtract_size = |space_bytes: u64| {
+            space_bytes.checked_sub(size_bytes).filter(|remaining_bytes| *remaining_bytes >= retained_bytes)
+        };
+        self.backlog_space_bytes.fetch_update(Relaxed, Relaxed, subtract_size).is_ok()
     }
 
     /// Returns whether the node's disk is at its free-space reserve.

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 
+/// The disk space of an entry, as a multiple of its size: the log, the history, the rows and their compaction.
+pub(crate) const ENTRY_SPACE_FACTOR: u64 = 4;
+
 /// Identifies an entry. The order is Raft's "at least as up to date".
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct EntryPosition {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::context::Context;
+use crate::entry_log::ENTRY_SPACE_FACTOR;
 use crate::membership::Address;
 use crate::message::{Append, Body, Heartbeat, MAX_INFLIGHT_MESSAGE_COUNT};
 
@@ -129,6 +130,24 @@ impl Follower {
             _ => self.acknowledgments.push_back((write_id, index)),
         }
     }
+}
+
+/// Returns `false` if `append` is part of a backlog that commits need, and could fill the disk. The leader repeats it like
+/// a lost one. Any other backlog is sent only if it fits, and a short one always passes, so that deletions arrive.
+pub(crate) fn try_reserve_disk_space(context: &Context, append: &Append) -> bool {
+    if !context.throttle.is_bypassed || !context.budget.is_disk_full() || append.entries.is_empty() {
+        return true;
+    }
+    let append_bytes = measure_append_bytes(append);
+    let is_short = append.previous.index + append.entries.len() as u64 >= append.commit_index
+        && append_bytes <= context.config.snapshot_chunk_bytes as u64;
+    // The measurement of the disk does not cover what these entries will write to the store.
+    let unapplied_bytes =
+        context.raft.store().measure_bytes(context.store.applied.index, context.raft.raft_log.committed);
+    is_short
+        || context
+            .budget
+            .try_take_backlog_space(ENTRY_SPACE_FACTOR * append_bytes, ENTRY_SPACE_FACTOR * unapplied_bytes)
 }
 
 fn measure_append_bytes(append: &Append) -> u64 {

@@ -22,6 +22,8 @@ use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
 /// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
 /// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.
 const MAX_PASSED_SLICE_COUNT: usize = 4;
+/// The free disk space below which no read causes a system bundle. The log's next segment takes 8 MiB of it.
+const MIN_FREE_DISK_BYTES: u64 = 12 << 20;
 
 #[derive(Default)]
 pub(super) struct WaitingReads {
@@ -189,6 +191,15 @@ impl Database {
             self.waiting_reads.interrupted.push_back((query, attempt));
         } else if output.overdue_keys.is_empty() {
             self.answer_reserved_query(query, output.reply, output.reservation, context);
+        } else if context.get_disk_state(self.id) > DiskState::Available
+            && let Some(free_bytes @ ..MIN_FREE_DISK_BYTES) = context.budget.find_low_free_bytes()
+        {
+            let message = format!(
+                "a strong read of a newly expired key needs a log entry, but a replica's disk has free_bytes \
+                 {free_bytes}, expected at least {MIN_FREE_DISK_BYTES}"
+            );
+            context.metrics.refused_count += 1;
+            self.answer_query(query, encode_unknown(UnknownReason::DiskFull, message), context);
         } else {
             // The commit time of the system bundle decides, so the read waits for only one even if the estimate was ahead.
             if let QueryKind::Read { start_time_ms, .. } = &mut query.kind {

@@ -170,13 +170,44 @@ fn strong_reads_of_expiring_keys_share_few_bundles_on_an_exhausted_disk() {
     assert!(record_count <= 6, "record_count is {record_count}, expected at most 6");
 }
 
-/// An open bug: see `journal/bug-reads-fill-exhausted-disk.md`.
 #[test]
-#[should_panic(expected = "the read has proposed an entry")]
-fn strong_read_writes_nothing_to_an_exhausted_disk() {
-    let mut host = start_host_with_overdue_keys(DiskState::Exhausted);
-    let read = ReadRequest { keys: vec![key!["queue", 0]], ..ReadRequest::default() };
-    let batch_count = host.pipeline.get_metrics().batch_count;
-    host.execute_operation(Operation::Read(read)).unwrap();
-    assert_eq!(host.pipeline.get_metrics().batch_count, batch_count, "the read has proposed an entry");
+fn strong_read_writes_nothing_to_a_disk_with_under_12_mib_free() {
+    for is_follower_full in [false, true] {
+        let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+        let expiring_set = build_set(key!["expiring"], 1, Some(Expiry::AfterMs(1000)));
+        host.execute_mutations(vec![expiring_set, build_set(key!["permanent"], 1, None)]).unwrap();
+        let set_free_bytes = |host: &mut Host, free_bytes| {
+            if is_follower_full {
+                host.pipeline.set_follower_disk_state(DiskState::Exhausted);
+                host.pipeline.set_follower_free_bytes(Some(free_bytes));
+            } else {
+                host.budget.set_disk_state(DiskState::Exhausted);
+                host.budget.set_available_disk_bytes(0);
+                host.budget.set_free_disk_bytes(free_bytes);
+            }
+        };
+        let read_key = |host: &mut Host, key, consistency| {
+            let read = ReadRequest { keys: vec![key], consistency, ..ReadRequest::default() };
+            host.execute_operation(Operation::Read(read))
+        };
+        set_free_bytes(&mut host, (12 << 20) - 1);
+        host.advance_time(2000);
+        host.run_until_idle();
+        host.replies.clear();
+        let batch_count = host.pipeline.get_metrics().batch_count;
+        read_key(&mut host, key!["permanent"], Consistency::Strong).unwrap();
+        read_key(&mut host, key!["expiring"], Consistency::Eventual).unwrap();
+        let read = ReadRequest { keys: vec![key!["expiring"]], ..ReadRequest::default() };
+        host.send_request(DATABASE, Operation::Read(read));
+        host.run_until_idle();
+        assert_eq!(host.pipeline.get_metrics().batch_count, batch_count, "a read has proposed an entry");
+        assert_eq!(host.count_replies(UnknownReason::DiskFull), 1);
+
+        // Once a commit time has passed the deadline, the key needs no further entry.
+        for free_bytes in [12 << 20, 1 << 20] {
+            set_free_bytes(&mut host, free_bytes);
+            let result = read_key(&mut host, key!["expiring"], Consistency::Strong);
+            assert!(matches!(&result, Ok(Response::Read(read)) if read.entries == [None]), "{result:?}");
+        }
+    }
 }

@@ -11,8 +11,9 @@
 use raft::ProgressState;
 
 use super::Leader;
-use super::replication::{ENTRY_SPACE_FACTOR, Peer};
+use super::replication::Peer;
 use crate::context::Context;
+use crate::entry_log::ENTRY_SPACE_FACTOR;
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, InstallState};
 use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId};

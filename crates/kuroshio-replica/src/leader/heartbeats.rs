@@ -46,6 +46,7 @@ impl Leader {
         // Every quorum lags until the first acknowledgments of a term.
         let is_lagging = self.is_quorum_lagging(context);
         let is_quorum_lagging = std::mem::replace(&mut self.was_quorum_lagging, is_lagging) && is_lagging;
+        self.peers.values_mut().for_each(|peer| peer.is_quorum_lag_announced = is_quorum_lagging);
         let latest_membership = context.history.get_latest();
         let silences_us = self.list_silences_us(context);
         for peer in self.peers.values() {

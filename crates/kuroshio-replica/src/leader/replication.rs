@@ -18,7 +18,7 @@ use super::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use super::quorum_clock::ClockReading;
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::entry_log::{Entry, EntryPosition, collect_entries};
+use crate::entry_log::{ENTRY_SPACE_FACTOR, Entry, EntryPosition, collect_entries};
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Append, Body, Header, InstallState};
@@ -26,8 +26,6 @@ use crate::message::{Append, Body, Header, InstallState};
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 /// The host copies each append on its event loop, so a turn sends only one with a larger entry.
 const MAX_TURN_ENTRY_BYTES: usize = 4 << 20;
-/// The disk space of an entry, as a multiple of its size: the log, the history, the rows and their compaction.
-pub(super) const ENTRY_SPACE_FACTOR: u64 = 4;
 const LOG_READ_BYTES: usize = 4 << 20;
 
 /// What the leader knows of another member, in addition to `raft::Progress`.
@@ -47,6 +45,8 @@ pub(super) struct Peer {
     pub is_probe_durable: bool,
     pub disk_state: DiskState,
     pub remaining_disk_bytes: Option<u64>,
+    /// The `is_quorum_lagging` of the last heartbeat.
+    pub is_quorum_lag_announced: bool,
     /// The time since which [`Self::is_log_withheld`] holds, outside a snapshot.
     pub withheld_since_us: Option<u64>,
     /// Whether the peer became quiescent in `answered_round`.
@@ -90,6 +90,7 @@ impl Peer {
             is_probe_durable: false,
             disk_state: DiskState::Available,
             remaining_disk_bytes: None,
+            is_quorum_lag_announced: false,
             withheld_since_us: None,
             is_quiescent: false,
             stop_round: None,
@@ -140,13 +141,15 @@ impl Peer {
         (lag_bytes > THROTTLED_CHUNK_COUNT * context.config.snapshot_chunk_bytes as u64).then_some(lag_bytes)
     }
 
-    /// Returns whether the backlog does not fit on the peer's disk. A node exits when that is full, so it risks that only if
-    /// commits need it.
+    /// Returns whether the backlog does not fit on the peer's disk. A voter that commits need gets it nevertheless, once a
+    /// heartbeat has told it so: it then accepts only the part that fits.
     pub fn is_log_withheld(&self, context: &Context) -> bool {
         self.remaining_disk_bytes.is_some_and(|free_bytes| {
             self.find_backlog_bytes(context)
                 .is_some_and(|lag_bytes| free_bytes < ENTRY_SPACE_FACTOR * lag_bytes)
-        }) && !(context.throttle.is_bypassed && context.membership.has_voter(self.address.id))
+        }) && !(context.throttle.is_bypassed
+            && self.is_quorum_lag_announced
+            && context.membership.has_voter(self.address.id))
     }
 
     /// Returns the fetched entries from `index` on, and drops the earlier ones.

@@ -8,7 +8,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use crate::Replica;
 use crate::context::Context;
-use crate::follower::Follower;
+use crate::follower::{Follower, try_reserve_disk_space};
 use crate::membership::Address;
 use crate::message::{Append, Body, Heartbeat, HeartbeatReply};
 
@@ -57,7 +57,7 @@ impl Replica {
         }
         let (follower, context) = self.get_follower();
         let mut next_append = follower.reorder_append(context, append);
-        while let Some(append) = next_append {
+        while let Some(append) = next_append.filter(|append| try_reserve_disk_space(&self.context, append)) {
             self.step_append(leader, append);
             let (follower, context) = self.get_follower();
             next_append = follower.pop_contiguous_append(context);

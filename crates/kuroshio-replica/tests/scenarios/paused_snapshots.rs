@@ -145,17 +145,41 @@ fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {
     );
 }
 
-/// An open bug: see `journal/bug-required-backlog-fills-low-disk.md`.
 #[test]
-#[should_panic(expected = "the voter has stored more than its free space")]
 fn voter_that_commits_need_gets_no_log_larger_than_its_free_space() {
-    let mut cluster = start_with_withheld_log();
-    cluster.nodes[2].budget.set_free_disk_bytes(1 << 20);
-    cluster.run_for(5 * SECOND);
+    let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[2].budget.set_backlog_space_bytes(20 << 20);
+    let leave_reserve: fn(&mut Cluster) =
+        |cluster| cluster.nodes[2].budget.set_disk_state(DiskState::Available);
+    for change_cluster in [add_space, leave_reserve] {
+        let mut cluster = start_with_withheld_log();
+        cluster.nodes[2].budget.set_free_disk_bytes(1 << 20);
+        cluster.nodes[2].budget.set_backlog_space_bytes(1 << 20);
+        cluster.run_for(5 * SECOND);
+        cluster.isolate_node(1);
+        cluster.run_for(10 * SECOND);
+        assert!(
+            cluster.list_store_items(2).len() < cluster.list_store_items(0).len(),
+            "the voter has stored more than its free space"
+        );
+        change_cluster(&mut cluster);
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
+        assert_eq!(count_sent_snapshots(&cluster), 0);
+    }
+}
+
+#[test]
+fn voter_without_space_for_a_backlog_gets_the_entries_of_a_deletion() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.nodes[2].budget.set_disk_state(DiskState::Exhausted);
+    cluster.nodes[2].budget.set_backlog_space_bytes(0);
+    cluster.isolate_node(2);
+    cluster.run_for(SECOND);
+    cluster.commit_once();
+    cluster.blocked_links.clear();
     cluster.isolate_node(1);
-    cluster.run_for(10 * SECOND);
-    assert!(
-        cluster.list_store_items(2).len() < cluster.list_store_items(0).len(),
-        "the voter has stored more than its free space"
-    );
+    cluster.run_for(5 * SECOND);
+    cluster.call_leader(&Operation::Delete { revision: 9 }).unwrap();
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
 }
