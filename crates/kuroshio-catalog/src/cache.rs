@@ -129,6 +129,14 @@ impl CatalogCache {
         self.databases.len()
     }
 
+    /// Returns [`Record::InsertedNameCount`]. A later [`Self::count_database_names`] includes the names that it counts.
+    pub(crate) fn get_inserted_name_count(&self) -> u64 {
+        match self.state.read().records.get(&Record::InsertedNameCount(0).build_key()) {
+            Some(&Record::InsertedNameCount(count)) => count,
+            _ => 0,
+        }
+    }
+
     pub(crate) fn get_visible_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
         self.get_database(name).filter(|record| record.state.is_visible())
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures::future;
+use futures::future::{self, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::{MAX_BULK_DATABASE_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
@@ -27,7 +27,7 @@ use crate::change_permit::PermitTable;
 use crate::coalesced_reader::CoalescedReader;
 use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
-use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
+use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, NameLimiter, build_contention_error};
 use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::read_lease::ReadLeases;
@@ -277,17 +277,19 @@ impl Catalog {
         &self,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
-        self.create_databases_as(&Grant::ClusterAdmin, u64::MAX, &definitions, |_| async { Ok(()) }).await
+        self.create_databases_as(&Grant::ClusterAdmin, u64::MAX, &definitions, |_| async { Ok(usize::MAX) })
+            .await
     }
 
     /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches. For `received_us`, see
-    /// [`Self::require_receipt_after_deletion`]. `check_remaining` can refuse the remaining definitions between two groups.
-    pub async fn create_databases_as<'a, F: Future<Output = Result<(), Unknown>>>(
+    /// [`Self::require_receipt_after_deletion`]. Before each insertion, `count_free_names` refuses the remaining
+    /// definitions, or returns the number of names that may be added to those in this node's copy.
+    pub async fn create_databases_as<'a, F: Future<Output = Result<usize, Unknown>> + Send + 'a>(
         &self,
         grant: &Grant,
         received_us: u64,
         definitions: &'a [DatabaseDefinition],
-        check_remaining: impl Fn(&'a [DatabaseDefinition]) -> F,
+        count_free_names: impl Fn(&'a [DatabaseDefinition]) -> F + Sync,
     ) -> Result<Vec<bool>, RequestError> {
         let region_names: Vec<_> = definitions.iter().map(|definition| &*definition.home_region).collect();
         let home_regions = validate_definitions(definitions, &*self.resolve_topology(&region_names).await?)?;
@@ -301,14 +303,14 @@ impl Catalog {
         for (group, regions) in
             definitions.chunks(CREATION_GROUP_LENGTH).zip(home_regions.chunks(CREATION_GROUP_LENGTH))
         {
-            if !created_flags.is_empty() {
-                check_remaining(&definitions[created_flags.len()..]).await?;
-            }
-            created_flags.extend(self.apply_definitions(&grant, received_us, group, regions).await?);
+            let remaining = &definitions[created_flags.len()..];
+            let limiter = || count_free_names(remaining).boxed();
+            created_flags
+                .extend(self.apply_definitions(&grant, received_us, group, regions, &limiter).await?);
         }
         if !recreated_indexes.is_empty() {
             // An unconfirmed node answers `Unavailable` until its copy has the new binding.
-            self.confirm_replication().await?;
+            self.collect_confirmations(self.request_confirmation().await?).await?;
         }
         recreated_indexes.into_iter().for_each(|index| created_flags[index] = true);
         Ok(created_flags)
@@ -320,6 +322,7 @@ impl Catalog {
         received_us: u64,
         definitions: &[DatabaseDefinition],
         home_regions: &[RegionId],
+        count_free_names: NameLimiter<'_>,
     ) -> Result<Vec<bool>, RequestError> {
         let mut created_flags = vec![false; definitions.len()];
         let mut indexes: Vec<usize> = (0..definitions.len()).collect();
@@ -335,7 +338,8 @@ impl Catalog {
                 }
                 Ok(change)
             };
-            let progress = self.lifecycle.change_databases(&names, &plan_change).await?;
+            let progress =
+                self.lifecycle.change_limited_databases(&names, &plan_change, Some(count_free_names)).await?;
             let (mut tombstone_moves, mut kept_indexes, mut kept_records) =
                 (Vec::new(), Vec::new(), Vec::new());
             for (index, name) in std::mem::take(&mut indexes).into_iter().zip(&progress) {

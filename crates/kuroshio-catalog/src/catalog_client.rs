@@ -12,9 +12,10 @@ use futures::channel::mpsc;
 use futures::future::{self, Either};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_KEY_COUNT};
 use kuroshio_proto::{
-    Bundle, Check, Commit, DatabaseId, Entry, Key, KeyRange, MutationResult, Operation, OperationResult,
-    Outcome, RangeRead, ReadRequest, RejectionReason, RequestError, RequestId, Response, Route, ShardId,
-    ShardRequest, Unknown, UnknownReason, Value, Versionstamp,
+    Bounds, Bundle, Check, Commit, CounterOperation, DatabaseId, Entry, Key, KeyRange, Mutation,
+    MutationResult, Operation, OperationResult, Outcome, RangeRead, ReadRequest, RejectionReason,
+    RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason, Value,
+    Versionstamp,
 };
 use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
@@ -78,6 +79,16 @@ pub(crate) fn get_counter_result(commit: &Commit, index: usize) -> Result<u64, U
         Some(&MutationResult::Value(Value::Int(counter))) => Ok(counter as u64),
         _ => Err(build_response_type_error()),
     }
+}
+
+/// Returns the addition to [`Record::InsertedNameCount`], if `writes` insert database names.
+fn build_name_addition(writes: &[(Option<Versionstamp>, Record)], max: Option<i64>) -> Option<Mutation> {
+    let name_count = writes.iter().filter(|write| matches!(write, (None, Record::Database(_)))).count();
+    (name_count > 0).then(|| Mutation::Counter {
+        key: Record::InsertedNameCount(0).build_key(),
+        operation: CounterOperation::Add(name_count as i64, Bounds { max, ..Bounds::default() }),
+        expiry: None,
+    })
 }
 
 /// Returns the size of the window after one of `previous_bytes` that took `elapsed_us`.
@@ -267,7 +278,7 @@ impl CatalogClient {
         )
     }
 
-    /// Commits independent bundles. A result is `Ok(None)` if a check failed.
+    /// Commits independent bundles. A result is `Ok(None)` if a check or the bound of a counter failed.
     async fn commit_bundles(&self, mut bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
         bundles.iter_mut().for_each(|bundle| bundle.mutations.extend(self.build_digest_mutations()));
         let requests: Vec<_> = bundles
@@ -279,7 +290,7 @@ impl CatalogClient {
             .map(|result| match result.map_err(build_catalog_error)? {
                 Response::Outcome(Outcome::Committed(commit)) => Ok(Some(commit)),
                 Response::Outcome(Outcome::NotCommitted(rejection)) => match rejection.reason {
-                    RejectionReason::CheckFailed => Ok(None),
+                    RejectionReason::CheckFailed | RejectionReason::OutOfBounds => Ok(None),
                     reason => Err(build_catalog_error(format_args!("it rejected a write with {reason:?}"))),
                 },
                 _ => Err(build_response_type_error()),
@@ -298,13 +309,15 @@ impl CatalogClient {
         &self,
         writes: &[(Option<Versionstamp>, Record)],
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
-        self.swap_and_derive_records(writes, |_| None).await
+        self.swap_and_derive_records(writes, None, |_| None).await
     }
 
-    /// Like [`Self::swap_records`]. The result of `derive_record` is written atomically with each record.
+    /// Like [`Self::swap_records`]. The result of `derive_record` is written atomically with each record. A
+    /// bundle that would raise [`Record::InsertedNameCount`] above `max_inserted_count` has the result `Ok(None)`.
     pub(crate) async fn swap_and_derive_records(
         &self,
         writes: &[(Option<Versionstamp>, Record)],
+        max_inserted_count: Option<i64>,
         derive_record: impl Fn(&Record) -> Option<Record>,
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
         let bundles = writes.chunks(MAX_CHECK_COUNT).map(|writes| Bundle {
@@ -317,6 +330,7 @@ impl CatalogClient {
                 .collect(),
             mutations: (writes.iter().map(|(_, record)| record.build_mutation()))
                 .chain(writes.iter().filter_map(|(_, record)| Some(derive_record(record)?.build_mutation())))
+                .chain(build_name_addition(writes, max_inserted_count))
                 .collect(),
         });
         let bundles = bundles.collect();

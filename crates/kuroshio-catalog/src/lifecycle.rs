@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use kuroshio_proto::{
     Bounds, Bundle, CounterOperation, DatabaseId, Mutation, RegionId, RequestError, Response, Route,
     ShardRequest, Unknown, UnknownReason,
@@ -42,6 +42,9 @@ const MIN_RECONCILED_COUNT: usize = 250;
 /// Decides the change to the name at an index, given its record, which is never pending.
 pub(crate) type ChangePlanner<'a> =
     &'a (dyn Fn(usize, Option<&DatabaseRecord>) -> Result<PlannedChange, RequestError> + Sync);
+
+/// Returns the number of names that may be added to those in this node's copy, or refuses the request.
+pub(crate) type NameLimiter<'a> = &'a (dyn Fn() -> BoxFuture<'a, Result<usize, Unknown>> + Sync);
 
 /// The progress of a request on one name.
 #[derive(Default)]
@@ -99,6 +102,17 @@ impl Lifecycle {
         names: &[&str],
         plan_change: ChangePlanner<'_>,
     ) -> Result<Vec<Progress>, RequestError> {
+        self.change_limited_databases(names, plan_change, None).await
+    }
+
+    /// Like [`Self::change_databases`]. The catalog refuses an insertion that exceeds the result of `count_free_names`
+    /// together with those that the copy lacks. A later round repeats it with a later copy.
+    pub(crate) async fn change_limited_databases(
+        &self,
+        names: &[&str],
+        plan_change: ChangePlanner<'_>,
+        count_free_names: Option<NameLimiter<'_>>,
+    ) -> Result<Vec<Progress>, RequestError> {
         let mut progress: Vec<Progress> = names.iter().map(|_| Progress::default()).collect();
         for round_index in 0..MAX_ROUND_COUNT {
             self.refresh_records(names, &mut progress).await?;
@@ -107,10 +121,19 @@ impl Lifecycle {
             if progress.iter().all(|name| name.is_finished) {
                 return Ok(progress);
             }
+            let mut max_inserted_count = None;
+            if let Some(count_free_names) = count_free_names
+                && changes.iter().any(|&(index, _)| progress[index].current.is_none())
+            {
+                // Read first, so that no name is missing from both the counter and the limit.
+                let inserted_count = self.cache.get_inserted_name_count();
+                let free_count = count_free_names().await?;
+                max_inserted_count = inserted_count.saturating_add(free_count as u64).try_into().ok();
+            }
             let mut records = self.build_pending_records(names, &mut progress, changes).await?;
             let adoption_result = self.adopt_lost_recreations(&mut records).await;
             // One unavailable shard or lost bundle does not keep the other names from completing.
-            let write_result = self.swap_records(&mut progress, records).await;
+            let write_result = self.swap_limited_records(&mut progress, records, max_inserted_count).await;
             self.confirm_pending_records(&mut progress).await?;
             write_result?;
             if let Err(error) = adoption_result {
@@ -340,6 +363,16 @@ impl Lifecycle {
         progress: &mut [Progress],
         records: Vec<(usize, DatabaseRecord)>,
     ) -> Result<(), Unknown> {
+        self.swap_limited_records(progress, records, None).await
+    }
+
+    /// Like [`Self::swap_records`]. For `max_inserted_count`, see [`CatalogClient::swap_and_derive_records`].
+    async fn swap_limited_records(
+        &self,
+        progress: &mut [Progress],
+        records: Vec<(usize, DatabaseRecord)>,
+        max_inserted_count: Option<i64>,
+    ) -> Result<(), Unknown> {
         let records: Vec<_> = records.into_iter().map(|(index, record)| (index, Arc::new(record))).collect();
         let writes: Vec<_> = records
             .iter()
@@ -356,7 +389,7 @@ impl Lifecycle {
             )),
             _ => None,
         };
-        let results = self.client.swap_and_derive_records(&writes, build_deletion).await;
+        let results = self.client.swap_and_derive_records(&writes, max_inserted_count, build_deletion).await;
         let mut first_error = None;
         for ((index, record), result) in records.into_iter().zip(results) {
             let progress = &mut progress[index];

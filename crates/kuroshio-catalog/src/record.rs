@@ -90,6 +90,8 @@ pub enum Record {
     MaxTime(u64),
     /// The last deleted incarnation of a database, and the time in milliseconds at which its shard had confirmed that.
     Deletion(DatabaseId, Incarnation, u64),
+    /// A counter to which each bundle adds the database names that it inserts. It omits those of earlier releases.
+    InsertedNameCount(u64),
 }
 
 impl Record {
@@ -104,6 +106,7 @@ impl Record {
             Self::Digest(_) => Table::Confirmation.build_key("digest"),
             Self::DigestIncrement(_) => Table::Confirmation.build_key("increment"),
             Self::MaxTime(_) => Table::Confirmation.build_key("time"),
+            Self::InsertedNameCount(_) => Table::Confirmation.build_key("names"),
             Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
             Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
             Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),
@@ -123,7 +126,8 @@ impl Record {
     /// Like [`Self::decode_value`], and also decodes the counters that nodes copy.
     pub(crate) fn decode_entry(key: &Key, value: &Value) -> Result<Option<Self>, Unknown> {
         let &Value::Int(counter) = value else { return Self::decode_value(value) };
-        let records = [Self::Digest(counter as u64), Self::MaxTime(counter as u64)];
+        let records = [Self::Digest, Self::MaxTime, Self::InsertedNameCount]
+            .map(|build_record| build_record(counter as u64));
         Ok(records.into_iter().find(|record| record.build_key() == *key))
     }
 

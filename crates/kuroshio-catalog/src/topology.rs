@@ -194,6 +194,7 @@ impl Topology {
             | Record::Digest(_)
             | Record::DigestIncrement(_)
             | Record::MaxTime(_)
+            | Record::InsertedNameCount(_)
             | Record::Deletion(..) => {}
         }
     }

@@ -29,13 +29,13 @@ impl Service {
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
         let _reservation = self.reserve_creation(session, definitions.len())?;
-        self.check_name_count(session, &definitions).await?;
-        let check_remaining = |remaining| self.check_name_count(session, remaining);
+        self.count_free_names(session, &definitions).await?;
+        let count_free_names = |remaining| self.count_free_names(session, remaining);
         let creation = self.catalog.create_databases_as(
             &session.grant,
             session.received_us,
             &definitions,
-            check_remaining,
+            count_free_names,
         );
         self.catalog.confirm_refusal(&session.grant, self.perform_change(session, creation).await).await
     }

@@ -27,21 +27,24 @@ impl Service {
     }
 
     /// Refuses `definitions` if their new names would give the scopes of the token more than twice the names that are
-    /// still free. The admin token has no limit.
-    pub(super) async fn check_name_count(
+    /// still free. Otherwise returns a number of names, at least theirs, that the token may add to those in the copy of
+    /// the catalog. The admin token has no limit.
+    pub(super) async fn count_free_names(
         &self,
         session: &Session,
         definitions: &[DatabaseDefinition],
-    ) -> Result<(), Unknown> {
-        let Grant::Scoped(token) = &session.grant else { return Ok(()) };
+    ) -> Result<usize, Unknown> {
+        let Grant::Scoped(token) = &session.grant else { return Ok(usize::MAX) };
         let (max_count, total_count) = (self.max_database_count, self.catalog.count_database_names());
-        let has_room = |own_count, new_count| {
-            new_count <= compute_free_bytes(max_count, total_count, own_count + new_count)
-        };
         let new_count =
             definitions.iter().filter(|definition| !self.catalog.has_database_name(&definition.name)).count();
-        if has_room(total_count, new_count) {
-            return Ok(());
+        // Each new name also adds a half to the token's share, which leaves two thirds of the free names.
+        let compute_free_count = |own_count| {
+            (new_count <= compute_free_bytes(max_count, total_count, own_count + new_count))
+                .then(|| new_count.max(compute_free_bytes(max_count, total_count, own_count) * 2 / 3))
+        };
+        if let Some(free_count) = compute_free_count(total_count) {
+            return Ok(free_count);
         }
         let (catalog, token) = (self.catalog.clone(), token.clone());
         let count_own_names = move || {
@@ -56,8 +59,8 @@ impl Service {
         // One scan at a time, so that the conversions of other tokens wait for at most one.
         let _guard = self.name_scan_lock.lock().await;
         let own_count = convert_result(usize::MAX, count_own_names).await;
-        if has_room(own_count, new_count) {
-            return Ok(());
+        if let Some(free_count) = compute_free_count(own_count) {
+            return Ok(free_count);
         }
         let message = format!(
             "the token cannot add {new_count} database names: its scopes have {own_count}, and the cluster has \

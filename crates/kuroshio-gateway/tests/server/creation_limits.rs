@@ -56,9 +56,21 @@ async fn bulk_creation_stops_once_concurrent_creations_have_used_its_share() {
     assert!(!gateway.catalog.has_database_name(&format!("a{CREATION_GROUP_LENGTH}")));
 }
 
-/// A known issue: see `journal/bug-simultaneous-creations-exceed-name-share.md`.
 #[tokio::test]
-#[should_panic(expected = "the token has exceeded its share")]
+async fn simultaneous_creations_use_exactly_the_share_of_names() {
+    let limits = GatewayLimits { max_database_count: 31, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let token = gateway.create_token("a*", "admin").await;
+    let create_names =
+        |index: usize| fetch_json(build_creation(&gateway, &token, "a", 10 * index..10 * index + 10));
+    let replies = futures::future::join_all((0..6).map(create_names)).await;
+    let mut statuses: Vec<_> = replies.iter().map(|(status, _)| *status).collect();
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 200, 403, 403, 403, 403], "{replies:?}");
+    assert_eq!(gateway.catalog.count_database_names(), 21);
+}
+
+#[tokio::test]
 async fn share_of_names_includes_those_that_the_copy_lacks() {
     let limits = GatewayLimits { max_database_count: 31, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
@@ -68,8 +80,9 @@ async fn share_of_names_includes_those_that_the_copy_lacks() {
     let definitions = (1..20).map(|index| DatabaseDefinition::new(format!("a{index}"), "home")).collect();
     create_other_node(&gateway).create_databases(definitions).await.unwrap();
     let (status, reply) = fetch_json(build_creation(&gateway, &token, "a", 20..30)).await;
-    assert_ne!(status, 200, "the token has exceeded its share");
-    assert_eq!(status, 403, "{reply}");
+    // The copy cannot tell whose names it lacks, so the refusal is retryable.
+    assert_eq!(status, 503, "{reply}");
+    assert_eq!(gateway.catalog.list_databases(None, 100).await.unwrap().0.len(), 21);
 }
 
 #[tokio::test]

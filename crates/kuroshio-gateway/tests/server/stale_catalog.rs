@@ -118,7 +118,7 @@ async fn stale_binding_causes_no_final_refusal() {
     }
     let definitions = vec![DatabaseDefinition::new("game", "home")];
     tokio::select! {
-        result = other_node.create_databases_as(&grant, u64::MAX, &definitions, |_| async { Ok(()) }) => drop(result.unwrap()),
+        result = other_node.create_databases_as(&grant, u64::MAX, &definitions, |_| async { Ok(usize::MAX) }) => drop(result.unwrap()),
         _ = wait_for_count(1) => {}
     }
 
