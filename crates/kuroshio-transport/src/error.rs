@@ -81,18 +81,6 @@ pub(crate) enum ConnectionError {
     Closed,
 }
 
-impl ConnectionError {
-    /// Returns whether the attempt timed out or had no route.
-    pub(crate) fn is_unanswered(&self) -> bool {
-        match self {
-            Self::Io(error) => {
-                matches!(error.kind(), io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable)
-            }
-            error => matches!(error, Self::Timeout(_)),
-        }
-    }
-}
-
 /// Returns [`ConnectionError::InvalidField`] unless `is_valid`.
 pub(crate) fn validate_field(
     is_valid: bool,

@@ -267,6 +267,13 @@ impl PeerState {
         }
     }
 
+    /// Makes the connections to `process_id` close themselves. Its next one counts as that of a new process.
+    pub fn forget_process_id(&mut self, process_id: u64) {
+        if self.process_id.take_if(|known_id| *known_id == process_id).is_some() {
+            self.signal_connections();
+        }
+    }
+
     fn signal_connections(&self) {
         self.channels
             .iter()

@@ -5,7 +5,7 @@
 //! that was queued since its last write, in the handler's write phase.
 //!
 //! A replaced machine that returns has the certificate of its successor. So when a process id is new to it, the
-//! acceptor dials the peer's address, and refuses the initiator if another process answers there, or the address is silent.
+//! acceptor dials the peer's address, and refuses the initiator unless the same process answers there.
 //!
 //! After a simultaneous open, the node with the higher id sends on the connection on which it receives. TCP
 //! acknowledgments then travel with data, and the other connection closes when it is idle.
@@ -147,9 +147,30 @@ async fn open_stream(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
+/// Returns the id of the process of `node` that answers at `address`.
+async fn probe_process_id(context: &Context, node: NodeId, address: &str) -> Option<u64> {
+    let addresses = timeout(PROBE_TIMEOUT, context.resolver.resolve_host(address)).await.ok()?.ok()?;
+    let probe_address = |address| async move {
+        timeout(PROBE_TIMEOUT, open_stream(context, node, PROBE_CHANNEL_BYTE, address)).await?
+    };
+    try_addresses(context, addresses, probe_address).await.ok().map(|(_, process_id)| process_id)
+}
+
+/// Closes the connections to `process_id`, which was accepted before `address` was known, unless it answers there.
+pub(crate) async fn verify_accepted_process(
+    context: Arc<Context>,
+    peer: Arc<Peer>,
+    address: String,
+    process_id: u64,
+) {
+    if probe_process_id(&context, peer.node, &address).await != Some(process_id) {
+        peer.state.lock().forget_process_id(process_id);
+    }
+}
+
 /// Returns whether `process_id` is not the latest known one of `peer`, and another process answers at its address. If
-/// none answers, a process that has had a successor counts as replaced. For any other it fails if the address is silent,
-/// because a successor may be paused or cut off there. The initiator then tries again.
+/// none answers, a process that has had a successor counts as replaced. For any other it fails, because a successor may
+/// run at an address that is silent, filtered or unresolved. The initiator then tries again.
 async fn is_process_replaced(
     context: &Context,
     peer: &Peer,
@@ -160,16 +181,8 @@ async fn is_process_replaced(
         state.address.clone().filter(|_| state.process_id != Some(process_id))
     };
     let Some(address) = address else { return Ok(false) };
-    let mut is_silent = false;
-    // A node that starts during an outage of DNS has only the connections that it accepts.
-    if let Ok(Ok(addresses)) = timeout(PROBE_TIMEOUT, context.resolver.resolve_host(&address)).await {
-        let probe_address = |address| async move {
-            timeout(PROBE_TIMEOUT, open_stream(context, peer.node, PROBE_CHANNEL_BYTE, address)).await?
-        };
-        match try_addresses(context, addresses, probe_address).await {
-            Ok((_, answering_id)) => return Ok(answering_id != process_id),
-            Err(errors) => is_silent = errors.iter().any(ConnectionError::is_unanswered),
-        }
+    if let Some(answering_id) = probe_process_id(context, peer.node, &address).await {
+        return Ok(answering_id != process_id);
     }
     let state = peer.state.lock();
     if state.process_id == Some(process_id) {
@@ -177,10 +190,8 @@ async fn is_process_replaced(
         Ok(false)
     } else if state.former_process_ids.contains(&process_id) {
         Ok(true)
-    } else if is_silent {
-        Err(ConnectionError::UnverifiedProcess(peer.node))
     } else {
-        Ok(false)
+        Err(ConnectionError::UnverifiedProcess(peer.node))
     }
 }
 

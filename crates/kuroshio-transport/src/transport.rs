@@ -144,7 +144,16 @@ impl Transport {
         }
         let Some(peer) = self.context.peers.read().get(&node).cloned() else { return };
         let mut state = peer.state.lock();
-        state.address = Some(address);
+        if state.address.replace(address.clone()).is_none()
+            && let Some(process_id) = state.process_id
+        {
+            self.context.spawn_task(tcp::verify_accepted_process(
+                self.context.clone(),
+                peer.clone(),
+                address,
+                process_id,
+            ));
+        }
         resume_channel(&self.context, &peer, &mut state, Channel::Primary);
         if peer.is_same_region {
             resume_channel(&self.context, &peer, &mut state, Channel::Bulk);

@@ -148,21 +148,41 @@ async fn new_process_of_a_node_is_refused_while_its_address_is_silent() {
     }
 }
 
-/// A known issue: see `journal/bug-replaced-machine-accepted-without-dns.md`.
 #[tokio::test]
-#[should_panic(expected = "an unverified process was accepted")]
-async fn new_process_of_a_node_is_refused_while_its_address_cannot_be_resolved() {
+async fn new_process_of_a_node_is_refused_while_its_address_is_unresolved_or_resets_connections() {
+    // A socket that does not listen resets connections.
+    let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    // Without a port, the lookup fails before it sends a query.
+    for address in ["unresolvable".to_string(), closed_socket.local_addr().unwrap().to_string()] {
+        let authority = ClusterAuthority::generate().unwrap();
+        let [local, remote] =
+            [LOCAL, SAME_REGION].map(|node| TestNode::start(build_config(&authority, node)));
+        local.transport.set_peer_address(SAME_REGION, address);
+        remote.add_peer(&local);
+        wait_until("the handshake has ended", async || {
+            remote.send_text(LOCAL, "confirmation");
+            local.get_message_count() > 0 || remote.get_status(LOCAL).last_error.is_some()
+        })
+        .await;
+        assert_eq!(local.get_message_count(), 0, "an unverified process was accepted");
+        assert!(!*remote.recorder.is_replaced.lock());
+
+        local.add_peer(&remote);
+        remote.transport.keep_link_warm(LOCAL);
+        wait_until("the process is accepted", async || remote.get_status(LOCAL).is_connected).await;
+    }
+}
+
+#[tokio::test]
+async fn process_that_connected_before_its_address_was_known_is_verified_then() {
     let authority = ClusterAuthority::generate().unwrap();
     let [local, replaced] = [LOCAL, SAME_REGION].map(|node| TestNode::start(build_config(&authority, node)));
-    // Without a port, the lookup fails before it sends a query.
-    local.transport.set_peer_address(SAME_REGION, "unresolvable".to_string());
     replaced.add_peer(&local);
-    wait_until("the handshake has ended", async || {
-        replaced.send_text(LOCAL, "confirmation");
-        local.get_message_count() > 0 || replaced.get_status(LOCAL).last_error.is_some()
-    })
-    .await;
-    assert_eq!(local.get_message_count(), 0, "an unverified process was accepted");
+    replaced.deliver_text(&local, "first").await;
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    local.transport.set_peer_address(SAME_REGION, silent_listener.local_addr().unwrap().to_string());
+    wait_until("the connection is closed", async || !replaced.get_status(LOCAL).is_connected).await;
 }
 
 #[tokio::test]
