@@ -14,7 +14,7 @@ A constraint list with only addresses leaves DNS names unconstrained, and the re
 
 curl, Node.js, Deno and Python 3.8 to 3.13 accept the constraints. gRPC for Python failed with `unsupported name constraint type`
 on IPv4 and IPv6 hosts, and worked on a DNS name: BoringSSL refuses any address under a constraint on addresses. Omitting those
-constraints would weaken every client, so a second certificate with the same key and only the DNS constraints serves BoringSSL.
+constraints would weaken every client, so a second certificate with the same key and only the DNS constraints served BoringSSL, until [a gateway certificate without addresses](bug-boringssl-authority-permits-any-address.md) replaced it.
 
 Left as it is: a node whose copy predates a removal accepts that node until the copy catches up, and Raft messages are not gated,
 because a restart needs them before there is a catalog. After the theft of a node's key, rotate the authority.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kuroshio_catalog::ClusterSpec;
-use kuroshio_transport::NodeCredentials;
+use kuroshio_transport::{GATEWAY_ALIAS, NodeCredentials};
 use parking_lot::{Mutex, RwLock};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -18,6 +18,7 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use x509_parser::extensions::GeneralName;
 
 use crate::config::{ClientTlsConfig, NodeConfig};
 use crate::file_sync::read_synced_file;
@@ -68,16 +69,33 @@ fn parse_chain(path: &Path, pem: &str) -> Result<(Vec<CertificateDer<'static>>, 
     parse_pem().with_context(|| format!("{} is invalid", path.display()))
 }
 
-/// Returns the key with the hash of its certificate, and the Unix time of its expiry.
-fn load_client_key(config: &ClientTlsConfig) -> Result<((Arc<CertifiedKey>, String), i64)> {
+/// A gateway's key with its certificates.
+#[derive(Debug)]
+struct ClientKey {
+    default: Arc<CertifiedKey>,
+    /// For the clients that request [`GATEWAY_ALIAS`].
+    alias: Option<Arc<CertifiedKey>>,
+}
+
+fn is_alias_certificate(der: &CertificateDer<'_>) -> bool {
+    x509_parser::parse_x509_certificate(der).is_ok_and(|(_, certificate)| {
+        let names = certificate.subject_alternative_name().ok().flatten();
+        names.is_some_and(|names| names.value.general_names == [GeneralName::DNSName(GATEWAY_ALIAS)])
+    })
+}
+
+/// Returns the key with the hash of its certificates, and the Unix time of their first expiry.
+fn load_client_key(config: &ClientTlsConfig) -> Result<((ClientKey, String), i64)> {
     let ClientTlsConfig { certificate_file, key_file } = config;
     let pem = read_synced_file(certificate_file)?;
-    let (chain, expiry_s) = parse_chain(certificate_file, &pem)?;
+    let (mut chain, expiry_s) = parse_chain(certificate_file, &pem)?;
+    let alias_certificate = chain.extract_if(1.., |der| is_alias_certificate(der)).next();
     let key = PrivateKeyDer::from_pem_slice(read_synced_file(key_file)?.as_bytes())
         .with_context(|| format!("cannot read {}", key_file.display()))?;
     let key = CertifiedKey::from_der(chain, key, &create_provider())
         .context("certificate_file and key_file do not form a valid pair")?;
-    Ok(((Arc::new(key), CredentialsDigest::hash_certificate(&pem)), expiry_s))
+    let alias = alias_certificate.map(|der| Arc::new(CertifiedKey::new(vec![der], key.key.clone())));
+    Ok(((ClientKey { default: Arc::new(key), alias }, CredentialsDigest::hash_certificate(&pem)), expiry_s))
 }
 
 /// Refuses a certificate that is expired or not valid yet.
@@ -96,7 +114,7 @@ fn require_current_certificate(certificate: &CertificateDer<'_>) -> Result<()> {
 struct Certificates {
     peer: NodeCredentials,
     digest: CredentialsDigest,
-    client_key: Option<Arc<CertifiedKey>>,
+    client_key: Option<ClientKey>,
     /// The certificate of each section of the configuration, with the Unix time at which its chain expires.
     sections: Vec<(&'static str, CertificateDer<'static>, i64)>,
 }
@@ -121,7 +139,7 @@ impl Certificates {
         let (client_key, client_certificate) = client.unzip();
         let mut sections = vec![("peer_tls", peer_chain[0].clone(), peer_expiry_s)];
         if let Some((key, expiry_s)) = client_key.as_ref().zip(client_expiry_s) {
-            sections.push(("client_tls", key.cert[0].clone(), expiry_s));
+            sections.push(("client_tls", key.default.cert[0].clone(), expiry_s));
         }
         let digest = CredentialsDigest {
             secrets: CredentialsDigest::hash_secrets(&peer.authority_pem, spec),
@@ -190,8 +208,10 @@ impl Credentials {
 }
 
 impl ResolvesServerCert for Credentials {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        self.certificates.read().client_key.clone()
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let certificates = self.certificates.read();
+        let ClientKey { default, alias } = certificates.client_key.as_ref()?;
+        Some(alias.as_ref().filter(|_| hello.server_name() == Some(GATEWAY_ALIAS)).unwrap_or(default).clone())
     }
 }
 

@@ -15,7 +15,7 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use crate::TransportError;
-use crate::name_constraints::{build_name_constraints, parse_dns_constraints};
+use crate::name_constraints::{GATEWAY_ALIAS, build_name_constraints};
 use crate::tls::is_valid_server_certificate;
 
 const AUTHORITY_NAME_PREFIX: &str = "Kuroshio authority ";
@@ -71,7 +71,9 @@ impl ClusterAuthority {
 
     fn generate_with_constraints(name_constraints: Option<NameConstraints>) -> Result<Self, TransportError> {
         let key = generate_key()?;
-        Ok(Self { certificate_pem: sign_authority_certificate(&key, name_constraints)?, key })
+        let mut parameters = build_authority_parameters(&key);
+        parameters.name_constraints = name_constraints;
+        Ok(Self { certificate_pem: parameters.self_signed(&key)?.pem(), key })
     }
 
     /// Returns whether a client accepts this authority's certificate for `host`.
@@ -107,12 +109,6 @@ impl ClusterAuthority {
         &self.certificate_pem
     }
 
-    /// Returns a certificate of this authority that constrains DNS names alone. BoringSSL does not implement constraints
-    /// on IP addresses, and under one it refuses every server certificate that names an address.
-    pub fn build_boringssl_certificate(&self) -> Result<String, TransportError> {
-        sign_authority_certificate(&self.key, parse_dns_constraints(&self.certificate_pem)?)
-    }
-
     /// Creates a new key and a certificate that proves the identity `node`.
     pub fn issue_node_credentials(&self, node: NodeId) -> Result<NodeCredentials, TransportError> {
         let name = format_certificate_name(node);
@@ -120,11 +116,13 @@ impl ClusterAuthority {
         parameters.distinguished_name.push(DnType::CommonName, name);
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let IssuedCertificate { certificate_pem, key_pem } = self.issue_certificate(parameters)?;
+        let key = generate_key()?;
+        let (certificate_pem, key_pem) = (self.sign_certificate(parameters, &key)?, key.serialize_pem());
         Ok(NodeCredentials { authority_pem: self.certificate_pem.clone(), certificate_pem, key_pem })
     }
 
-    /// Creates a new key and a TLS server certificate for `hosts`, which are DNS names or IP addresses.
+    /// Creates a new key and a TLS server certificate for `hosts`, which are DNS names or IP addresses. A
+    /// certificate of the same key for [`GATEWAY_ALIAS`] follows it.
     pub fn issue_server_certificate(
         &self,
         hosts: Vec<String>,
@@ -132,23 +130,29 @@ impl ClusterAuthority {
     ) -> Result<IssuedCertificate, TransportError> {
         // A name in a certificate is never absolute, and matches the host with or without its trailing dot.
         let hosts: Vec<_> = hosts.iter().map(|host| host.trim_end_matches('.').to_owned()).collect();
-        let mut parameters = CertificateParams::new(hosts)?;
-        parameters.distinguished_name.push(DnType::CommonName, "Kuroshio gateway");
-        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        parameters.not_before = (SystemTime::now() - BACKDATING_TIME).into();
-        parameters.not_after = parameters.not_before + lifetime;
-        self.issue_certificate(parameters)
+        let (key, mut certificate_pem) = (generate_key()?, String::new());
+        for names in [hosts, vec![GATEWAY_ALIAS.into()]] {
+            let mut parameters = CertificateParams::new(names)?;
+            parameters.distinguished_name.push(DnType::CommonName, "Kuroshio gateway");
+            parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+            parameters.not_before = (SystemTime::now() - BACKDATING_TIME).into();
+            parameters.not_after = parameters.not_before + lifetime;
+            // The default follows from the key, which both certificates have.
+            parameters.serial_number = Some(rand::random::<u64>().into());
+            certificate_pem += &self.sign_certificate(parameters, &key)?;
+        }
+        Ok(IssuedCertificate { certificate_pem, key_pem: key.serialize_pem() })
     }
 
-    fn issue_certificate(
+    fn sign_certificate(
         &self,
         mut parameters: CertificateParams,
-    ) -> Result<IssuedCertificate, TransportError> {
+        key: &KeyPair,
+    ) -> Result<String, TransportError> {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.use_authority_key_identifier_extension = true;
-        let (key, issuer) = (generate_key()?, Issuer::new(build_authority_parameters(&self.key), &self.key));
-        let certificate_pem = parameters.signed_by(&key, &issuer)?.pem();
-        Ok(IssuedCertificate { certificate_pem, key_pem: key.serialize_pem() })
+        let issuer = Issuer::new(build_authority_parameters(&self.key), &self.key);
+        Ok(parameters.signed_by(key, &issuer)?.pem())
     }
 }
 
@@ -160,15 +164,6 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
 /// Returns the DNS name in the certificate of `node`.
 pub(crate) fn format_certificate_name(node: NodeId) -> String {
     format!("node-{}.region-{}.kuroshio.internal", node.get_index(), node.get_region().0)
-}
-
-fn sign_authority_certificate(
-    key: &KeyPair,
-    name_constraints: Option<NameConstraints>,
-) -> Result<String, TransportError> {
-    let mut parameters = build_authority_parameters(key);
-    parameters.name_constraints = name_constraints;
-    Ok(parameters.self_signed(key)?.pem())
 }
 
 /// Returns the sections of `bundle_pem`, except the certificates that a [`ClusterAuthority`] has generated for itself.

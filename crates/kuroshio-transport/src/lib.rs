@@ -33,6 +33,7 @@ mod wan;
 pub use config::{Emulation, RedundancyConfig, RedundancyMode, TransportConfig};
 pub use credentials::{ClusterAuthority, IssuedCertificate, NodeCredentials, list_external_authorities};
 pub use error::TransportError;
+pub use name_constraints::GATEWAY_ALIAS;
 pub use peer::LinkStatus;
 pub use transport::{MessageHandler, Priority, Transport};
 

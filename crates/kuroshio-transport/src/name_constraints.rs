@@ -8,10 +8,12 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use rcgen::{CidrSubnet, GeneralSubtree, NameConstraints};
 use rustls::pki_types::DnsName;
-use x509_parser::extensions::GeneralName;
-use x509_parser::pem::parse_x509_pem;
 
 use crate::TransportError;
+
+/// The only name in a gateway's second certificate, which every authority permits. Under a constraint on IP addresses,
+/// BoringSSL refuses each certificate that names one. Its clients request this name instead.
+pub const GATEWAY_ALIAS: &str = "gateway.kuroshio.invalid";
 
 /// An address in one of these networks permits the whole network, because a replacement machine gets another address in it.
 const PRIVATE_NETWORKS: [&str; 5] =
@@ -55,62 +57,15 @@ pub(crate) fn build_name_constraints(hosts: &[String]) -> Result<NameConstraints
     Ok(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() })
 }
 
-/// Returns the constraints on DNS names in `certificate_pem`, without those on IP addresses.
-pub(crate) fn parse_dns_constraints(
-    certificate_pem: &str,
-) -> Result<Option<NameConstraints>, TransportError> {
-    const FIELD: &str = "authority_pem";
-    let (_, section) =
-        parse_x509_pem(certificate_pem.as_bytes()).map_err(TransportError::map_credentials_error(FIELD))?;
-    let certificate = section.parse_x509().map_err(TransportError::map_credentials_error(FIELD))?;
-    let extension = certificate.name_constraints().map_err(TransportError::map_credentials_error(FIELD))?;
-    Ok(extension.map(|extension| {
-        let subtrees = extension.value.permitted_subtrees.iter().flatten();
-        let dns_subtrees = subtrees.filter_map(|subtree| match subtree.base {
-            GeneralName::DNSName(name) => Some(GeneralSubtree::DnsName(name.into())),
-            _ => None,
-        });
-        NameConstraints { permitted_subtrees: dns_subtrees.collect(), excluded_subtrees: Vec::new() }
-    }))
-}
-
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use crate::ClusterAuthority;
-    use crate::tls::is_valid_server_certificate;
 
     fn list_permitted_hosts<'a>(scope: &[&str], hosts: &[&'a str]) -> Vec<&'a str> {
         let scope: Vec<_> = scope.iter().map(ToString::to_string).collect();
         let authority = ClusterAuthority::generate_for_hosts(&scope).unwrap();
         let authority = ClusterAuthority::from_pem(&authority.to_pem()).unwrap();
         hosts.iter().copied().filter(|host| authority.permits_host(host).unwrap()).collect()
-    }
-
-    #[test]
-    fn certificate_for_boringssl_constrains_only_dns_names() {
-        let authority =
-            ClusterAuthority::generate_for_hosts(&["db.example.com".into(), "10.0.0.1".into()]).unwrap();
-        let authority_pem = authority.build_boringssl_certificate().unwrap();
-        let is_valid = |host: &str| {
-            let issued =
-                authority.issue_server_certificate(vec![host.into()], Duration::from_hours(48)).unwrap();
-            is_valid_server_certificate(&authority_pem, &issued.certificate_pem, host).unwrap()
-        };
-        let hosts = ["db.example.com", "example.com", "10.0.0.1", "203.0.113.7"];
-        assert_eq!(hosts.map(is_valid), [true, false, true, true]);
-    }
-
-    /// A known issue: see `journal/bug-boringssl-authority-permits-any-address.md`.
-    #[test]
-    #[should_panic(expected = "is valid for a foreign address")]
-    fn certificate_for_boringssl_is_invalid_for_a_foreign_address() {
-        let authority = ClusterAuthority::generate_for_hosts(&["10.0.0.1".into()]).unwrap();
-        let (authority_pem, host) = (authority.build_boringssl_certificate().unwrap(), "203.0.113.7");
-        let issued = authority.issue_server_certificate(vec![host.into()], Duration::from_hours(48)).unwrap();
-        let is_valid = is_valid_server_certificate(&authority_pem, &issued.certificate_pem, host).unwrap();
-        assert!(!is_valid, "the authority is valid for a foreign address");
     }
 
     #[test]

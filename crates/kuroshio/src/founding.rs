@@ -4,7 +4,7 @@
 //! founding.json      the cluster id, the admin token, the certificate authorities and the specification
 //! cluster.json       the URLs, the admin token and the authority, for clients
 //! cluster.lock       locked by each command from its first read to its last write
-//! client-authority.crt  client-authority-boringssl.crt
+//! client-authority.crt
 //! nodes/NAME/        everything that one node needs
 //!   node.toml  spec.json  authority.crt  node.crt  node.key  gateway.crt  gateway.key  data/
 //! ```
@@ -25,7 +25,7 @@ use kuroshio_node::files::{
 use kuroshio_node::{CredentialsDigest, DataDirectory, DiskOwner, NodeConfig};
 use kuroshio_progress::print_notice;
 use kuroshio_proto::NodeId;
-use kuroshio_transport::ClusterAuthority;
+use kuroshio_transport::{ClusterAuthority, GATEWAY_ALIAS};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,8 @@ pub const DATA_DIRECTORY: &str = "data";
 const FOUNDING_FILE: &str = "founding.json";
 const LOCK_FILE: &str = "cluster.lock";
 const CLIENT_AUTHORITY_FILE: &str = "client-authority.crt";
-pub const BORINGSSL_AUTHORITY_FILE: &str = "client-authority-boringssl.crt";
+/// Earlier releases wrote it. It lacks the constraints on IP addresses.
+const BORINGSSL_AUTHORITY_FILE: &str = "client-authority-boringssl.crt";
 const AUTHORITY_FILE: &str = "authority.crt";
 const NODE_CERTIFICATE_FILE: &str = "node.crt";
 const NODE_KEY_FILE: &str = "node.key";
@@ -197,6 +198,14 @@ pub fn validate_node_name(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// Returns the instructions for clients that reach a node by its IP address through BoringSSL.
+pub fn describe_boringssl_settings() -> String {
+    format!(
+        "Clients that use BoringSSL, such as gRPC for C++ or Python, need {CLIENT_AUTHORITY_FILE} and the channel \
+         option grpc.ssl_target_name_override={GATEWAY_ALIAS}."
+    )
+}
+
 /// Copies the fields of `overrides` into `table`, recursively.
 pub fn merge_table(table: &mut toml::Table, overrides: &toml::Table) {
     for (key, value) in overrides {
@@ -254,11 +263,12 @@ impl Founding {
         if let Some(pem) = self.build_client_trust_bundle()? {
             write_private_file(&directory.join(CLIENT_AUTHORITY_FILE), pem.as_bytes())?;
         }
-        if let ClientCertificates::Generated { authority, .. } = &self.client_certificates {
-            let convert_authority = |pem| ClusterAuthority::from_pem(pem)?.build_boringssl_certificate();
-            let pem: String =
-                authority.iter_valid_secrets().map(convert_authority).collect::<Result<_, _>>()?;
-            write_private_file(&directory.join(BORINGSSL_AUTHORITY_FILE), pem.as_bytes())?;
+        // From the first step of a rotation, the file would lack a valid authority.
+        let outdated_path = directory.join(BORINGSSL_AUTHORITY_FILE);
+        if self.peer_authority.get_standby_secret().is_some() && outdated_path.exists() {
+            std::fs::remove_file(&outdated_path)
+                .with_context(|| format!("cannot remove {}", outdated_path.display()))?;
+            print_notice!("Removed {BORINGSSL_AUTHORITY_FILE}. {}", describe_boringssl_settings());
         }
         write_versioned_file(&directory.join(FOUNDING_FILE), self)
     }

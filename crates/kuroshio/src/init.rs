@@ -11,9 +11,9 @@ use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;
 
 use crate::founding::{
-    BORINGSSL_AUTHORITY_FILE, CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings,
-    build_client_tls_section, format_address, generate_client_authority, get_node_directory, lock_directory,
-    validate_host,
+    CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings, build_client_tls_section,
+    describe_boringssl_settings, format_address, generate_client_authority, get_node_directory,
+    lock_directory, validate_host,
 };
 use crate::region_matrix::RegionMatrix;
 use crate::rotating_secret::RotatingSecret;
@@ -183,9 +183,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let mut hosts = plan.nodes.iter().map(|node| &node.host).chain(&plan.shared_hosts);
     let is_generated = matches!(founding.client_certificates, ClientCertificates::Generated { .. });
     if is_generated && hosts.any(|host| host.parse::<IpAddr>().is_ok()) {
-        print_message!(
-            "Give {BORINGSSL_AUTHORITY_FILE} to clients that use BoringSSL, such as gRPC for C++ or Python."
-        );
+        print_message!("{}", describe_boringssl_settings());
     }
     if !["no_http_proxy", "allow_proxied_kv_writes"].iter().any(|&field| plan.config.contains_key(field)) {
         print_message!(

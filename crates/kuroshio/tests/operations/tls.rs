@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::files::read_json_file;
-use kuroshio_transport::ClusterAuthority;
+use kuroshio_transport::{ClusterAuthority, GATEWAY_ALIAS};
 use rustix::process::Signal;
 use serde_json::Value as Json;
 
@@ -21,6 +21,7 @@ fn build_https_client(cluster: &ClusterFile) -> reqwest::Result<reqwest::Client>
     let authorities =
         reqwest::Certificate::from_pem_bundle(cluster.authority_pem.as_ref().unwrap().as_bytes())?;
     let builder = reqwest::Client::builder().no_proxy().tls_info(true).tls_built_in_root_certs(false);
+    let builder = builder.resolve(GATEWAY_ALIAS, ([127, 0, 0, 1], 0).into());
     authorities.into_iter().fold(builder, reqwest::ClientBuilder::add_root_certificate).build()
 }
 
@@ -57,6 +58,22 @@ impl Deployment {
         for index in 0..self.load_cluster_file().nodes.len() {
             self.reload_node(index).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn certificate_for_the_alias_names_no_address() {
+    // The DER of the alternative name 127.0.0.1, which BoringSSL refuses under a constraint on addresses.
+    const ADDRESS_NAME: [u8; 6] = [0x87, 4, 127, 0, 0, 1];
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    deployment.start_cluster().await;
+    let cluster = deployment.load_cluster_file();
+    for (host, expects_address) in [("127.0.0.1", true), (GATEWAY_ALIAS, false)] {
+        let node =
+            ClusterNode { url: cluster.nodes[0].url.replace("127.0.0.1", host), ..cluster.nodes[0].clone() };
+        let (status, certificate) = probe_node(&cluster, &node).await.unwrap();
+        let has_address = certificate.windows(ADDRESS_NAME.len()).any(|bytes| bytes == ADDRESS_NAME);
+        assert_eq!((status, has_address), (200, expects_address), "{host}");
     }
 }
 
@@ -231,10 +248,12 @@ fn client_authority_is_valid_only_for_permitted_hosts() {
         run_program(&[&["cluster", "--directory", &directory, "add-node", "n1"], &flags[..]].concat());
     assert_failure(&output, "--permit-host a.other.test");
 
+    let boringssl_path = deployment.resolve_path("cluster/client-authority-boringssl.crt");
+    assert!(!fs::exists(&boringssl_path).unwrap());
+    fs::write(&boringssl_path, "from an earlier release").unwrap();
     assert_success(&deployment.run_rotation(&["authority", "prepare", "--permit-host=other.test"]));
     assert_eq!(list_permissions("/standby/next"), [true, true, true, false]);
-    let boringssl_pem = fs::read(deployment.resolve_path("cluster/client-authority-boringssl.crt")).unwrap();
-    assert_eq!(reqwest::Certificate::from_pem_bundle(&boringssl_pem).unwrap().len(), 2);
+    assert!(!fs::exists(&boringssl_path).unwrap());
     assert_failure(
         &deployment.run_rotation(&["authority", "prepare", "--permit-host=bank.test"]),
         "first `prepare`",
