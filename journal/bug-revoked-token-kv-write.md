@@ -20,7 +20,7 @@ for the acknowledgment ends after 30 s.
 **Costs.** One table lookup and one allocation per commit or batch, not measured. A revocation can take 10 s longer while a shard is down. A node reports that it
 defers its confirmation, so a dead node still costs only 7 s.
 
-**Limits.** An entry that a leader appended before the confirmation can commit later, when its quorum returns. Permits end with their process, so a
+**Limits.** An entry that a leader has appended needs [a barrier on the shards](bug-appended-commit-outlasts-revocation.md). Permits end with their process, so a
 gateway that restarts within 10 s of a commit does not wait for a copy at an ingress.
 
 **Tests.** `write_is_not_submitted_if_its_token_is_replaced_before_the_acknowledgment`, and `tests/server/revocation.rs` of the gateway.

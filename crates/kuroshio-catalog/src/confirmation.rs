@@ -4,9 +4,11 @@
 //! 2. A node that has stored it writes its copy's sequence number to its region's reports database. It first
 //!    waits for the changes that invalid secrets have in flight, and reports that it does.
 //! 3. The requester reads the reports database of each region until every node has reached the request's number.
+//! 4. For a revocation, it then waits for the writes that the shards have received. A request whose gateway has timed
+//!    out or restarted may still be in a log.
 //!
 //! So the catalog's leader performs one commit and one read, a control shard one commit per node of its region, and
-//! the requester addresses one shard per region.
+//! the requester addresses one shard per region before step 4.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -20,10 +22,11 @@ use kuroshio_proto::{
     RequestError, Response, Unknown, UnknownReason, Value,
 };
 
-use crate::Catalog;
 use crate::catalog_client::{build_response_type_error, get_counter_result};
 use crate::record::Record;
 use crate::regional::RegionalDatabase;
+use crate::shard_probe::wait_for_earlier_writes;
+use crate::{Catalog, ShardState};
 
 /// Covers a node's change from a silent parent to another.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
@@ -181,10 +184,26 @@ impl Catalog {
         client.cluster.call_operation(route, &commit, REGIONAL_TIMEOUT).await.map(drop)
     }
 
-    /// Waits until every node has stored all changes to the catalog that precede this call. Returns the names of the
-    /// nodes that have not confirmed that in time.
+    /// Waits until every node has stored all changes to the catalog that precede this call, and no write of a secret
+    /// that they invalidate can commit. Returns the names of the nodes that have not confirmed that in time.
     pub async fn confirm_replication(&self) -> Result<Vec<String>, Unknown> {
-        self.collect_confirmations(self.request_confirmation().await?).await
+        let unconfirmed_nodes = self.collect_confirmations(self.request_confirmation().await?).await?;
+        Ok(if unconfirmed_nodes.is_empty() { self.confirm_shards().await } else { unconfirmed_nodes })
+    }
+
+    /// Performs step 4, and returns the names of the members of the shards that have not finished in time.
+    async fn confirm_shards(&self) -> Vec<String> {
+        let topology = self.get_topology();
+        let shards: Vec<_> = (topology.shards.values())
+            .filter(|shard| matches!(shard.state, ShardState::Stable | ShardState::Changing))
+            .collect();
+        let waits = shards.iter().map(|shard| wait_for_earlier_writes(&self.client, shard.id));
+        let finished_flags = future::join_all(waits).await;
+        let unconfirmed_nodes: BTreeSet<_> = (shards.iter().zip(finished_flags))
+            .filter(|(_, is_finished)| !is_finished)
+            .flat_map(|(shard, _)| &shard.members)
+            .collect();
+        unconfirmed_nodes.into_iter().map(|&node| topology.get_node_name(node)).collect()
     }
 
     /// Performs step 1, and returns the position of the request.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{
     ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
-    RequestId, ShardReply, Shortage, Unknown, UnknownReason, codec,
+    RequestId, ShardReply, Shortage, Unknown, UnknownReason, WriteProgress, codec,
 };
 
 /// The right to send one reply.
@@ -59,6 +59,7 @@ struct WaiterState {
     address: ReplyAddress,
     max_revision: u64,
     deadline_us: u64,
+    is_write: bool,
 }
 
 #[derive(Default)]
@@ -79,7 +80,21 @@ impl Gate {
             address,
             max_revision,
             deadline_us,
+            is_write: false,
         }))
+    }
+
+    /// Records that the request of `waiter` can change a database until it is answered.
+    pub fn mark_write(&mut self, waiter: &Waiter) {
+        self.waiters[waiter.0].is_write = true;
+    }
+
+    /// Returns the progress of the epoch of `term`. It scans all waiters.
+    pub fn measure_write_progress(&self, term: u64) -> WriteProgress {
+        let writes = self.waiters.iter_values().filter(|waiter| waiter.is_write);
+        let answered_number =
+            writes.map(|waiter| waiter.arrival_number - 1).fold(self.arrival_count, u64::min);
+        WriteProgress { term, received_number: self.arrival_count, answered_number }
     }
 
     /// Returns whether `waiter` addresses a later database than the active one of `header`, whose deletion this shard

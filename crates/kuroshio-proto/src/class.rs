@@ -50,6 +50,7 @@ impl RequestClass {
             Operation::Read(_) | Operation::SmallRead(_) | Operation::Lookup(_) => Self::Read,
             Operation::Changes(_) | Operation::SmallChanges(_) => Self::Feed,
             Operation::Describe
+            | Operation::DescribeWrites
             | Operation::Configure { .. }
             | Operation::Delete { .. }
             | Operation::Shard(_)

@@ -68,6 +68,8 @@ pub enum Operation {
     SmallRead(ReadRequest),
     /// The same for `Changes`.
     SmallChanges(ChangesRequest),
+    /// Returns the [`WriteProgress`] of the whole shard, after a read barrier.
+    DescribeWrites,
 }
 
 impl Operation {
@@ -223,6 +225,26 @@ pub enum Response {
         /// A committed revision of a later database.
         revision: u64,
     },
+    /// Answers `DescribeWrites`.
+    Writes(WriteProgress),
+}
+
+/// The progress of a leader with the commits, cancellations, configurations and deletions that it has received.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteProgress {
+    /// The leader's term. Every entry of an earlier term is committed, or never will be.
+    pub term: u64,
+    /// The number of the latest request of this term.
+    pub received_number: u64,
+    /// No write up to this number is unanswered.
+    pub answered_number: u64,
+}
+
+impl WriteProgress {
+    /// Returns whether every write that the shard had received at `earlier` has ended.
+    pub fn has_passed(self, earlier: Self) -> bool {
+        (self.term, self.answered_number) >= (earlier.term, earlier.received_number)
+    }
 }
 
 /// The result of an [`Operation`].

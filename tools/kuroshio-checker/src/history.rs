@@ -53,6 +53,7 @@ impl Call {
             | Response::Shard(_)
             | Response::Move(_)
             | Response::ResultTooLarge
+            | Response::Writes(_)
             | Response::Superseded { .. } => None,
         }
     }

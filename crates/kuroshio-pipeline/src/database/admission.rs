@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use kuroshio_proto::{BundleHash, DatabaseSettings, InvalidRequest, Operation, RequestId, UnknownReason};
+use kuroshio_proto::{
+    BundleHash, DatabaseSettings, InvalidRequest, Operation, RequestId, Response, UnknownReason,
+};
 use kuroshio_storage::StorageError;
 use smallvec::smallvec;
 
@@ -53,6 +55,14 @@ impl Database {
                 QueryKind::Changes { request, deadline_us, is_small_only }
             }
             Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
+            Operation::DescribeWrites => {
+                let progress = context.gate.measure_write_progress(context.term);
+                return context.gate.hold_reply(
+                    self.id,
+                    waiter,
+                    encode_result(&Ok(Response::Writes(progress))),
+                );
+            }
             Operation::Configure { revision, settings } => {
                 // A copy has no effect, and no request id joins it to the original. Each would take its own batch.
                 let is_copy = self.committed.header.is_active() && revision <= self.committed.header.revision;
@@ -79,6 +89,7 @@ impl Database {
         let query = Query { waiter, kind, cost_bytes, is_confirmed: false };
         match control {
             Some((revision, settings)) => {
+                context.gate.mark_write(&query.waiter);
                 self.arrivals.push(Input::Control(Box::new((revision, settings, query))))
             }
             None => self.queue_query(query),
@@ -94,6 +105,7 @@ impl Database {
         cost_bytes: usize,
         context: &mut Context,
     ) {
+        context.gate.mark_write(&waiter);
         let kind = bundle_hash.map_or(WaiterKind::Cancellation, WaiterKind::Commit);
         if let Some(request) = self.requests.find_request(&id) {
             context.metrics.duplicate_count += 1;

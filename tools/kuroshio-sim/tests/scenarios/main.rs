@@ -25,6 +25,7 @@ mod repairs;
 mod restarts;
 mod retries;
 mod retry_storms;
+mod revocations;
 mod scenario;
 mod snapshots;
 mod stalled_transfers;

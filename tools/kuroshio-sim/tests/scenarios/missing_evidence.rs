@@ -1,7 +1,7 @@
 //! Known issues, in which no reachable node has the evidence of a later change. Each test is expected to fail.
 
-use kuroshio_catalog::{Access, Credential, DatabaseScope, MembershipChange, Survive, TokenDefinition};
-use kuroshio_proto::{Bundle, Consistency, NodeId, Operation, RegionId, ShardId, key};
+use kuroshio_catalog::MembershipChange;
+use kuroshio_proto::{NodeId, RegionId, ShardId};
 use kuroshio_sim::{LinkFault, RollbackScope, Simulation, SimulationConfig, build_fast_placement};
 
 use crate::old_disks::{assert_no_leader, kill_nodes, start_managed_cluster, start_nodes};
@@ -54,41 +54,4 @@ fn empty_disk_takes_no_copy_from_two_removed_nodes() {
         !simulation.get_catalog(A).unwrap().is_ready(),
         "node {A} has taken the copy of two removed nodes"
     );
-}
-
-/// See `journal/bug-appended-commit-outlasts-revocation.md`.
-#[test]
-#[should_panic(expected = "has committed after the confirmed revocation")]
-fn entry_of_a_revoked_token_does_not_commit_after_the_confirmation() {
-    let mut simulation = start_managed_cluster(&[3]);
-    let topology = simulation.fetch_topology();
-    // The first database is on the control shard, which the confirmation needs.
-    simulation.create_database("other", REGION, Survive::Zone);
-    let client = simulation.create_database("game", REGION, Survive::Zone);
-    let route =
-        simulation.call_catalog(async |catalog| catalog.resolve_database("game").await).unwrap().route;
-    let leader = simulation.find_leader(route.shard).unwrap();
-    let catalog = simulation.get_catalog(leader).unwrap();
-    for &node in topology.shards[&route.shard].members.iter().filter(|&&node| node != leader) {
-        simulation.stall_replica(route.shard, node, 15 * SECOND);
-    }
-    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], 1)] };
-    let commit = Operation::new_commit("reward/1".parse().unwrap(), bundle);
-    let call = client.clone().call_operation(leader, commit, 10 * SECOND);
-    simulation.block_on(async move {
-        let scopes = vec![DatabaseScope::Name("game".into())];
-        let definition = TokenDefinition { description: String::new(), scopes, access: Access::Write };
-        let token = catalog.create_token(None, definition).await.unwrap();
-        catalog.confirm_replication().await.unwrap();
-        catalog.run_change(&Credential::from_token(&token.token), call).await.unwrap().unwrap_err();
-        assert_eq!(catalog.revoke_token(&token.record.id).await, Ok(Some(Vec::new())));
-    });
-    let read_gold = |simulation: &mut Simulation, consistency| {
-        let call = client.clone().call_operation(leader, build_gold_read(consistency), SECOND);
-        get_counters(&expect_read(simulation.block_on(call)))[0]
-    };
-    assert_eq!(read_gold(&mut simulation, Consistency::Eventual), 0);
-    simulation.run_for(10 * SECOND);
-    let gold = read_gold(&mut simulation, Consistency::Strong);
-    assert_eq!(gold, 0, "the entry has committed after the confirmed revocation");
 }
