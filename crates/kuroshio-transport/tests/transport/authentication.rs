@@ -182,7 +182,7 @@ async fn process_that_connected_before_its_address_was_known_is_verified_then() 
     replaced.deliver_text(&local, "first").await;
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     local.transport.set_peer_address(SAME_REGION, silent_listener.local_addr().unwrap().to_string());
-    wait_until("the connection is closed", async || !replaced.get_status(LOCAL).is_connected).await;
+    wait_for_refusal(&replaced, LOCAL).await;
 }
 
 #[tokio::test]
