@@ -16,6 +16,8 @@ Two prototypes kept the time of the correction in the leader's memory. Both pass
 | Advance the commit time at the real rate, with an offset | Built. A key from before a lead of 30 s was gone. The commit time also stays ahead for ever |
 | Advance it at 1/100 of the real rate until the clocks reach it, and scale new deadlines likewise | Built. A key that was written while all clocks were 30 s *behind* was gone |
 | Count new TTLs from the real time, with a second time for expiry | Not built. It has the second failure, and keys would be present at commit times after their deadlines |
+| Advance it at the real rate, only while a key from after the correction is pending, and never past an older key's deadline | Not built. One older key still delays all later deadlines. Under steady writes with TTLs the clocks never catch up, so absolute deadlines, as Deno KV sends them, would pass early for ever |
+| Remove a key once the monotonic clocks have measured its TTL | Not built. It would be absent at a commit time before its deadline |
 | Lower the commit time | Not built. A key that was absent but not yet removed would reappear |
 
 The failures have two causes. A shard cannot tell the correction of fast clocks from the start of slow ones. And a deadline just after the

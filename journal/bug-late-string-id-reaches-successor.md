@@ -5,6 +5,16 @@
 - **Cause:** such a retry is identical to a new request for the new database, which may use any string id. A UUIDv7 or a token of one name prevents it.
 - A `PUT` or move without `revision` has the same limit. [Copies that the cluster itself delayed](bug-kb9-string-id-after-recreation.md) are fenced.
 
+## Why plain HTTP has no fix
+
+Take two runs. In each, a client commits under `reward/1`, and the name is deleted and created again. Then the same bytes arrive with the same token.
+In the first run the reply was lost beyond the node's socket, and they are a retry. In the second they are a new request. Every node has the same inputs in both.
+The [API](../docs/api.md#databases) promises that in a database that is created again "a string id is new", so the second must execute, and therefore the first does.
+A delay or a time limit changes nothing, because either request can arrive at any time. Only the client can add the difference, as `Kuroshio-Elapsed-Ms` does.
+
+A prototype kept the records of string ids across the deletion, and answered `request_id_expired`. It passed the script, and failed
+`move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers`, which checks that promise. The deleted tenant's ids would also stay on the disk for ever.
+
 ## The retries of the SDKs
 
 Both SDKs, and so the command line, had the bug within one call: the reply was lost, and the retry committed in the successor.

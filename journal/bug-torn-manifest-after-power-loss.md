@@ -12,8 +12,8 @@ record ended in zeros. The node reported `checksum mismatch` and quarantined its
 
 - The length is a lower bound, and valid records after it are kept. Truncating to it would let a stale length file discard flushes.
 - Judging by content alone was rejected: a file that lost its synced end looks exactly like a torn one, and RocksDB would delete the table files
-  of the lost records. That judgement remains only for a manifest without a length file, at the first start after an upgrade. There a
-  truncation still passes, and an unsynced hole before a valid record is still quarantined.
+  of the lost records. That judgement remains only for a manifest without a length file, at the first start after an upgrade. There
+  [the log reveals a truncation](bug-upgrade-accepts-truncated-manifest.md), and an unsynced hole before a valid record is still quarantined.
 
 **Tests.** `sole_voter_survives_a_power_loss_during_a_sync_of_the_manifest`, and `crates/kuroshio-rocksdb/tests/manifest.rs`.
 

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use kuroshio_proto::{
-    DatabaseId, Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, Unknown, UnknownReason, Value, codec,
+    DatabaseId, Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, ShardId, Unknown, UnknownReason, Value,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,10 @@ pub(crate) fn build_deletion_key(database: DatabaseId) -> Key {
     Table::Deletion.build_key(database.0.to_be_bytes())
 }
 
+pub(crate) fn build_shard_key(shard: ShardId) -> Key {
+    Table::Shard.build_key(shard.0.to_be_bytes())
+}
+
 /// A value of the catalog. Add variants at the end.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -109,7 +114,7 @@ impl Record {
             Self::InsertedNameCount(_) => Table::Confirmation.build_key("names"),
             Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
             Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
-            Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),
+            Self::Shard(shard) => build_shard_key(shard.id),
             Self::RemovedNode(id) => Table::Node.build_key(id.0.to_be_bytes()),
             Self::Fence(scope, _) => Table::Fence.build_key(codec::encode(scope)),
         }

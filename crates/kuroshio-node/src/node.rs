@@ -13,10 +13,10 @@ use kuroshio_moves::{MoveConfig, MoveDriver};
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_replica::Replica;
-use kuroshio_rocksdb::RocksOptions;
+use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_routing::{GatewayAffinity, RouterConfig};
 use kuroshio_storage::{
-    Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StorageError,
+    Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StateStore, StorageError,
 };
 use kuroshio_transport::Transport;
 use parking_lot::Mutex;
@@ -87,6 +87,9 @@ fn open_storage(
         memory_bytes: MemoryShares::new(config.memory_mib).store_bytes,
         background_thread_count: config.worker_thread_count.get().div_ceil(2),
     };
+    if let Some(rows) = RocksStore::read_unverified_replica_rows(&directory.get_store_path(), &options)? {
+        Replica::verify_store_reaches_log(&rows, &OsFileSystem::open(directory.get_log_path())?)?;
+    }
     let store = NodeStore::open(&directory.get_store_path(), options)?;
     let file_system = Arc::new(OsFileSystem::open(directory.get_log_path())?);
     let (log, shards) = Replica::open_log(file_system, LogOptions::default(), &*store.segmented)?;
@@ -116,7 +119,10 @@ impl Node {
             }
             result => result.inspect_err(|error| directory.record_error(error))?,
         };
-        directory.claim_content(id, &recovered_shards, has_catalog_copy)?;
+        let snapshot = store.segmented.take_snapshot();
+        directory.verify_replicas(id, &spec, &recovered_shards, &*snapshot, has_catalog_copy)?;
+        drop(snapshot);
+        directory.claim_content(id)?;
         set_thread_class(ThreadClass::Log);
         let log_options = LogWriterOptions { fsync_delay: config.testing.get_fsync_delay() };
         let log_writer = Arc::new(LogWriter::start(log, log_options));

@@ -1,15 +1,18 @@
-//! Read-only views of entries and stored databases, for tools that audit them.
+//! Read-only views of entries and stored databases, for the tools that audit them and for the start of a node.
 
 use std::ops::ControlFlow;
 
-use kuroshio_proto::{DatabaseId, MoveStatus, Route, ShardId, codec};
+use bumpalo::Bump;
+use bytes::Bytes;
+use kuroshio_proto::{DatabaseId, Key, MoveStatus, Route, ShardId, Value, codec};
 use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::applier::visit_writes;
 use crate::format::descriptor::{Contents, Descriptor, Header};
 use crate::format::entry::{decode_entry, iter_writes};
 use crate::format::feed_record::FeedRecordReader;
-use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::format::layout::{KeySpace, Section, StoreView, split_suffix};
 use crate::format::request_record::{decode_first_sequence, measure_timed_value};
 use crate::format::row::Row;
 use crate::job::convert_blocking_error;
@@ -57,6 +60,47 @@ pub fn list_written_deadlines(entry: &[u8]) -> Result<Vec<(DatabaseId, u64, u64)
         }
     }
     Ok(deadlines)
+}
+
+/// Returns the stored value of `key` at `route`, or else the first that one of `entries` writes, even if it is not
+/// committed. It blocks.
+pub fn find_written_value(
+    route: Route,
+    key: &Key,
+    snapshot: &dyn StoreSnapshot,
+    entries: impl Iterator<Item = Bytes>,
+) -> Result<Option<Value>, StorageError> {
+    let key_space = KeySpace { shard: route.shard, database: route.database };
+    let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
+    if let Some(row) = Row::load_record(view, key).map_err(convert_blocking_error)? {
+        return Ok(row.get_value().cloned());
+    }
+    for entry in entries {
+        for batch in decode_entry(&entry)?.1 {
+            let (batch, arena, mut found_record) = (batch?, Bump::new(), None);
+            visit_writes(batch.writes, true, &arena, |(section, suffix, record)| {
+                if (batch.database, section, suffix) == (route.database, Section::Rows, &key[..]) {
+                    found_record = found_record.or(record);
+                }
+            })?;
+            if let Some(record) = found_record {
+                return Ok(Row::decode_record(record)?.get_value().cloned());
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns whether any shard stores the descriptor of a tenant's database. It blocks.
+pub fn has_tenant_database(snapshot: &dyn StoreSnapshot) -> Result<bool, StorageError> {
+    let (table, end, mut has_tenant) = (Section::Descriptor.get_table(), [u8::MAX; size_of::<u32>()], false);
+    let scan_result =
+        snapshot.scan_range(table, &[], &end, Direction::Forward, ReadMode::Bulk, &mut |key, _| {
+            let suffix = key.get(size_of::<u32>()..).unwrap_or_default();
+            has_tenant = split_suffix(suffix).is_ok_and(|(database, _)| !DatabaseId(database).is_system());
+            if has_tenant { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+    scan_result.map(|()| has_tenant).map_err(convert_blocking_error)
 }
 
 /// Reads the whole database at `route`. It blocks.

@@ -62,7 +62,8 @@ pub use fetch::build_prefetch;
 pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{
-    DatabaseDigest, compute_database_digest, list_move_statuses, list_request_sizes, list_written_deadlines,
+    DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,
+    list_request_sizes, list_written_deadlines,
 };
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};

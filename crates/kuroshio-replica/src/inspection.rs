@@ -1,4 +1,4 @@
-//! Decodes log entries for tools that audit a replica from outside, such as the simulator.
+//! Decodes log entries for code that examines a replica from outside, such as the simulator.
 
 use bytes::Bytes;
 use kuroshio_proto::NodeId;

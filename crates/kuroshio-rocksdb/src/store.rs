@@ -2,6 +2,7 @@
 
 mod compaction_space;
 mod format_version;
+mod unverified;
 
 use std::path::Path;
 use std::sync::Arc;

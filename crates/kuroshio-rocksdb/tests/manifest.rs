@@ -1,6 +1,6 @@
 //! A torn tail of the `MANIFEST` opens, and any damage to its synced part is corruption that changes no file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,7 @@ impl ClosedStore {
         for key in &keys {
             let mut batch = WriteBatch::default();
             batch.put_key(Table::Data, key, b"value");
+            batch.put_key(Table::Replica, &key[..1], b"value");
             store.write_batch(&batch).and_then(|()| store.flush_writes()).unwrap();
         }
         drop(store);
@@ -106,13 +107,25 @@ fn loss_of_synced_records_is_corruption() {
     }
 }
 
-/// A known issue: see `journal/bug-upgrade-accepts-truncated-manifest.md`.
 #[test]
-#[should_panic(expected = "the last record is truncated: error is None")]
-fn truncated_manifest_of_an_earlier_version_is_corruption() {
-    let [_, store] = ClosedStore::create_both_versions();
-    overwrite_file(&store.manifest_path, &store.manifest[..store.manifest.len() - 1]);
-    store.assert_corruption("the last record is truncated");
+fn unverified_store_is_read_with_any_truncation_and_keeps_its_table_files() {
+    let [verified_store, store] = ClosedStore::create_both_versions();
+    let read_rows =
+        |store: &ClosedStore| RocksStore::read_unverified_replica_rows(store.directory.path(), &OPTIONS);
+    assert_eq!(read_rows(&verified_store).unwrap(), None);
+    let (files, mut row_counts) = (store.read_files(), BTreeSet::new());
+    for kept_bytes in 0..=store.manifest.len() {
+        overwrite_file(&store.manifest_path, &store.manifest[..kept_bytes]);
+        match read_rows(&store) {
+            Ok(rows) => drop(row_counts.insert(rows.unwrap().len())),
+            Err(error) => assert!(
+                matches!(error, StorageError::Corruption(_)) && row_counts.is_empty(),
+                "kept_bytes is {kept_bytes}: {error}"
+            ),
+        }
+    }
+    assert_eq!(row_counts, [0, 1, 2].into());
+    assert!(store.read_files() == files, "a read changed a file");
 }
 
 #[test]

@@ -3,11 +3,12 @@
 
 use std::io;
 
-use kuroshio_proto::{ShardId, codec};
+use kuroshio_proto::{Key, Route, ShardId, Value, codec};
 
 use crate::cache::CatalogCache;
+use crate::catalog_client::CATALOG_ROUTE;
 use crate::confirmation::CopyPosition;
-use crate::record::{CatalogUpdate, Record, RecordChange};
+use crate::record::{CatalogUpdate, Record, RecordChange, build_shard_key};
 use crate::{Catalog, ClusterSpec, ControlStorage, Topology};
 
 /// The stored copy is rewritten once the appended frames exceed both this size and that of the snapshot.
@@ -25,18 +26,31 @@ pub(crate) fn load_stored_copy(storage: &dyn ControlStorage, cache: &CatalogCach
     }
 }
 
+/// Returns whether `record` has the founders of `spec`, or `None` unless it describes the catalog's shard.
+///
+/// Those founders identify a cluster: they never change, and their disk ids are random.
+fn compare_founders(record: &Record, spec: &ClusterSpec) -> Option<bool> {
+    let Record::Shard(shard) = record else { return None };
+    (shard.id == ShardId::CATALOG).then(|| shard.founders == Topology::from_spec(spec).get_founders(shard.id))
+}
+
 impl Catalog {
     /// Returns whether the copy in `storage` is from the cluster of `spec`, or `None` without an intact copy. It may block.
-    ///
-    /// The founders of the catalog's shard identify a cluster: they never change, and their disk ids are random.
     pub fn is_own_copy(storage: &dyn ControlStorage, spec: &ClusterSpec) -> Option<bool> {
         let snapshot: CatalogUpdate = codec::decode(storage.load_frames().ok()?.first()?).ok()?;
         snapshot.changes.iter().find_map(|change| match change {
-            RecordChange::Put(Record::Shard(shard)) if shard.id == ShardId::CATALOG => {
-                Some(shard.founders == Topology::from_spec(spec).get_founders(shard.id))
-            }
-            _ => None,
+            RecordChange::Put(record) => compare_founders(record, spec),
+            RecordChange::Remove(_) => None,
         })
+    }
+
+    /// The same for the node's replica of the catalog, whose values `find_value` returns.
+    pub fn is_own_replica(
+        spec: &ClusterSpec,
+        find_value: impl FnOnce(Route, &Key) -> Option<Value>,
+    ) -> Option<bool> {
+        let value = find_value(CATALOG_ROUTE, &build_shard_key(ShardId::CATALOG))?;
+        compare_founders(&Record::decode_value(&value).ok()??, spec)
     }
 }
 

@@ -8,8 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::{Error, Result, anyhow};
 use kuroshio_catalog::{Catalog, ClusterSpec};
-use kuroshio_proto::{DiskId, NodeId, codec};
-use kuroshio_replica::Replica;
+use kuroshio_pipeline::{find_written_value, has_tenant_database};
+use kuroshio_proto::{DiskId, Key, NodeId, Route, Value, codec};
+use kuroshio_replica::{EntryContent, Replica, decode_log_entry};
+use kuroshio_storage::StoreSnapshot;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,6 +42,21 @@ impl OwnerFile {
             checksum: xxh3_64(&codec::encode(&(owner, node, disk))) as u32,
         }
     }
+}
+
+/// Returns a value that the store or an unapplied entry of the log holds for `key`.
+fn find_replica_value(
+    route: Route,
+    key: &Key,
+    shards: &RecoveredShards,
+    snapshot: &dyn StoreSnapshot,
+) -> Option<Value> {
+    let payloads = shards.get(&route.shard).into_iter().flat_map(|shard| &shard.entries);
+    let entries = payloads.filter_map(|(_, payload)| match decode_log_entry(payload.clone())? {
+        (_, EntryContent::Data(entry)) => Some(entry),
+        _ => None,
+    });
+    find_written_value(route, key, snapshot, entries).ok()?
 }
 
 impl DataDirectory {
@@ -99,11 +116,13 @@ impl DataDirectory {
         }
     }
 
-    /// Fails unless the recovered `shards` belong to `node`, and then writes the owner files. Call it before a replica opens.
-    pub(crate) fn claim_content(
+    /// Fails unless the recovered `shards` and the store of `snapshot` belong to `node` of the cluster of `spec`.
+    pub(crate) fn verify_replicas(
         &self,
         node: NodeId,
+        spec: &ClusterSpec,
         shards: &RecoveredShards,
+        snapshot: &dyn StoreSnapshot,
         has_catalog_copy: bool,
     ) -> Result<()> {
         for (shard, recovered) in shards {
@@ -114,11 +133,28 @@ impl DataDirectory {
                 ));
             }
         }
-        let paths = self.list_owner_paths();
-        let has_cluster_evidence = has_catalog_copy || paths.iter().any(|path| path.exists());
-        if self.identity.expects_owner_files && !shards.is_empty() && !has_cluster_evidence {
+        if self.list_owner_paths().iter().any(|path| path.exists()) {
+            return Ok(());
+        }
+        if self.identity.expects_owner_files && !shards.is_empty() && !has_catalog_copy {
             return Err(self.build_refusal(node, &format!("replicas that are older than {IDENTITY_FILE}")));
         }
+        // A failed read gives no evidence. The replica repeats it, and handles the error.
+        match Catalog::is_own_replica(spec, |route, key| find_replica_value(route, key, shards, snapshot)) {
+            Some(false) => Err(self.build_refusal(node, "a replica of the catalog of another cluster")),
+            // A node stores its copy long before its first flush of a tenant's database.
+            None if !has_catalog_copy && has_tenant_database(snapshot).unwrap_or(false) => {
+                let refusal =
+                    self.build_refusal(node, &format!("databases without an intact {CATALOG_FILE}"));
+                Err(anyhow!("{refusal}; if they are this node's, copy {CATALOG_FILE} from another node"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes the owner files. Call it after [`Self::verify_replicas`], and before a replica opens.
+    pub(crate) fn claim_content(&self, node: NodeId) -> Result<()> {
+        let paths = self.list_owner_paths();
         if self.read_owner_files()?.len() < paths.len() {
             let file = OwnerFile::new(&self.identity.owner, node, self.get_disk());
             paths.iter().try_for_each(|path| write_json_file(path, &file))?;

@@ -16,7 +16,7 @@ fn open_directory(path: &Path) -> DataDirectory {
 fn create_used_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     DataDirectory::initialize_directory(directory.path(), build_owner(), DISK).unwrap();
-    open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    open_directory(directory.path()).claim_content(NODE).unwrap();
     directory
 }
 
@@ -85,7 +85,7 @@ fn repeated_installation_keeps_the_disk_id_even_after_a_power_loss() {
 #[test]
 fn log_and_store_of_different_disks_are_quarantined() {
     let (directory, other_directory) = (create_used_directory(), TempDir::new().unwrap());
-    open_directory(other_directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    open_directory(other_directory.path()).claim_content(NODE).unwrap();
     let name = Path::new(LOG_DIRECTORY).join(ownership::OWNER_FILE);
     fs::copy(other_directory.path().join(&name), directory.path().join(name)).unwrap();
     assert_quarantine(directory.path());
@@ -97,7 +97,7 @@ fn damaged_owner_file_is_written_again() {
     let path = directory.path().join(LOG_DIRECTORY).join(ownership::OWNER_FILE);
     let content = fs::read_to_string(&path).unwrap();
     fs::write(&path, content.replace("n0", "n1")).unwrap();
-    open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    open_directory(directory.path()).claim_content(NODE).unwrap();
     assert_eq!(fs::read_to_string(path).unwrap(), content);
 }
 
@@ -143,7 +143,7 @@ fn unreadable_owner_or_identity_file_counts_as_damaged() {
         std::os::unix::fs::symlink("/proc/self/mem", directory.path().join(name)).unwrap();
     };
     make_unreadable("store/owner.json");
-    open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    open_directory(directory.path()).claim_content(NODE).unwrap();
     assert_eq!(open_directory(directory.path()).get_disk(), DISK);
     make_unreadable(IDENTITY_FILE);
     assert_quarantine(directory.path());

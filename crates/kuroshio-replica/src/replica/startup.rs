@@ -63,6 +63,32 @@ impl Replica {
         })
     }
 
+    /// Fails with `Corruption` if the store, whose `Table::Replica` holds `rows`, has lost a flush after which the log in
+    /// `file_system` was truncated. No crash causes that, because a truncation follows the flush. It blocks.
+    pub fn verify_store_reaches_log(
+        rows: &BTreeMap<Vec<u8>, Vec<u8>>,
+        file_system: &dyn FileSystem,
+    ) -> Result<(), StorageError> {
+        for (shard, state) in Log::read_states(file_system)? {
+            let base_index = decode_record::<HardState>(Some(state))?.map_or(0, |state| state.base.index);
+            let row = rows.get(&records::get_store_state_key(shard)).map(|row| Bytes::copy_from_slice(row));
+            let applied_index = match decode_record(row)? {
+                Some(StoreState::Applied(applied)) => applied.position.index,
+                // An install and a removal both clear the store before the log.
+                Some(StoreState::Installing) => continue,
+                None if rows.contains_key(&records::get_tombstone_key(shard)) => continue,
+                None => 0,
+            };
+            if applied_index < base_index {
+                return Err(StorageError::Corruption(format!(
+                    "the state store has lost a flush: shard {shard} has applied_index {applied_index}, expected at \
+                     least {base_index}, up to which its log is truncated"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the node to which a membership in `recovered` assigns the stored Raft id.
     pub fn find_owner(recovered: &RecoveredShard) -> Result<Option<NodeId>, StorageError> {
         let Some(state) = decode_record::<HardState>(recovered.state.clone())? else { return Ok(None) };

@@ -1,6 +1,7 @@
 //! The format version of the store, and the upgrade from the previous one.
 
 use kuroshio_storage::{StorageError, Table, measure_free_bytes};
+use rocksdb::DB;
 
 use super::{RocksStore, build_write_options, get_family};
 use crate::error::convert_error;
@@ -17,22 +18,29 @@ pub(super) const MIGRATED_TABLES: [Table; 2] = [Table::History, Table::Requests]
 /// The free space that a migration needs beyond one copy of those tables.
 const MIGRATION_MARGIN_BYTES: u64 = 16 << 20;
 
+/// Returns `None` for a new store, and fails for an unknown version.
+pub(super) fn read_format_version(database: &DB) -> Result<Option<&'static str>, StorageError> {
+    let Some(version) = database.get(FORMAT_VERSION_KEY).map_err(convert_error)? else { return Ok(None) };
+    let known_version =
+        [UNSEGMENTED_VERSION, FORMAT_VERSION].into_iter().find(|text| text.as_bytes() == version);
+    known_version.map(Some).ok_or_else(|| {
+        StorageError::UnsupportedFormat(format!(
+            "the state store has format version {}, expected {UNSEGMENTED_VERSION} or {FORMAT_VERSION}",
+            version.escape_ascii()
+        ))
+    })
+}
+
 impl RocksStore {
     /// Verifies the format version, or durably records it in a new or an upgraded store.
     pub(super) fn check_format_version(&self) -> Result<(), StorageError> {
         let mut batch = rocksdb::WriteBatch::default();
-        match self.database.get(FORMAT_VERSION_KEY).map_err(convert_error)? {
+        match read_format_version(&self.database)? {
             None => {}
-            Some(version) if version == FORMAT_VERSION.as_bytes() => return Ok(()),
-            Some(version) if version == UNSEGMENTED_VERSION.as_bytes() => {
+            Some(FORMAT_VERSION) => return Ok(()),
+            Some(_) => {
                 self.require_migration_space()?;
                 batch.put(PENDING_COMPACTION_KEY, [])
-            }
-            Some(version) => {
-                return Err(StorageError::UnsupportedFormat(format!(
-                    "the state store has format version {}, expected {UNSEGMENTED_VERSION} or {FORMAT_VERSION}",
-                    version.escape_ascii()
-                )));
             }
         }
         batch.put(FORMAT_VERSION_KEY, FORMAT_VERSION);

@@ -127,6 +127,13 @@ impl Log {
         Self::open_with_payload_map(file_system, options, &mut |_, _, payload| Ok(payload))
     }
 
+    /// Recovers the log like [`Self::open`], and returns the state of each shard. It appends no frame, so an earlier
+    /// version can still open the log.
+    pub fn read_states(file_system: &dyn FileSystem) -> Result<Vec<(ShardId, bytes::Bytes)>, StorageError> {
+        let recovery = Recovery::recover_log(file_system, &mut |_, _, _| Ok(bytes::Bytes::new()))?;
+        Ok(recovery.index.iter_states().map(|(shard, state)| (shard, state.clone())).collect())
+    }
+
     /// Like [`Self::open`], and returns what `map_payload` makes of each entry, so that a log need not fit in memory.
     pub fn open_with_payload_map(
         file_system: Arc<dyn FileSystem>,

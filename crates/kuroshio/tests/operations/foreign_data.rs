@@ -1,5 +1,6 @@
 //! A node that is installed over the data of another node refuses to start, and keeps that data.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
@@ -7,10 +8,12 @@ use kuroshio_client::Value;
 
 use crate::common::{reserve_base_port, run_program, wait_until};
 use crate::deployment::{Deployment, assert_success};
-use crate::load::{assert_committed, increment_counter, read_counter};
+use crate::load::{assert_committed, build_large_bundle, increment_counter, read_counter};
 
 /// Earlier versions did not write these.
 const OWNER_FILES: [&str; 2] = ["log/owner.json", "store/owner.json"];
+/// `n2` has a replica of each shard of `east`, except the catalog's.
+const FOUR_NODE_REGIONS: [&str; 4] = ["east", "east", "east", "west"];
 
 async fn start_node_with_commit() -> Deployment {
     let mut deployment = Deployment::found_cluster(&["east"], "");
@@ -21,28 +24,53 @@ async fn start_node_with_commit() -> Deployment {
     deployment
 }
 
-/// Copies a node's directory over the machine of `n0`, as docs/deployment.md does.
-fn install_node(source_directory: &str, deployment: &Deployment) {
+/// Copies a node's directory over the machine with `index`, as docs/deployment.md does.
+fn install_node(source_directory: &str, deployment: &Deployment, index: usize) {
     let mut command = Command::new("cp");
-    command.args(["-r", &format!("{source_directory}/.")]).arg(deployment.get_machine_directory(0));
+    command.args(["-r", &format!("{source_directory}/.")]).arg(deployment.get_machine_directory(index));
     assert_success(&command.output().unwrap());
 }
 
-/// Starts the machine of `n0` without the data files `removed_names`.
-async fn assert_refusal(deployment: &mut Deployment, removed_names: &[&str], expected_text: &str) {
-    let machine_directory = deployment.get_machine_directory(0);
+/// Starts the machine with `index` without the data files `removed_names`.
+async fn assert_refusal(
+    deployment: &mut Deployment,
+    index: usize,
+    removed_names: &[&str],
+    expected_text: &str,
+) {
+    let machine_directory = deployment.get_machine_directory(index);
     for name in removed_names {
         fs::remove_file(machine_directory.join("data").join(name)).unwrap();
     }
     fs::remove_file(machine_directory.join("node.log")).unwrap();
-    deployment.start_node(0);
+    deployment.start_node(index);
     let log = wait_until("the start succeeds or fails", async || {
-        Some(deployment.read_log(0))
+        Some(deployment.read_log(index))
             .filter(|log| log.contains("cannot start") || log.contains("serving clients"))
     })
     .await;
     assert!(log.contains(expected_text), "{log}");
-    assert!(!deployment.wait_for_exit(0).await);
+    assert!(!deployment.wait_for_exit(index).await);
+}
+
+/// Makes the stopped machine with `index` look as if an earlier version had written its identity and its content.
+fn remove_ownership(deployment: &Deployment, index: usize) {
+    let data_directory = deployment.get_machine_directory(index).join("data");
+    let identity_path = data_directory.join("identity.json");
+    let mut identity: serde_json::Value = serde_json::from_slice(&fs::read(&identity_path).unwrap()).unwrap();
+    identity.as_object_mut().unwrap().remove("expects_owner_files").unwrap();
+    fs::write(identity_path, identity.to_string()).unwrap();
+    OWNER_FILES.iter().for_each(|name| fs::remove_file(data_directory.join(name)).unwrap());
+}
+
+/// Stops the node with `index` once it has stored the catalog, and installs that of another cluster of `node_regions`.
+async fn install_with_earlier_version(deployment: &mut Deployment, node_regions: &[&str], index: usize) {
+    let catalog_path = deployment.get_machine_directory(index).join("data/catalog");
+    wait_until("the node has stored the catalog", async || catalog_path.exists()).await;
+    deployment.stop_node(index).await;
+    let other = Deployment::found_cluster(node_regions, "");
+    install_node(&other.resolve_path(&format!("cluster/nodes/n{index}")), deployment, index);
+    remove_ownership(deployment, index);
 }
 
 #[tokio::test]
@@ -50,15 +78,16 @@ async fn installation_over_another_cluster_is_refused() {
     let mut deployment = start_node_with_commit().await;
     deployment.stop_node(0).await;
     let other = Deployment::found_cluster(&["east"], "");
-    install_node(&other.resolve_path("cluster/nodes/n0"), &deployment);
-    assert_refusal(&mut deployment, &[], "holds the data of node").await;
-    assert_refusal(&mut deployment, &OWNER_FILES, "holds the catalog of another cluster").await;
+    install_node(&other.resolve_path("cluster/nodes/n0"), &deployment, 0);
+    assert_refusal(&mut deployment, 0, &[], "holds the data of node").await;
+    assert_refusal(&mut deployment, 0, &OWNER_FILES, "holds the catalog of another cluster").await;
     let catalog_path = deployment.get_machine_directory(0).join("data/catalog");
     let catalog = fs::read(&catalog_path).unwrap();
-    assert_refusal(&mut deployment, &["catalog"], "holds replicas that are older than identity.json").await;
+    assert_refusal(&mut deployment, 0, &["catalog"], "holds replicas that are older than identity.json")
+        .await;
 
     fs::write(catalog_path, catalog).unwrap();
-    install_node(&deployment.resolve_path("cluster/nodes/n0"), &deployment);
+    install_node(&deployment.resolve_path("cluster/nodes/n0"), &deployment, 0);
     deployment.start_cluster().await;
     assert_eq!(
         read_counter(&deployment.connect_client("east").await.get_database("game")).await,
@@ -66,19 +95,57 @@ async fn installation_over_another_cluster_is_refused() {
     );
 }
 
+#[tokio::test]
+async fn installation_of_an_earlier_version_over_another_cluster_is_refused_without_its_catalog() {
+    let mut deployment = start_node_with_commit().await;
+    install_with_earlier_version(&mut deployment, &["east"], 0).await;
+    assert_refusal(&mut deployment, 0, &["catalog"], "holds a replica of the catalog of another cluster")
+        .await;
+}
+
+#[tokio::test]
+async fn databases_of_an_earlier_version_open_only_with_evidence_of_their_cluster() {
+    let mut deployment = Deployment::found_cluster(&FOUR_NODE_REGIONS, "");
+    deployment.start_cluster().await;
+    let game = deployment.create_database("game").await;
+    assert_committed(increment_counter(&game).await);
+    // Each flush writes one blob file, so the first flush is complete when there is a second file.
+    let (data_directory, mut blob_paths) =
+        (deployment.get_machine_directory(2).join("data"), BTreeSet::new());
+    while blob_paths.len() < 2 {
+        assert_committed(game.commit(build_large_bundle()).await);
+        let paths = fs::read_dir(data_directory.join("store")).unwrap().map(|entry| entry.unwrap().path());
+        blob_paths.extend(paths.filter(|path| path.extension() == Some("blob".as_ref())));
+    }
+    deployment.stop_node(2).await;
+    remove_ownership(&deployment, 2);
+    assert_refusal(&mut deployment, 2, &["catalog"], "holds databases without an intact catalog").await;
+
+    fs::copy(deployment.get_machine_directory(0).join("data/catalog"), data_directory.join("catalog"))
+        .unwrap();
+    deployment.start_node(2);
+    deployment.wait_until_healthy().await;
+    assert_eq!(read_counter(&game).await, Value::Int(1));
+}
+
+#[tokio::test]
+async fn founder_of_an_earlier_version_opens_although_it_has_never_stored_the_catalog() {
+    let mut deployment = Deployment::found_cluster(&FOUR_NODE_REGIONS, "");
+    deployment.start_node(2);
+    wait_until("the node has started", async || deployment.read_log(2).contains("serving clients")).await;
+    deployment.stop_node(2).await;
+    remove_ownership(&deployment, 2);
+    deployment.start_cluster().await;
+}
+
 /// A known issue: see `journal/bug-upgrade-adopts-foreign-replicas.md`.
 #[tokio::test]
 #[should_panic(expected = "serving clients")]
-async fn installation_of_an_earlier_version_over_another_cluster_is_refused_without_its_catalog() {
-    let mut deployment = start_node_with_commit().await;
-    deployment.stop_node(0).await;
-    let other = Deployment::found_cluster(&["east"], "");
-    install_node(&other.resolve_path("cluster/nodes/n0"), &deployment);
-    let identity_path = deployment.get_machine_directory(0).join("data/identity.json");
-    let mut identity: serde_json::Value = serde_json::from_slice(&fs::read(&identity_path).unwrap()).unwrap();
-    identity.as_object_mut().unwrap().remove("expects_owner_files").unwrap();
-    fs::write(identity_path, identity.to_string()).unwrap();
-    assert_refusal(&mut deployment, &[&OWNER_FILES[..], &["catalog"]].concat(), "cannot start").await;
+async fn foreign_replicas_of_an_earlier_version_are_refused_without_a_flushed_database() {
+    let mut deployment = Deployment::found_cluster(&FOUR_NODE_REGIONS, "");
+    deployment.start_cluster().await;
+    install_with_earlier_version(&mut deployment, &FOUR_NODE_REGIONS, 2).await;
+    assert_refusal(&mut deployment, 2, &["catalog"], "cannot start").await;
 }
 
 #[tokio::test]
@@ -94,8 +161,13 @@ async fn installation_over_another_node_of_the_cluster_is_refused() {
         ["cluster", "--directory", &directory, "add-node", "n1"].into_iter().chain(flags.split(' '));
     assert_success(&run_program(&arguments.collect::<Vec<_>>()));
     deployment.stop_node(0).await;
-    install_node(&deployment.resolve_path("cluster/nodes/n1"), &deployment);
-    assert_refusal(&mut deployment, &[], "holds the data of node").await;
-    assert_refusal(&mut deployment, &OWNER_FILES, "holds the replica of shard 0.0 of the node with id 0.0")
-        .await;
+    install_node(&deployment.resolve_path("cluster/nodes/n1"), &deployment, 0);
+    assert_refusal(&mut deployment, 0, &[], "holds the data of node").await;
+    assert_refusal(
+        &mut deployment,
+        0,
+        &OWNER_FILES,
+        "holds the replica of shard 0.0 of the node with id 0.0",
+    )
+    .await;
 }

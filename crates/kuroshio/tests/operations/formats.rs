@@ -3,9 +3,11 @@
 //! A fixture is the directory of a single node that was killed with data both in its store and only in its log.
 //! It holds no private key. Its `exchanges.json` records requests with the replies that they must still get.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use kuroshio_node::files::{read_json_file, write_json_file};
@@ -14,6 +16,7 @@ use kuroshio_proto::{DiskId, NodeId, codec};
 use kuroshio_transport::ClusterAuthority;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
+use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::common::{
@@ -22,6 +25,7 @@ use crate::common::{
 use crate::deployment::{Deployment, assert_success};
 
 const FIXTURE_DIRECTORY: &str = "crates/kuroshio/tests/fixtures";
+const FIXTURE_MANIFEST_NAME: &str = "MANIFEST-000005";
 const NODE_NAME: &str = "us-east-1";
 const GAME: &str = "/v1/databases/game";
 
@@ -150,9 +154,9 @@ async fn write_fixture() {
     assert_success(&tar.current_dir(node_directory).output().unwrap());
 }
 
-/// Kills the node once after each of `kill_messages` in its log, before the start that serves the requests.
-async fn verify_fixture(archive_path: &Path, kill_messages: &[&str]) {
-    let (directory, (base_port, _reservation)) = (tempfile::tempdir().unwrap(), reserve_base_port());
+/// Returns the directory of a node that listens on `base_port`.
+fn extract_fixture(archive_path: &Path, base_port: u16) -> TempDir {
+    let directory = TempDir::new().unwrap();
     assert_success(
         &Command::new("tar").arg("-xzf").arg(archive_path).current_dir(&directory).output().unwrap(),
     );
@@ -169,20 +173,28 @@ async fn verify_fixture(archive_path: &Path, kill_messages: &[&str]) {
     ] {
         fs::write(directory.path().join(name), text).unwrap();
     }
+    directory
+}
+
+/// Starts the node in `directory`, and kills it once its log has `message`.
+fn kill_after_message(directory: &Path, message: &str) {
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--config"]).arg(directory.join("node.toml")).env("KUROSHIO_LOG", "info");
+    let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line.contains(message) || line.contains("serving clients"));
+    node.kill().and_then(|()| node.wait()).unwrap();
+    assert!(line.is_some_and(|line| line.contains(message)), "the log lacks {message:?}");
+}
+
+/// Passes the node's directory to `prepare_directory`, before the start that serves the requests.
+async fn verify_fixture(archive_path: &Path, prepare_directory: impl FnOnce(&Path)) {
+    let (base_port, _reservation) = reserve_base_port();
+    let directory = extract_fixture(archive_path, base_port);
+    prepare_directory(directory.path());
     let mut command = tokio::process::Command::new(PROGRAM);
-    command.args(["node", "--config"]).arg(config_path).env("KUROSHIO_LOG", "warn").kill_on_drop(true);
-    for message in kill_messages {
-        let mut command = Command::new(PROGRAM);
-        command
-            .args(["node", "--config"])
-            .arg(directory.path().join("node.toml"))
-            .env("KUROSHIO_LOG", "info");
-        let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
-        let line = lines.find(|line| line.contains(message) || line.contains("serving clients"));
-        node.kill().and_then(|()| node.wait()).unwrap();
-        assert!(line.is_some_and(|line| line.contains(message)), "the log lacks {message:?}");
-    }
+    command.args(["node", "--config"]).arg(directory.path().join("node.toml"));
+    command.env("KUROSHIO_LOG", "warn").kill_on_drop(true);
     let (mut node, url) = (command.spawn().unwrap(), format!("http://127.0.0.1:{base_port}"));
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     wait_until("the node is ready", async || {
@@ -212,7 +224,7 @@ async fn every_fixture_opens_with_its_data() {
         entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node-")).collect();
     assert!(!fixtures.is_empty());
     for fixture in fixtures {
-        verify_fixture(&fixture.path(), &[]).await;
+        verify_fixture(&fixture.path(), |_| {}).await;
     }
 }
 
@@ -220,7 +232,61 @@ async fn every_fixture_opens_with_its_data() {
 async fn kills_during_the_migration_of_the_history_lose_nothing() {
     let archive_path = resolve_repository_path(FIXTURE_DIRECTORY).join("node-0.1.0.tar.gz");
     for message in ["table=History", "table=Requests"] {
-        verify_fixture(&archive_path, &[message, "serving clients"]).await;
+        let kill_twice = |directory: &Path| {
+            [message, "serving clients"].iter().for_each(|message| kill_after_message(directory, message))
+        };
+        verify_fixture(&archive_path, kill_twice).await;
+    }
+}
+
+/// Lists the fixtures of the releases that wrote neither owner files nor the synced length of the manifest.
+fn list_early_fixtures() -> [PathBuf; 2] {
+    ["node-0.1.0.tar.gz", "node-46e4bfa.tar.gz"]
+        .map(|name| resolve_repository_path(FIXTURE_DIRECTORY).join(name))
+}
+
+fn list_table_names(store_directory: &Path) -> BTreeSet<OsString> {
+    let names = fs::read_dir(store_directory).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().ends_with(".sst")).collect()
+}
+
+#[test]
+fn truncated_manifest_of_an_earlier_version_is_corruption_and_keeps_the_table_files() {
+    for archive_path in list_early_fixtures() {
+        let (base_port, _reservation) = reserve_base_port();
+        let directory = extract_fixture(&archive_path, base_port);
+        let data_directory = directory.path().join("data");
+        let manifest_path = data_directory.join("store").join(FIXTURE_MANIFEST_NAME);
+        let manifest = fs::read(&manifest_path).unwrap();
+        fs::write(manifest_path, &manifest[..manifest.len() - 1]).unwrap();
+        let table_names = list_table_names(&data_directory.join("store"));
+
+        kill_after_message(directory.path(), "the state store has lost a flush");
+        let mut entries = fs::read_dir(data_directory).unwrap().map(Result::unwrap);
+        let quarantine = entries.find(|entry| entry.file_name().to_string_lossy().starts_with("corrupt-"));
+        assert_eq!(list_table_names(&quarantine.unwrap().path().join("store")), table_names);
+    }
+}
+
+#[tokio::test]
+async fn earlier_version_opens_after_a_power_loss_during_a_flush() {
+    let add_unfinished_flush = |directory: &Path| {
+        let store_directory = directory.join("data/store");
+        fs::copy(store_directory.join("000010.sst"), store_directory.join("000030.sst")).unwrap();
+        let manifest_path = store_directory.join(FIXTURE_MANIFEST_NAME);
+        let short_record = [9, 9, 9, 9, 0, 4, 1, 7, 7];
+        fs::write(&manifest_path, [&fs::read(&manifest_path).unwrap()[..], &short_record].concat()).unwrap();
+    };
+    for archive_path in list_early_fixtures() {
+        verify_fixture(&archive_path, add_unfinished_flush).await;
+    }
+}
+
+#[tokio::test]
+async fn replica_of_the_catalog_identifies_an_earlier_version_without_its_copy() {
+    for archive_path in list_early_fixtures() {
+        verify_fixture(&archive_path, |directory| fs::remove_file(directory.join("data/catalog")).unwrap())
+            .await;
     }
 }
 

@@ -26,6 +26,12 @@ pub fn assert_committed(outcome: CommitOutcome) {
     assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
 }
 
+pub fn build_large_bundle() -> BundleBuilder {
+    let set_value =
+        |bundle: BundleBuilder, index| bundle.set_value(key![index], Value::Bytes(vec![7; 60_000].into()));
+    (0..16).fold(BundleBuilder::new(), set_value)
+}
+
 pub async fn increment_counter(database: &Database) -> CommitOutcome {
     database.commit(BundleBuilder::new().add_to_counter(key!["counter"], 1)).await
 }

@@ -2,12 +2,12 @@
 
 use std::fs;
 
-use kuroshio_client::{BundleBuilder, Value, key};
+use kuroshio_client::Value;
 use rustix::process::Signal;
 
 use crate::common::{run_program, wait_until};
 use crate::deployment::{Deployment, assert_success};
-use crate::load::{Load, assert_committed, increment_counter, read_counter};
+use crate::load::{Load, assert_committed, build_large_bundle, increment_counter, read_counter};
 use crate::tls::probe_node;
 use crate::volatile_disk::{TORN_APPEND_BYTES, VolatileDisk};
 
@@ -54,12 +54,6 @@ impl VolatileCluster {
             disk.discard_unsynced_writes();
         }
     }
-}
-
-fn build_large_bundle() -> BundleBuilder {
-    let set_value =
-        |bundle: BundleBuilder, index| bundle.set_value(key![index], Value::Bytes(vec![7; 60_000].into()));
-    (0..16).fold(BundleBuilder::new(), set_value)
 }
 
 #[tokio::test]
