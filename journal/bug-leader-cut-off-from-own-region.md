@@ -10,5 +10,5 @@
   not help the gateways of the leader's own region.
 - **Tests.** `every_node_reaches_a_leader_that_is_partitioned_from_its_region`, `leader_that_is_partitioned_from_its_region_is_replaced`.
 - **Cost.** Until the repair, such a request takes two more round trips between regions.
-- **Limit.** One failed link to the leader of a shard within one region is not bypassed.
+- **Limit.** For one failed link within a region, see [bug-broken-link-hides-leader.md](bug-broken-link-hides-leader.md).
   For the cut-off node as an ingress, see [bug-cut-off-ingress.md](bug-cut-off-ingress.md).

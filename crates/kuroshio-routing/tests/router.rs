@@ -29,6 +29,8 @@ struct Network {
     routers: BTreeMap<NodeId, Router<u64>>,
     in_flight: Vec<(u64, NodeId, NodeId, Bytes)>,
     silent_nodes: BTreeSet<NodeId>,
+    /// Two nodes whose messages to each other are lost.
+    broken_link: Option<[NodeId; 2]>,
     leader: Option<NodeId>,
     is_sealed: bool,
     /// The reason with which a leader refuses the requests that it would execute.
@@ -115,6 +117,9 @@ impl Network {
     }
 
     fn send_message(&mut self, node: NodeId, peer: NodeId, message: Bytes) {
+        if [Some([node, peer]), Some([peer, node])].contains(&self.broken_link) {
+            return;
+        }
         let delay_us = if peer.get_region() == node.get_region() { 1 } else { RTT_US / 2 };
         let delay_us = delay_us + if peer == GATEWAY { self.queue_delay_us } else { 0 };
         self.in_flight.push((self.now.monotonic_us + delay_us, node, peer, message));
@@ -304,6 +309,29 @@ fn gateway_whose_ingresses_are_all_silent_finds_a_further_node() {
     }
     assert!(network.get_completion_ms(1) < 4000);
     assert_eq!(network.get_completion_ms(2), 4152);
+}
+
+#[test]
+fn gateway_without_a_link_to_its_local_leader_reaches_it_through_a_member() {
+    for gateway in [MEMBERS[0], NON_MEMBER] {
+        let mut network = Network::new(RouterConfig::default());
+        network.broken_link = Some([gateway, MEMBERS[1]]);
+        for caller in [1, 2] {
+            network.submit_request(gateway, caller, false);
+            network.run_for_ms(2000);
+        }
+        assert!(network.get_completion_ms(1) < 1200 && network.get_completion_ms(2) < 2010);
+    }
+}
+
+#[test]
+fn followers_of_a_silent_leader_relay_each_request_once() {
+    let mut network = Network::new(RouterConfig::default());
+    network.silent_nodes.insert(MEMBERS[1]);
+    let followers = [MEMBERS[0], MEMBERS[2]];
+    followers.into_iter().zip(1..).for_each(|(node, caller)| network.submit_request(node, caller, false));
+    network.run_for_ms(3000);
+    assert_eq!(followers.map(|node| network.get_router(node).get_metrics().relayed_count), [1, 1]);
 }
 
 #[test]

@@ -1,9 +1,9 @@
-//! Reaches a leader through a member in another region. A leader that is partitioned from its own region keeps its quorum
-//! through such members, but no ingress reaches it.
+//! Reaches a leader through another member. A leader that is partitioned from its own region keeps its quorum through members
+//! in other regions, but no ingress reaches it. A member in this router's region serves if only one link is broken.
 
 use kuroshio_proto::{NodeId, ShardId};
 
-use super::{Router, Target};
+use super::{Origin, Router, Target};
 use crate::message::GroupView;
 
 /// The time for which a leader leaves all queries unanswered before its requests are relayed.
@@ -18,6 +18,15 @@ pub(crate) struct MemberRelay {
     member: NodeId,
     /// The time at which `member` last named `leader`.
     confirmed_us: u64,
+}
+
+impl MemberRelay {
+    /// Returns whether the router of `node` sends a request of `origin` through the member. One in its own region gets only the
+    /// requests of local callers, because two followers of a silent leader would pass the others to each other. Their
+    /// gateways bypass `node` instead.
+    fn accepts_origin<C>(&self, node: NodeId, origin: &Origin<C>) -> bool {
+        self.member.get_region() != node.get_region() || matches!(origin, Origin::Caller(_))
+    }
 }
 
 impl<C> Router<C> {
@@ -40,10 +49,14 @@ impl<C> Router<C> {
         shard: ShardId,
         view: &GroupView,
     ) {
-        let previous = self.get_member_relay(now_us, shard);
+        let region = self.node.get_region();
+        // A member in another region takes precedence over one in this region, because it serves the requests of all origins.
+        let previous = self
+            .get_member_relay(now_us, shard)
+            .filter(|relay| relay.member.get_region() != region || member.get_region() == region);
         let state = self.shards.entry(shard).or_default();
         let Some(leader) = view.leader.filter(|&leader| {
-            member.get_region() != self.node.get_region()
+            member != self.node
                 && ![member, self.node].contains(&leader)
                 && state.leader.is_none_or(|known| known == leader)
         }) else {
@@ -51,6 +64,7 @@ impl<C> Router<C> {
         };
         let last_message_us = self.ingresses.get_peer(leader).last_message_us;
         let should_relay = match previous {
+            Some(relay) if relay.member.get_region() != region && member.get_region() == region => false,
             Some(relay) => relay.member == member || relay.confirmed_us + MEMBER_TIMEOUT_US <= now_us,
             None => state
                 .get_query_start_us(now_us)
@@ -59,11 +73,13 @@ impl<C> Router<C> {
         if !should_relay {
             return;
         }
-        state.member_relay = Some(MemberRelay { leader, member, confirmed_us: now_us });
+        let relay = *state.member_relay.insert(MemberRelay { leader, member, confirmed_us: now_us });
         if previous.is_none() {
             let targets = [Target::Parked, Target::Replica(leader)];
             for token in self.find_tokens(|pending| {
-                pending.request.route.shard == shard && targets.contains(&pending.target)
+                pending.request.route.shard == shard
+                    && targets.contains(&pending.target)
+                    && relay.accepts_origin(self.node, &pending.origin)
             }) {
                 self.resend_request(now_us, token);
             }
@@ -74,6 +90,7 @@ impl<C> Router<C> {
     pub(super) fn apply_member_relay(&mut self, now_us: u64, token: u64, target: Target) -> Target {
         let shard = self.pending[&token].request.route.shard;
         match self.get_member_relay(now_us, shard) {
+            Some(relay) if !relay.accepts_origin(self.node, &self.pending[&token].origin) => target,
             Some(relay) if [Target::Parked, Target::Replica(relay.leader)].contains(&target) => {
                 // The answers extend the relay, or end it.
                 self.query_group(now_us, shard);

@@ -6,9 +6,9 @@ use kuroshio_sim::{JobFault, LinkFault};
 
 use crate::scenario::*;
 
-/// Commits `operation` through a gateway that never receives the reply.
+/// Commits `operation` through a gateway that never receives the reply, from the leader or through a follower.
 fn commit_with_lost_reply(scenario: &mut Scenario, operation: &Operation) {
-    scenario.simulation.disrupt_links(&[A], &[GATEWAY], LinkFault::Drop);
+    scenario.simulation.disrupt_links(&[A, B, C], &[GATEWAY], LinkFault::Drop);
     assert_eq!(expect_unknown(scenario.call_operation(GATEWAY, operation)), UnknownReason::Timeout);
     assert_eq!(scenario.read_gold(), 1);
     scenario.simulation.heal_network();
@@ -23,6 +23,28 @@ fn retry_after_a_lost_reply_and_a_failover_applies_once() {
     assert_eq!(expect_commit(scenario.call_operation(GATEWAY, &operation)).versionstamp.sequence, 1);
     assert_eq!(scenario.read_gold(), 1);
     scenario.finish();
+}
+
+#[test]
+fn gateway_with_a_broken_link_to_the_leader_commits_once_through_a_follower() {
+    for gateway in [GATEWAY, B] {
+        for (senders, receivers) in
+            [(&[A][..], &[gateway][..]), (&[gateway], &[A]), (&[A, gateway], &[A, gateway])]
+        {
+            let mut scenario = Scenario::start(|_| {});
+            scenario.simulation.disrupt_links(senders, receivers, LinkFault::Drop);
+            for sequence in 1..=20 {
+                let operation = scenario.build_increment();
+                assert_eq!(
+                    expect_commit(scenario.call_operation(gateway, &operation)).versionstamp.sequence,
+                    sequence
+                );
+                scenario.simulation.run_for(SECOND);
+            }
+            assert_eq!(scenario.read_gold(), 20);
+            scenario.finish();
+        }
+    }
 }
 
 #[test]
@@ -101,7 +123,7 @@ fn attempt_that_arrives_after_its_retry_or_after_the_retention_has_no_effect() {
     for (delay, is_expired) in [(100 * MILLISECOND, false), (20 * SECOND, true)] {
         let mut scenario = Scenario::start(|setup| setup.settings.request_retention_ms = 5_000);
         let operation = scenario.build_increment();
-        scenario.simulation.disrupt_links(&[GATEWAY], &[A], LinkFault::Hold);
+        scenario.simulation.disrupt_links(&[GATEWAY], &[A, B, C], LinkFault::Hold);
         expect_unknown(scenario.call_operation(GATEWAY, &operation));
         let original = expect_commit(scenario.call_operation(SPARE, &operation));
 
