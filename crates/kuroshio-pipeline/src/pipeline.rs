@@ -133,7 +133,7 @@ impl Pipeline {
     }
 
     /// Like [`Self::handle_request`]. Once the database's revision exceeds `max_revision`, the operation has no
-    /// effect and its reply is `Superseded`. A read that is still queued after `timeout_ms` is dropped.
+    /// effect and its reply is `Superseded`. A read or an id lookup that is still queued after `timeout_ms` is dropped.
     pub fn handle_fenced_request(
         &mut self,
         now: Now,

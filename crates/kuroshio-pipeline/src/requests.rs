@@ -71,6 +71,12 @@ impl Request {
         self.get_bundle()?.get_load_id()
     }
 
+    /// Returns the waiter with the latest deadline.
+    pub fn find_last_waiter(&self, gate: &Gate) -> &Waiter {
+        let waiters = self.waiters.iter().map(|(waiter, _)| waiter);
+        waiters.max_by_key(|waiter| gate.get_deadline_us(waiter)).expect("an unanswered request has a waiter")
+    }
+
     /// Adds another copy.
     pub fn join_waiter(&mut self, database: DatabaseId, waiter: Waiter, kind: WaiterKind, gate: &mut Gate) {
         if let Some(record) = &self.record {

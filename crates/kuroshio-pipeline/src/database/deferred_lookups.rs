@@ -99,12 +99,7 @@ impl Database {
     /// Returns the waiter of `lookup` with the latest deadline.
     fn find_last_waiter<'a>(&'a self, lookup: &'a DeferredLookup, context: &Context) -> &'a Waiter {
         match lookup {
-            DeferredLookup::Request(index) => {
-                let waiters = self.requests[*index].waiters.iter().map(|(waiter, _)| waiter);
-                waiters
-                    .max_by_key(|waiter| context.gate.get_deadline_us(waiter))
-                    .expect("an unanswered request has a waiter")
-            }
+            DeferredLookup::Request(index) => self.requests[*index].find_last_waiter(&context.gate),
             DeferredLookup::Query(query) => &query.waiter,
         }
     }

@@ -1,19 +1,31 @@
 //! Decides where the tasks of a database run: on the event loop if they are small and cached, and otherwise in a job.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::mem::take;
+use std::sync::{Arc, LazyLock};
 
+use bytes::Bytes;
+use itertools::izip;
+use kuroshio_proto::UnknownReason;
 use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use super::Database;
 use crate::context::Context;
 use crate::format::layout::StoreView;
+use crate::gate::{Waiter, encode_unknown};
 use crate::job::{PipelineJob, Task};
 
 /// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
 const TURN_INLINE_TASK_COUNT: usize = 2;
 /// After this many consecutive tasks whose rows were not cached, only one in this many is tried on the event loop.
 const COLD_TASK_COUNT: usize = 8;
+
+static EXPIRED_REPLY: LazyLock<Bytes> = LazyLock::new(|| {
+    encode_unknown(
+        UnknownReason::Timeout,
+        "the request's store read did not start before its deadline".to_owned(),
+    )
+});
 
 #[derive(Default)]
 struct JobQueue {
@@ -120,8 +132,8 @@ impl Database {
 
     /// Must follow the reads of a turn, because they were captured for its snapshot.
     pub(super) fn start_read_group(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.tasks.group_read_count) > 0 {
-            let tasks = std::mem::take(&mut self.tasks.read_group);
+        if take(&mut self.tasks.group_read_count) > 0 {
+            let tasks = take(&mut self.tasks.read_group);
             self.start_job(Task::ReadGroup(tasks), context);
         }
     }
@@ -162,11 +174,49 @@ impl Database {
             self.tasks.fetch_job_count -= 1;
             self.tasks.fetch_progress_us = context.now.monotonic_us;
         }
-        let queue = &mut self.tasks.job_queues[usize::from(is_read(&task))];
-        match queue.waiting_jobs.pop_front() {
-            Some(job) => context.start_job(job),
-            None => queue.running_job_count -= 1,
-        }
+        self.start_next_job(usize::from(is_read(&task)), context);
         self.complete_task(task, false, context)
+    }
+
+    /// Replaces a finished job of the queue at `queue_index` with the first waiting one that still has work.
+    fn start_next_job(&mut self, queue_index: usize, context: &mut Context) {
+        while let Some(job) = self.tasks.job_queues[queue_index].waiting_jobs.pop_front() {
+            if let Some(job) = self.drop_expired_requests(job, context) {
+                return context.start_job(job);
+            }
+        }
+        self.tasks.job_queues[queue_index].running_job_count -= 1;
+    }
+
+    /// Ends the id lookups and feed reads of `job` that are past their deadline, and returns the job if it still has work.
+    /// Their replies would reach nobody, and their retries would wait behind them and expire too.
+    fn drop_expired_requests(&mut self, mut job: PipelineJob, context: &mut Context) -> Option<PipelineJob> {
+        let is_expired = |waiter: &Waiter, context: &Context| {
+            context.now.monotonic_us >= context.gate.get_deadline_us(waiter)
+        };
+        match *job.task {
+            Task::FindRequests { ref mut ids, ref mut indexes, ref mut reservations, .. } => {
+                for (id, index, reservation) in izip!(take(ids), take(indexes), take(reservations)) {
+                    if is_expired(self.requests[index].find_last_waiter(&context.gate), context) {
+                        self.progress.lookup_count -= 1;
+                        context.metrics.refused_count += 1;
+                        self.fail_request(index, &EXPIRED_REPLY, context);
+                    } else {
+                        ids.push(id);
+                        indexes.push(index);
+                        reservations.push(reservation);
+                    }
+                }
+                (!ids.is_empty()).then_some(job)
+            }
+            Task::Lookup { query, .. } | Task::ReadFeed { query, .. }
+                if is_expired(&query.waiter, context) =>
+            {
+                context.metrics.refused_count += 1;
+                self.answer_query(query, EXPIRED_REPLY.clone(), context);
+                None
+            }
+            _ => Some(job),
+        }
     }
 }

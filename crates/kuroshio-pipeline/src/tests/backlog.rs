@@ -125,6 +125,40 @@ fn burst_of_reads_is_served_until_its_deadline() {
 }
 
 #[test]
+fn waiting_id_lookup_is_dropped_once_every_copy_has_expired() {
+    let config = PipelineConfig { max_database_job_count: 1, ..PipelineConfig::default() };
+    let mut host = start_host(config, DatabaseSettings::default());
+    host.replica.store.set_not_cached_probability(1.0);
+    let build_id = |text: &str| RequestId::Permanent(text.into());
+    let build_commit = |text| {
+        Operation::new_commit(build_id(text), Bundle { checks: Vec::new(), mutations: vec![build_add()] })
+    };
+    let send_request = |host: &mut Host, token, timeout_ms, operation| {
+        let address = ReplyAddress { node: NodeId(1), token };
+        host.pipeline.handle_fenced_request(host.now, address, DATABASE, None, timeout_ms, operation);
+    };
+    send_request(&mut host, 1000, 100, build_commit("running"));
+    host.advance_pipeline();
+    send_request(&mut host, 1001, 100, build_commit("expired"));
+    send_request(&mut host, 1002, 100, build_commit("retried"));
+    send_request(&mut host, 1003, 1000, build_commit("unexpired"));
+    send_request(&mut host, 1004, 100, Operation::Lookup(build_id("unknown")));
+    host.advance_pipeline();
+    host.confirm_barrier();
+    host.advance_pipeline();
+    host.advance_time(100);
+    send_request(&mut host, 1005, 100, build_commit("retried"));
+    host.run_until_idle();
+
+    assert_eq!(host.count_replies(UnknownReason::Timeout), 2);
+    let is_committed = |token| matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_))));
+    assert_eq!(Vec::from_iter((1000..=1005).filter(|&token| is_committed(token))), [1000, 1002, 1003, 1005]);
+    host.advance_time(20);
+    host.advance_pipeline();
+    assert_eq!(fill_database(&mut host, build_add), 256);
+}
+
+#[test]
 fn apply_becomes_urgent_long_before_unapplied_bundles_are_refused() {
     let mut host = start_default_host();
     let mut urgent_count = None;

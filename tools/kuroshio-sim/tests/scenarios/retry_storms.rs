@@ -80,3 +80,40 @@ fn slow_leader_keeps_its_goodput_under_overload() {
         "the goodput collapsed: overload_count is {overload_count}, and base_count is {base_count}"
     );
 }
+
+/// The 256 bundles that a database always takes need about 8 s for their id lookups, and an attempt lasts 4 s.
+#[test]
+fn leader_with_slow_id_lookups_answers_retries_before_their_deadline() {
+    const LOOKUPS_PER_S: u64 = 33;
+    const CALLER_COUNT: u64 = 1_000;
+    for gateways in [&[GATEWAY][..], &[A, B, C, GATEWAY, SPARE]] {
+        let mut scenario = Scenario::start(|Setup { config, .. }| {
+            (config.not_cached_probability, config.max_job_delay_us) = (1.0, 1_000_000 / LOOKUPS_PER_S);
+            let pipeline = &mut config.replica.pipeline;
+            (pipeline.max_database_job_count, pipeline.job_read_count) = (1, 1);
+        });
+        let mut increments = Vec::new();
+        for _ in 0..CALLER_COUNT {
+            increments.push(scenario.build_increment());
+            expect_commit(scenario.call_operation(GATEWAY, increments.last().unwrap()));
+        }
+        scenario.simulation.run_for(10 * SECOND);
+
+        let retries =
+            increments.into_iter().zip(gateways.iter().copied().cycle()).map(|(increment, gateway)| {
+                let (client, handle) = (scenario.client.clone(), scenario.simulation.get_handle());
+                async move {
+                    while client.clone().call_operation(gateway, increment.clone(), 4 * SECOND).await.is_err()
+                    {
+                        handle.sleep_for(200 * MILLISECOND).await;
+                    }
+                }
+            });
+        let (retries, start_us) = (join_all(retries), scenario.simulation.get_time_us());
+        scenario.simulation.block_on(retries);
+        let answers_per_s = CALLER_COUNT * 1_000_000 / (scenario.simulation.get_time_us() - start_us);
+        assert!(answers_per_s >= LOOKUPS_PER_S / 2, "answers_per_s is {answers_per_s} with {gateways:?}");
+        assert_eq!(scenario.read_gold(), CALLER_COUNT as i64);
+        scenario.finish();
+    }
+}
