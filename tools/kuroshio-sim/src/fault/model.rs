@@ -5,6 +5,9 @@
 //!
 //! A leader that does not know of recent or latent damage may propose a membership with more damaged voters than
 //! that. To stay within the model, the simulator kills that leader before it writes the proposal.
+//!
+//! A controller may likewise found a shard on too many nodes with latent damage. The simulator kills such a founder before
+//! the first turn of its replica, so that its next start detects the damage and the shard confirms nothing on that disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,14 +82,24 @@ impl FaultModel {
             let LogRecord::Entry { payload, .. } = record else { return true };
             let Some((_, content)) = decode_log_entry(payload.clone()) else { return true };
             list_voter_sets(&content).iter().all(|voters| {
-                let damaged_count = voters
-                    .iter()
-                    .filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter)))
-                    .count();
                 // The survivor of two voters depends on the learners and on the voter that was removed last.
-                2 * damaged_count < voters.len() || self.tolerates_damage(shard, None, voters)
+                2 * self.count_damaged_voters(shard, voters) < voters.len()
+                    || self.tolerates_damage(shard, None, voters)
             })
         })
+    }
+
+    /// Returns whether `process` may run a new replica of `shard`. Damage during the same process is still latent.
+    pub fn permits_founding(&self, shard: ShardId, process: ProcessId, audit: &ShardAudit) -> bool {
+        self.damaged_replicas.get(&(shard, process.node)) != Some(&process.start_count)
+            || audit.iter_voter_sets().all(|voters| {
+                !voters.contains(&process.node)
+                    || is_tolerated(self.count_damaged_voters(shard, voters), voters.len())
+            })
+    }
+
+    fn count_damaged_voters(&self, shard: ShardId, voters: &[NodeId]) -> usize {
+        voters.iter().filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter))).count()
     }
 
     pub fn list_damaged_shards(&self, node: NodeId) -> Vec<ShardId> {

@@ -33,6 +33,8 @@ pub(crate) enum StopCause {
     Storage(#[from] StorageError),
     #[error("the leader proposes a membership in which the damaged voters are no minority")]
     ProposalOutsideFaultModel,
+    #[error("the node has latent damage, and founds a shard in which the damaged voters are no minority")]
+    FoundingOutsideFaultModel,
 }
 
 struct Pause {
@@ -233,7 +235,7 @@ impl Node {
     fn stop_process(&mut self, cause: StopCause, environment: &mut Environment) {
         tracing::info!(%cause, "stopping the process");
         match cause {
-            StopCause::ProposalOutsideFaultModel => {
+            StopCause::ProposalOutsideFaultModel | StopCause::FoundingOutsideFaultModel => {
                 environment.coverage.record_path(RarePath::ProposalOutsideFaultModel)
             }
             StopCause::Storage(StorageError::Io(_)) if self.has_io_fault => {

@@ -92,6 +92,12 @@ impl ReplicaHost {
                     .extend(requests.iter().map(|(address, request)| (*address, request.route.database)));
             }
         }
+        let (shard, Environment { fault_model, auditor, .. }) = (self.handle.shard, &mut *environment);
+        if self.status.term == 0
+            && !fault_model.permits_founding(shard, self.process, auditor.get_shard(shard))
+        {
+            return Err(StopCause::FoundingOutsideFaultModel);
+        }
         let has_inputs = !inputs.is_empty();
         self.shard_loop.run_turn(now, &mut inputs, &mut outputs)?;
         let previous = std::mem::replace(&mut self.status, self.shard_loop.get_replica().get_status());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kuroshio_proto::Consistency;
 use kuroshio_replica::Role;
-use kuroshio_sim::{IoFault, LinkFault, RollbackScope};
+use kuroshio_sim::{IoFault, LinkFault, RollbackScope, Simulation, SimulationConfig, build_fast_placement};
 use kuroshio_storage::FileOperation;
 
 use crate::scenario::*;
@@ -122,5 +122,25 @@ fn commits_resume_in_a_new_epoch_while_the_old_leader_has_a_stalled_disk() {
         let operation = scenario.build_increment();
         assert!(u64::from(expect_commit(scenario.call_operation(A, &operation)).versionstamp.term) > term);
         assert!(scenario.finish().term_change_count > 0);
+    }
+}
+
+#[test]
+fn fault_model_keeps_latent_damage_of_future_founders_to_a_minority() {
+    for delay_ms in (0..1_000).step_by(100) {
+        let mut config = SimulationConfig::new(&[3], 0.0);
+        config.add_placement(build_fast_placement());
+        let mut simulation = Simulation::new(config, 0);
+        simulation.wait_until_placed();
+        let new_nodes = ["zone-0", "zone-1"].map(|zone| simulation.join_node(A.get_region(), zone));
+        simulation.run_for(delay_ms * MILLISECOND);
+        for node in new_nodes {
+            if simulation.permits_damage(node) {
+                simulation.flip_log_bit(node);
+            }
+        }
+        simulation.run_for(3 * SECOND);
+        simulation.end_faults();
+        simulation.wait_until_placed();
     }
 }
