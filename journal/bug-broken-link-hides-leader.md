@@ -8,5 +8,5 @@
   They now disrupt the gateway's links to all three members in the same direction, with the same assertions.
 - **Cost.** The first request takes about 1.1 s, and later ones one more hop. A leader that is silent for 1 s while a member still
   names it gets one more copy of each waiting request.
-- **Tests.** `gateway_with_a_broken_link_to_the_leader_commits_once_through_a_follower`,
+- **Tests.** `gateway_commits_while_only_its_link_to_the_leader_is_broken`, `gateway_with_a_broken_link_to_the_leader_commits_once_through_a_follower`,
   `gateway_without_a_link_to_its_local_leader_reaches_it_through_a_member`, `followers_of_a_silent_leader_relay_each_request_once`.

@@ -211,6 +211,24 @@ async fn resumed_leader_serves_no_stale_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn gateway_commits_while_only_its_link_to_the_leader_is_broken() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    ledger.commit_additions(1).await;
+    let [leader, gateway, _] = cluster.list_roles().await;
+    let client = cluster.connect_gateway(&gateway, WAIT_TIMEOUT).await;
+    cluster.block_peer(&leader, &gateway).await;
+    cluster.block_peer(&gateway, &leader).await;
+    let mut additions = JoinSet::new();
+    ledger.spawn_additions(&client, &mut additions, 100);
+    additions.join_all().await;
+    for name in [&leader, &gateway] {
+        cluster.inject_faults(name, Faults::default()).await;
+    }
+    ledger.check_ledger().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn wrong_leader_clock_neither_expires_nor_retains_a_key() {
     let cluster = TestCluster::start(&["--regions=1"]).await;
     let ledger = Ledger::create(&cluster).await;
