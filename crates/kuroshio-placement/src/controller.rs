@@ -1,11 +1,13 @@
 //! The rounds of a controller: observe, plan, record, act.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future;
 use kuroshio_catalog::{
-    Author, RegionalDatabase, ShardState, Topology, commit_fenced_records, get_control_shard,
+    Author, Record, RegionalDatabase, ShardRecord, ShardState, Topology, commit_fenced_records,
+    get_control_shard,
 };
 use kuroshio_proto::{
     DatabaseId, Operation, RegionId, RequestError, Response, Route, ShardId, ShardOperation, ShardStatus,
@@ -24,6 +26,8 @@ const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_ROUND_RATIO: u32 = 8;
 /// The consecutive failed observations after which the delays start again. On a saturated node single ones are common.
 const MAX_FAILED_ROUND_COUNT: u32 = 3;
+/// The indexes from which new shards draw. The founding ones are below, and the planner's provisional ones fit above.
+const RANDOM_SHARD_INDEXES: Range<u16> = 4096..64_000;
 
 /// The liveness of the region's nodes, and that of the other regions' while the planner needs it.
 struct Observer {
@@ -158,11 +162,28 @@ impl Placement<'_> {
         future::join_all(calls).await.into_iter().flatten().collect()
     }
 
+    /// Replaces the planner's ids of the new shards among `records` by free ones from a random index. The next consecutive ids
+    /// may belong to shards that the catalog has lost, and it cannot always know that it has resumed from old disks.
+    fn assign_shard_ids(&self, topology: &Topology, records: &mut Vec<Record>) {
+        let is_new = |shard: &ShardRecord| !topology.shards.contains_key(&shard.id);
+        if !records.iter().any(|record| matches!(record, Record::Shard(shard) if is_new(shard))) {
+            return;
+        }
+        let offset = self.catalog.get_client().generate_random_below(RANDOM_SHARD_INDEXES.len() as u64);
+        let mut free_ids = (RANDOM_SHARD_INDEXES.skip(offset as usize))
+            .map(|index| ShardId::new(self.node.get_region(), index))
+            .filter(|id| !topology.shards.contains_key(id));
+        records.retain_mut(|record| match record {
+            Record::Shard(shard) if is_new(shard) => free_ids.next().map(|id| shard.id = id).is_some(),
+            _ => true,
+        });
+    }
+
     async fn execute_plan(
         &self,
         topology: &Topology,
         region: RegionId,
-        plan: Plan,
+        mut plan: Plan,
     ) -> Result<(), RequestError> {
         // These follow from committed records, so they need no catalog.
         self.call_shards(plan.operations.into_iter()).await;
@@ -171,6 +192,7 @@ impl Placement<'_> {
             tracing::info!(name, %shard, ?result, "moving a database");
         });
         future::join_all(moves).await;
+        self.assign_shard_ids(topology, &mut plan.records);
         if plan.records.is_empty() {
             return Ok(());
         }

@@ -367,6 +367,44 @@ async fn resumed_catalog_gets_later_nodes_shards_and_regions_from_a_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn resumed_catalog_does_not_reuse_the_id_of_a_shard_that_no_running_node_knows() {
+    let mut cluster = TestCluster::start(&["--regions=1"]).await;
+    let names: Vec<_> = cluster.file.nodes.iter().map(|node| node.name.clone()).collect();
+    let topology = cluster.fetch_topology().await;
+    let ports = [reserve_base_port(), reserve_base_port()];
+    let found_shards = async |cluster: &mut TestCluster, name, port| {
+        cluster.add_node(name, "us-east", "a", port).await;
+        wait_until("the region has a further shard", async || {
+            let later: Topology = cluster.get_json(&names[0], "/v1/cluster").await?;
+            let shards = later.shards.values().filter(|shard| !topology.shards.contains_key(&shard.id));
+            let ids = BTreeSet::from_iter(shards.filter(|shard| shard.is_founded()).map(|shard| shard.id));
+            (!ids.is_empty()).then_some(ids)
+        })
+        .await
+    };
+    let image_directory = cluster.directory.path().to_owned();
+    join_all(names.iter().map(|name| cluster.kill_node(name))).await;
+    for name in &names {
+        copy_directory(cluster.get_data_directory(name), &image_directory.join(name)).unwrap();
+        cluster.restart_node(name);
+    }
+    cluster.wait_until_ready().await;
+    let lost_ids = found_shards(&mut cluster, "first", ports[0].0).await;
+
+    join_all(names.iter().map(String::as_str).chain(["first"]).map(|name| cluster.kill_node(name))).await;
+    for name in &names {
+        copy_directory(&image_directory.join(name), cluster.get_data_directory(name)).unwrap();
+        std::fs::remove_dir_all(cluster.get_log_path(name).with_file_name("watermarks")).unwrap();
+        cluster.restart_node(name);
+    }
+    for name in &names {
+        wait_until("the node is ready", async || cluster.is_node_ready(name).await).await;
+    }
+    let ids = found_shards(&mut cluster, "second", ports[1].0).await;
+    assert!(ids.is_disjoint(&lost_ids), "the new shards are {ids:?}, and the lost ones {lost_ids:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn replication_is_restored_after_a_destroyed_node_and_a_destroyed_zone() {
     let mut cluster = start_cluster(1, 9).await;
     let writer = Writer::start(cluster.create_databases("us-east", Survive::Zone, 9, "us-east").await);
