@@ -10,6 +10,11 @@ catalog, during which it must commit. The source has the state of a correct earl
 | Commit only under a lease from the catalog | An outage of the catalog would stop all commits |
 | Write the later route back, as for nodes and shards | It discards the commits that the source has confirmed since it resumed |
 | Do that only if the source has committed nothing | It needs a new log entry that seals the source conditionally, and leaves the case in which both have committed |
+| The override refuses while a node is neither reachable nor in `--absent` | `--absent` also waives that node in every other shard, so the operator would lose the commits of shards that could have waited for it. A deletion of the watermarks runs no command |
 
-A node now logs `the catalog has lost the move of a database to this shard` when it reverts such a route. The rows stay on the target's disks.
+No rule of the nodes keeps both commits. Every packet that the target receives equals that of an outage of the catalog, in which known databases must work. The source and the
+catalog equal a run without the move, in which they must serve while another region is down.
+
+Before it changes anything, `force-recovery` names the unreachable nodes whenever the catalog may lose commits (`override_resumes_from_an_old_disk_only_if_the_operator_accepts_the_loss`).
+A node logs `the catalog has lost the move of a database to this shard` when it reverts such a route. The rows stay on the target's disks.
 The runbook's `token confirm` names the nodes that may still have it.

@@ -7,3 +7,6 @@
 
 **Cause.** No copy of the later commits, or of [their watermarks](watermarks.md), is left, so the state equals that after one empty disk, which must resume.
 If either node has its watermarks the shard waits: `two_voters_with_an_empty_and_an_old_disk_wait_if_either_has_its_watermarks`.
+
+That argument needs the third node to lack the later commits, or to be unreachable. In a variant in which it had rejoined after the image and kept running, the shard kept every
+commit in each of 200 simulator seeds. The survivor does not wait for that node, because a shard must resume beside a dead one.

@@ -10,7 +10,7 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 
 | Option | Result |
 |---|---|
-| The override writes an epoch | Not built. A deletion of the watermarks runs no command |
+| The override writes an epoch | Not built for the catalog, because a deletion of the watermarks runs no command. Tenants' feeds [have one](bug-feed-position-survives-lost-commits.md) |
 | Compare the term of the last event | Not built. The old disks elect the same term again |
 | Read the last event again after each page | Not built. It adds a round trip to every change, and an idle catalog has trimmed that event |
 | A digest in every commit | Chosen. Each page proves that it continues the copy, also between peers |
@@ -34,8 +34,8 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 | Holder or identifier | State |
 |---|---|
 | Token ids and secrets | Random. A lost revocation is lost, and must be repeated |
-| Node, region and shard ids | Kept by the node that finds the mismatch. Region and shard ids [can repeat](bug-resumed-catalog-reuses-shard-id.md) if no node with those records runs within the catalog's feed retention. [Node ids](bug-resumed-catalog-reuses-node-id.md) repeat only if the cluster directory is old too |
-| Sequence numbers of a tenant | They repeat. Clients' [feed positions](bug-feed-position-survives-lost-commits.md), and a gateway's shared feed pages, are not invalidated. [Versionstamps](bug-resumed-shard-repeats-versionstamps.md) repeat only after a start on images of whole machines |
+| Node, region and shard ids | Kept by the node that finds the mismatch. [Shard ids](bug-resumed-catalog-reuses-shard-id.md) are random. Region and [node ids](bug-resumed-catalog-reuses-node-id.md) repeat only if the cluster directory is old too |
+| Sequence numbers of a tenant | `--accept-data-loss` [skips them](bug-feed-position-survives-lost-commits.md). Otherwise they repeat, and feed positions and a gateway's shared feed pages are not invalidated. [Versionstamps](bug-resumed-shard-repeats-versionstamps.md) repeat only after a start on images of whole machines without an override |
 | A node that has not compared its copy yet | It uses lost routes for about a second, or while it is cut off, so a commit can reach [the unused copy of a lost move](bug-commit-reaches-copy-of-lost-move.md) |
 | A lost record that a node knew only from a strong read, stored, and loaded after a restart | It stays until the next snapshot, if no other node finds a mismatch |
 | Disks from the middle of a move that later finished | The source serves gateways that have the old route |

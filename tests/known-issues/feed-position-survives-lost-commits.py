@@ -1,4 +1,4 @@
-"""After an accepted loss of commits, a feed position in the lost history must not silently skip the events that replace it.
+"""After a start on old disks without their watermarks, a feed position in the lost history must not silently skip events.
 
 `--control` takes the images after the first commit.
 """
@@ -22,8 +22,7 @@ def run_test(workspace, is_control):
     position = cluster.send_request("east-1", "GET", "/v1/databases/game/changes?after=0")[1]["next_after"]
     if is_control:
         cluster.save_images(nodes)
-    cluster.restore_images(nodes)
-    cluster.accept_data_loss()
+    cluster.restore_images(nodes, deletes_watermarks=True)
     cluster.wait_until_healthy()
     commit_value("second")
     commit_value("third")

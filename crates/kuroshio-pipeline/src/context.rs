@@ -64,6 +64,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Returns the number of losses of commits that the operator has accepted for this shard.
+    pub fn get_loss_count(&self) -> u64 {
+        self.term / kuroshio_proto::TERMS_PER_ACCEPTED_LOSS
+    }
+
     pub fn get_key_space(&self, database: DatabaseId) -> KeySpace {
         KeySpace { shard: self.shard, database }
     }

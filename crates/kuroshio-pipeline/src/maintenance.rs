@@ -101,8 +101,9 @@ impl Descriptor {
 
 /// The result of a maintenance scan.
 pub(crate) struct TrimPlan {
-    /// The plan is void if the database's revision changes.
+    /// The plan is void if the database's revision or `loss_count` changes.
     pub revision: u64,
+    pub loss_count: u64,
     /// The deletions, encoded for a batch record.
     pub writes: Vec<u8>,
     /// The horizon that the next run needs to trim the other records that are due.
@@ -172,6 +173,7 @@ impl MaintenanceScan {
         let (revision, contents) = (applied.header.revision, applied.contents.clone());
         let plan = TrimPlan {
             revision,
+            loss_count: applied.header.loss_count,
             writes: Vec::new(),
             horizon_ms: 0,
             trimmed_feed_bytes: 0,

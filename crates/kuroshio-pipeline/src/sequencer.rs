@@ -6,6 +6,8 @@
 //!
 //! An input whose times are uncertain waits for a clock round that began after its arrival. If only its TTL needs
 //! that round, later inputs overtake it.
+//!
+//! After an accepted loss of commits, a database first skips the numbers that the lost history may have issued.
 
 use std::collections::VecDeque;
 
@@ -32,6 +34,8 @@ const BURST_NS: u64 = 1_000_000_000;
 /// What a system bundle counts in the disk throttle while requests are refused. It is far more than its size, because strong
 /// reads need these bundles without end: 16 MiB of free space permit 8 per second.
 const EXHAUSTED_BUNDLE_COST_BYTES: u64 = 64 << 10;
+/// The numbers that a database skips per accepted loss: those of almost 12 hours at 100,000 commits per second.
+const SEQUENCES_PER_ACCEPTED_LOSS: u64 = 1 << 32;
 
 /// An element of the sequencer's queue.
 pub(crate) enum Input {
@@ -63,7 +67,7 @@ pub(crate) enum FinalEffect {
     None,
     Creation,
     Deletion,
-    /// The catalog skips sequence numbers, and trims its whole feed.
+    /// The database skips sequence numbers, and trims its whole feed.
     SequenceGap,
     /// Ends a maintenance run. The plan is `None` if the settings changed after it was made.
     Trim(Option<Box<TrimPlan>>),
@@ -215,7 +219,17 @@ impl Sequencer {
     ) -> Option<SequencedBatch> {
         self.awaits_round = false;
         self.resume_deferred_inputs(context.quorum_time.completed_round);
-        if self.is_paused || self.queue.is_empty() || self.header.is_sealed() {
+        if self.is_paused || self.header.is_sealed() {
+            return None;
+        }
+        let loss_count = context.get_loss_count();
+        if self.header.loss_count < loss_count
+            && self.header.state != DatabaseState::Absent
+            && !database.is_system()
+        {
+            return Some(self.skip_lost_sequences(loss_count));
+        }
+        if self.queue.is_empty() {
             return None;
         }
         let PipelineConfig { max_batch_bundle_count, max_entry_bytes, .. } = context.config;
@@ -333,7 +347,8 @@ impl Sequencer {
                     }
                 }
                 Input::Trim(plan) => {
-                    let is_current = plan.revision == self.header.revision;
+                    let is_current =
+                        (plan.revision, plan.loss_count) == (self.header.revision, self.header.loss_count);
                     if is_current {
                         self.raise_horizon(plan.horizon_ms);
                     }
@@ -359,6 +374,10 @@ impl Sequencer {
                 }
                 Input::Control(control) => {
                     let (revision, settings, query) = *control;
+                    // With any later revision, the shard may have lost the creation and what followed it.
+                    if revision == 1 {
+                        self.header.loss_count = loss_count;
+                    }
                     let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
                     batch.final_effect = self.change_state(revision, settings, time, context.term);
                     if database == DatabaseId::CATALOG && min_sequence > self.header.sequence {
@@ -390,6 +409,17 @@ impl Sequencer {
         batch.header = self.header.clone();
         let has_effect = !matches!(batch.final_effect, FinalEffect::None);
         (has_effect || !batch.bundles.is_empty() || !batch.outputs.is_empty()).then_some(batch)
+    }
+
+    /// Returns the batch after which every feed position of a lost history is trimmed.
+    fn skip_lost_sequences(&mut self, loss_count: u64) -> SequencedBatch {
+        self.header.sequence += (loss_count - self.header.loss_count) * SEQUENCES_PER_ACCEPTED_LOSS;
+        self.header.loss_count = loss_count;
+        SequencedBatch {
+            header: self.header.clone(),
+            final_effect: FinalEffect::SequenceGap,
+            ..SequencedBatch::default()
+        }
     }
 
     fn raise_horizon(&mut self, horizon_ms: u64) {

@@ -184,6 +184,10 @@ pub struct DatabaseStatus {
 /// shows its incarnation.
 pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
+/// The terms that a replica skips when it continues without committed entries at the operator's request. Elections never
+/// use that many, so the quotient of a term by this number counts the accepted losses of its shard.
+pub const TERMS_PER_ACCEPTED_LOSS: u64 = 1 << 32;
+
 /// A shard's Raft group, as its leader sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardStatus {

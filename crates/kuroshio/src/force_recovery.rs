@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::{NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
+use kuroshio_proto::ShardId;
 
 use crate::admin_client::{AdminClient, block_on, load_cluster_file, require_no_refusal};
 
@@ -168,6 +169,21 @@ fn describe_absent_disks(answers: &[NodeAnswer], absent: &[String]) -> String {
     )
 }
 
+/// Names the nodes that may go on committing under routes that the catalog loses, if the override includes the catalog.
+fn describe_lost_routes(answers: &[NodeAnswer], absent: &[String]) -> Option<String> {
+    let waiting_shards = Diagnosis::new(answers, absent).waiting_shards;
+    waiting_shards.values().flatten().find(|&shard| *shard == ShardId::CATALOG.to_string())?;
+    let names: Vec<_> =
+        answers.iter().filter(|answer| answer.status.is_none()).map(|answer| &*answer.name).collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "The catalog may lose moves that {} still follow, and their commits to those databases would be lost too. \
+             Keep clients from each of these nodes until `kuroshio token confirm` no longer names it.",
+            names.join(", ")
+        )
+    })
+}
+
 /// Sends the override to the waiting nodes until their shards have leaders. A replica may begin to wait, or name a further
 /// absent node, only after the first override. Returns the last answers.
 async fn resume_shards(
@@ -254,6 +270,11 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         false => arguments.absent.join(", "),
     };
     ensure!(!waiting_shards.is_empty(), "no reachable node waits for {absent_names}");
+    if (arguments.accept_data_loss || !outdated_shards.is_empty())
+        && let Some(description) = describe_lost_routes(&answers, &arguments.absent)
+    {
+        print_message!("{description}");
+    }
     ensure!(
         outdated_shards.is_empty() || arguments.accept_data_loss,
         "nothing was changed. The running voters of shards {} have old disks, which lack acknowledged commits. Start a \

@@ -150,6 +150,7 @@ pub struct History {
     /// The committed writes among `application_calls`, for the timeline. Their outcomes hold only a versionstamp.
     pub(crate) acknowledgments: Vec<Call>,
     pub(crate) written_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
+    pub(crate) has_accepted_loss: bool,
 }
 
 impl History {
@@ -171,6 +172,12 @@ impl History {
     /// Raises [`HistoryOptions::max_move_count`] by one.
     pub fn record_move(&mut self) {
         self.options.max_move_count += 1;
+    }
+
+    /// Records `--accept-data-loss` on the database's shard, which may trim the feed and skip sequence numbers. Every commit
+    /// must still have survived.
+    pub fn record_accepted_loss(&mut self) {
+        (self.has_accepted_loss, self.options.feed_retention_ms) = (true, 0);
     }
 
     /// Sets [`HistoryOptions::clock`], for a caller that knows the bounds only after the last call.

@@ -4,7 +4,7 @@
 //! be a system bundle, which only removes expired keys, the seal of a move, or the only effect of an
 //! unresolved request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{
     Change, Consistency, FeedEvent, Key, Operation, Outcome, ReadRequest, ReadResponse, Rejection,
@@ -70,7 +70,19 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         summary,
     };
     let trimmed_sequence = history.find_trimmed_sequence();
-    for sequence in history.options.initial_sequence..=history.find_last_sequence() {
+    // The numbers that an accepted loss skips are too many to visit.
+    let shown_sequences = history.has_accepted_loss.then(|| {
+        let sequences =
+            events.keys().chain(requests.resolved.keys()).chain(reads.keys()).chain(commits.keys());
+        BTreeSet::from_iter(sequences.copied().chain([trimmed_sequence]))
+    });
+    let sequences =
+        std::iter::successors(Some(history.options.initial_sequence), |&sequence| match &shown_sequences {
+            Some(shown) if sequence < trimmed_sequence => shown.range(sequence + 1..).next().copied(),
+            _ => Some(sequence + 1),
+        });
+    let last_sequence = history.find_last_sequence();
+    for sequence in sequences.take_while(|&sequence| sequence <= last_sequence) {
         let (event, request) = (events.get(&sequence).copied(), requests.resolved.get(&sequence));
         let reads = reads.remove(&sequence).unwrap_or_default();
         require!(

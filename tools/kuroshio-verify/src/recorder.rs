@@ -84,7 +84,8 @@ impl RecordedDatabase {
         self.initial_sequence
     }
 
-    pub(crate) fn lock_history(&self) -> MutexGuard<'_, History> {
+    /// Returns the history, which is locked until the guard is dropped.
+    pub fn lock_history(&self) -> MutexGuard<'_, History> {
         self.history.lock()
     }
 

@@ -428,7 +428,8 @@ impl Database {
         residence: Residence,
         context: &mut Context,
     ) {
-        let header = Header { generation, move_generation, residence, ..Header::default() };
+        let loss_count = context.get_loss_count();
+        let header = Header { generation, move_generation, residence, loss_count, ..Header::default() };
         // Range deletions slow the store, so an empty database gets none.
         let kind = if self.evaluated.header.is_moving() { BatchKind::Removal } else { BatchKind::Ordinary };
         self.write_move_batch(header, Contents::default(), kind, &[], context);
@@ -448,7 +449,8 @@ impl Database {
         let (header, contents) = if chunk.end == MoveCursor::End {
             let Descriptor { header, contents, .. } = Descriptor::decode_record(&chunk.descriptor)?;
             let (generation, residence) = (self.evaluated.header.move_generation, Residence::Resident);
-            let header = Header { generation, move_generation: generation, residence, ..header };
+            let loss_count = self.evaluated.header.loss_count;
+            let header = Header { generation, move_generation: generation, residence, loss_count, ..header };
             (header, Contents { move_log_bytes: 0, ..contents })
         } else {
             let residence = Residence::Importing { source, cursor: Box::new(chunk.end.clone()) };

@@ -15,6 +15,8 @@ use crate::feed_retention::EarlyTrim;
 
 /// The first byte of a descriptor, which covers all records of its database.
 const DESCRIPTOR_VERSION: u8 = 4;
+/// The version whose descriptors are followed by `Header::loss_count`. It is written only if that is not zero.
+const LOSS_COUNT_VERSION: u8 = 5;
 /// The version whose descriptors end before `Contents::timed_records`. Those of version 2 end after it.
 const UNMETERED_VERSION: u8 = 1;
 /// The version whose descriptors end with `Contents::feed_early_trim_time_ms`.
@@ -50,6 +52,9 @@ pub(crate) struct Header {
     pub horizon_ms: u64,
     /// No recorded UUIDv7 carries this time or a later one.
     pub id_time_limit_ms: u64,
+    /// The accepted losses of this shard that `sequence` has skipped, or that preceded the database's arrival here.
+    #[serde(skip)]
+    pub loss_count: u64,
 }
 
 impl Header {
@@ -191,13 +196,21 @@ pub(crate) struct Descriptor {
 
 impl Descriptor {
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        codec::encode_into(&(DESCRIPTOR_VERSION, self), output);
+        match self.header.loss_count {
+            0 => codec::encode_into(&(DESCRIPTOR_VERSION, self), output),
+            loss_count => codec::encode_into(&(LOSS_COUNT_VERSION, self, loss_count), output),
+        }
     }
 
     pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
         match reader.read_value::<u8>()? {
             DESCRIPTOR_VERSION => reader.read_value(),
+            LOSS_COUNT_VERSION => {
+                let mut descriptor: Self = reader.read_value()?;
+                descriptor.header.loss_count = reader.read_value()?;
+                Ok(descriptor)
+            }
             version @ UNMETERED_VERSION..DESCRIPTOR_VERSION => {
                 let mut completed = reader.0.to_vec();
                 if version == UNMETERED_VERSION {
@@ -214,7 +227,7 @@ impl Descriptor {
                 Ok(descriptor)
             }
             version => Err(StorageError::UnsupportedFormat(format!(
-                "descriptor format version is {version}, expected {UNMETERED_VERSION}..={DESCRIPTOR_VERSION}"
+                "descriptor format version is {version}, expected {UNMETERED_VERSION}..={LOSS_COUNT_VERSION}"
             ))),
         }
     }

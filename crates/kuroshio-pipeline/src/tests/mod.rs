@@ -1,5 +1,6 @@
 //! Tests of the whole pipeline, driven by a host whose every step the test controls.
 
+mod accepted_losses;
 mod backlog;
 mod bounded_memory;
 mod bounded_work;

@@ -45,7 +45,7 @@ fn build_commit(id: RequestId, mutations: Vec<Mutation>) -> Operation {
     Operation::new_commit(id, Bundle { checks: Vec::new(), mutations })
 }
 
-fn build_changes(after: u64) -> Operation {
+pub fn build_changes(after: u64) -> Operation {
     Operation::Changes(ChangesRequest {
         after: Some(after),
         limit: 10_000,

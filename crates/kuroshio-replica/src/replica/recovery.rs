@@ -322,10 +322,11 @@ impl Replica {
     }
 
     fn complete_round(&mut self) {
+        let is_loss_accepted = self.recovery.round.as_ref().is_some_and(|round| self.is_loss_accepted(round));
         let Some(round) = self.recovery.round.take() else { return };
         let minimum_position = self.find_newest_position(&round);
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
-        self.skip_lost_terms(&round);
+        self.skip_lost_terms(is_loss_accepted);
         if self.context.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
             self.context.raft.vote = self.context.raft.id;

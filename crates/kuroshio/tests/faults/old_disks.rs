@@ -61,6 +61,8 @@ async fn override_resumes_from_an_old_disk_only_if_the_operator_accepts_the_loss
 
     let output = run_override("--accept-data-loss");
     assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.contains(&format!("The catalog may lose moves that {absent} still follow")), "{text}");
     wait_until("the removed node is a voter again", async || cluster.is_node_ready(&removed).await).await;
     let client = cluster.connect_gateway(&old, WAIT_TIMEOUT).await;
     assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));

@@ -281,6 +281,39 @@ async fn backup_refuses_another_history_whose_differing_event_is_trimmed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn feed_refuses_a_position_of_the_history_whose_loss_is_accepted() {
+    let mut scenario = Scenario::start(1, 0).await;
+    let [earlier_backup, later_backup] = ["earlier", "later"]
+        .map(|name| format!("backup game --to {}", scenario.cluster.directory.path().join(name).display()));
+    scenario.create_database("game", 0);
+    scenario.save_images().await;
+    scenario.write_value("game", "lost").await;
+    scenario.expect_success(&earlier_backup);
+    scenario
+        .restart_old_nodes(|scenario, node| {
+            copy_directory(&scenario.get_image_directory(node), scenario.cluster.get_data_directory(node))
+                .unwrap()
+        })
+        .await;
+    wait_until("the nodes are ready", async || {
+        scenario.run_command("force-recovery --accept-data-loss");
+        let nodes = scenario.old_nodes.iter();
+        !join_all(nodes.map(|node| scenario.cluster.is_node_ready(node))).await.contains(&false)
+    })
+    .await;
+
+    for value in ["second", "third"] {
+        scenario.write_value("game", value).await;
+    }
+    let (status, reply) = scenario.call_api("GET", "databases/game/changes?after=1", None).await;
+    assert_eq!((status, &reply["reason"]), (410, &json!("feed_trimmed")), "{reply}");
+    let path = format!("databases/game/changes?after={}", reply["oldest_sequence"].as_u64().unwrap() - 1);
+    assert_eq!(scenario.call_api("GET", &path, None).await.1["events"].as_array().unwrap().len(), 2);
+    assert_failure(&scenario.run_command(&earlier_backup), "new location");
+    scenario.expect_success(&later_backup);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn id_of_a_node_that_the_catalog_has_lost_is_not_issued_again() {
     let mut scenario = Scenario::start(1, 0).await;
     let (base_port, _reservation) = reserve_base_port();

@@ -164,6 +164,7 @@ async fn override_fails_for_one_voter_of_three_until_the_operator_accepts_data_l
     let run_override = |flag| run_program(&["force-recovery", &cluster_flag, &absent_flag, flag]);
     assert_failure(&run_override("--confirm-current-disks"), "still have no leader");
 
+    ledger.database.lock_history().record_accepted_loss();
     let output = run_override("--accept-data-loss");
     assert!(output.status.success(), "{output:?}");
     reset_directory(cluster.get_data_directory(&replaced)).unwrap();

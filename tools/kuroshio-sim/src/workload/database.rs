@@ -26,6 +26,7 @@ struct Recorder {
     gateways: Vec<NodeId>,
     random: RefCell<Random>,
     is_created: Cell<bool>,
+    has_accepted_loss: Cell<bool>,
     calls: RefCell<Vec<Call>>,
 }
 
@@ -52,6 +53,7 @@ impl DatabaseClient {
             handle,
             gateways: simulation.list_nodes(),
             is_created: Cell::new(false),
+            has_accepted_loss: Cell::new(false),
             calls: RefCell::default(),
         }))
     }
@@ -59,6 +61,11 @@ impl DatabaseClient {
     /// Returns the location of the database.
     pub fn get_route(&self) -> Route {
         *self.0.routes.borrow().last().expect("there is a first route")
+    }
+
+    /// See [`History::record_accepted_loss`].
+    pub fn record_accepted_loss(&self) {
+        self.0.has_accepted_loss.set(true);
     }
 
     pub(super) fn record_move(&self, shard: ShardId) {
@@ -165,6 +172,9 @@ impl DatabaseClient {
             clock: None,
             max_move_count: 0,
         });
+        if self.0.has_accepted_loss.get() {
+            history.record_accepted_loss();
+        }
         let client = self.clone();
         let mut history = simulation.block_on(async move {
             loop {

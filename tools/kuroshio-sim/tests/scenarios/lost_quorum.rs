@@ -1,6 +1,6 @@
 //! Shards without a quorum: when they resume unaided, when they need the operator, and why some must wait.
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{NodeId, UnknownReason};
 use kuroshio_sim::{LinkFault, RollbackScope};
 
 use crate::restarts::{assert_unavailable, start_with_two_voters};
@@ -12,6 +12,15 @@ fn assert_resumed(mut scenario: Scenario, lost_nodes: &[NodeId]) {
     assert_eq!(scenario.read_gold(), 6);
     lost_nodes.iter().for_each(|&node| scenario.simulation.erase_disk(node));
     scenario.finish();
+}
+
+/// Like [`assert_resumed`], for survivors that cannot know that they have every commit. They refuse later feed positions.
+fn assert_resumed_after_gap(mut scenario: Scenario, lost_nodes: &[NodeId]) {
+    scenario.client.record_accepted_loss();
+    assert_eq!(scenario.read_gold(), 5);
+    let result = scenario.call_operation(SPARE, &build_changes(6, 1, 1000));
+    assert_eq!(expect_unknown(result), UnknownReason::FeedTrimmed);
+    assert_resumed(scenario, lost_nodes);
 }
 
 /// Returns a shard with 5 commits, the leader A, the follower B, and the learner C, which is down.
@@ -52,7 +61,7 @@ fn follower_of_two_voters_continues_without_a_learner_only_if_the_operator_accep
         scenario.simulation.force_recovery(scenario.shard, B, absent.clone());
         assert_unavailable(&mut scenario);
         scenario.simulation.accept_data_loss(scenario.shard, B, absent);
-        assert_resumed(scenario, &[C]);
+        assert_resumed_after_gap(scenario, &[C]);
     }
 }
 
@@ -77,7 +86,7 @@ fn minority_continues_from_its_newest_log_only_if_the_operator_accepts_data_loss
         survivors.iter().for_each(|&node| simulation.accept_data_loss(shard, node, absent.clone()));
         survivors.iter().for_each(|&node| scenario.wait_for_status(node, |status| status.is_ready));
         scenario.simulation.start_node(SPARE);
-        assert_resumed(scenario, &[]);
+        assert_resumed_after_gap(scenario, &[]);
     }
 }
 
@@ -95,6 +104,18 @@ fn acceptance_of_data_loss_expires_unless_it_takes_effect() {
         scenario.simulation.run_for(8 * SECOND);
         scenario.simulation.start_node(node);
     }
+    assert_resumed(scenario, &[]);
+}
+
+/// The survivor cannot tell its disk from an image of its machine, after which the voters used further terms.
+#[test]
+fn waiver_skips_terms_but_no_sequence_numbers() {
+    let mut scenario = start_with_two_voters();
+    let term = scenario.get_status(B).term;
+    scenario.simulation.erase_disk(A);
+    assert_unavailable(&mut scenario);
+    scenario.simulation.force_recovery(scenario.shard, B, vec![A]);
+    scenario.wait_for_leader_after(term + 1024);
     assert_resumed(scenario, &[]);
 }
 
@@ -146,7 +167,7 @@ fn half_of_four_voters_resumes_with_every_commit_after_the_override() {
     for node in [GATEWAY, SPARE] {
         scenario.simulation.accept_data_loss(scenario.shard, node, Vec::new());
     }
-    assert_resumed(scenario, &[]);
+    assert_resumed_after_gap(scenario, &[]);
 }
 
 #[test]
@@ -178,11 +199,13 @@ fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_waterm
             false => scenario.simulation.erase_disk(A),
         }
         scenario.simulation.end_faults();
-        if !has_watermark {
+        if has_watermark {
+            assert_resumed(scenario, &[]);
+        } else {
             assert_unavailable(&mut scenario);
             scenario.simulation.accept_data_loss(scenario.shard, B, Vec::new());
+            assert_resumed_after_gap(scenario, &[]);
         }
-        assert_resumed(scenario, &[]);
     }
 }
 
@@ -207,7 +230,7 @@ fn resuming_after_a_crash_without_the_third_voter_would_lose_commits() {
 
 /// A and B have the disks that the graceful stop left, whatever it stored on them.
 #[test]
-#[should_panic(expected = "unique stamps:")]
+#[should_panic(expected = "committed prefix:")]
 fn resuming_after_a_graceful_stop_with_any_two_voters_would_fork_the_log() {
     let mut scenario = Scenario::start(|_| {});
     [A, B, C].into_iter().for_each(|node| scenario.simulation.begin_handover(node));

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
 use rand::Rng;
 
 use super::Round;
@@ -70,11 +70,23 @@ impl Replica {
         self.adopt_term(position.term);
     }
 
-    /// Skips the terms that a lost history may have used. The shard issues the lost sequence numbers again, and a check of
-    /// a lost versionstamp must not pass for another write.
-    pub(super) fn skip_lost_terms(&mut self, round: &Round) {
-        if std::mem::take(&mut self.rollback_guard.lacks_watermark) || round.accepts_data_loss {
-            let term = self.context.raft.term + self.random.random_range(SKIPPED_TERM_COUNTS);
+    /// Returns whether the operator lets the shard continue from the complete `round`, although no voter in it has an entry
+    /// that is known to be committed, or although those voters are no quorum.
+    pub(super) fn is_loss_accepted(&self, round: &Round) -> bool {
+        let newest_position = self.find_newest_position(round).max(self.context.get_last_position());
+        (round.accepts_data_loss && newest_position < self.get_committed_position())
+            || self.plan_minority_membership().is_some()
+    }
+
+    /// Skips the terms that a lost history may have used, so that a check of a lost versionstamp does not pass for another
+    /// write. Any override may lose commits, because no node can recognize an image of a whole machine.
+    /// With `is_loss_accepted`, the term also makes the pipeline skip the lost sequence numbers.
+    pub(super) fn skip_lost_terms(&mut self, is_loss_accepted: bool) {
+        if std::mem::take(&mut self.rollback_guard.lacks_watermark) || self.recovery.override_end_us.is_some()
+        {
+            let term = self.context.raft.term
+                + self.random.random_range(SKIPPED_TERM_COUNTS)
+                + u64::from(is_loss_accepted) * TERMS_PER_ACCEPTED_LOSS;
             self.adopt_term(term);
         }
     }

@@ -1,0 +1,127 @@
+//! The sequence numbers that a database skips in a term that follows an accepted loss of commits.
+
+use bytes::Bytes;
+use kuroshio_proto::*;
+
+use super::host::Host;
+use super::scenarios::{DATABASE, build_add, build_changes, get_unknown_reason, start_host};
+use crate::PipelineConfig;
+
+const GAP: u64 = 1 << 32;
+const NEW_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 100);
+
+fn accept_loss(host: &mut Host) {
+    host.term += TERMS_PER_ACCEPTED_LOSS;
+    host.change_epoch(0);
+}
+
+fn call_database(host: &mut Host, database: DatabaseId, operation: Operation) -> Response {
+    let token = host.send_request(database, operation);
+    host.run_until_idle();
+    host.replies.remove(&token).unwrap().unwrap()
+}
+
+/// Returns the sequence number of the commit.
+fn commit_addition(host: &mut Host, database: DatabaseId) -> u64 {
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add()] };
+    let operation = Operation::new_commit(host.generate_id(), bundle);
+    match call_database(host, database, operation) {
+        Response::Outcome(outcome @ Outcome::Committed(_)) => outcome.get_sequence(),
+        response => panic!("the response is {response:?}, expected a commit"),
+    }
+}
+
+/// Returns a host whose `DATABASE` had one commit before the loss.
+fn start_resumed_host(settings: DatabaseSettings) -> Host {
+    let mut host = start_host(PipelineConfig::default(), settings);
+    assert_eq!(commit_addition(&mut host, DATABASE), 1);
+    accept_loss(&mut host);
+    host
+}
+
+#[test]
+fn position_of_the_lost_history_is_trimmed_without_a_commit() {
+    let mut host = start_resumed_host(DatabaseSettings::default());
+    let request = ChangesRequest { after: Some(5), limit: 1, wait_ms: 1000, prefix: None, min_revision: 0 };
+    let result = host.execute_operation(Operation::Changes(request));
+    assert_eq!(get_unknown_reason(&result), Some(UnknownReason::FeedTrimmed));
+}
+
+#[test]
+fn database_skips_once_per_loss() {
+    let mut host = start_resumed_host(DatabaseSettings::default());
+    assert_eq!(commit_addition(&mut host, DATABASE), GAP + 2);
+    host.change_epoch(0);
+    assert_eq!(commit_addition(&mut host, DATABASE), GAP + 3);
+    let Response::Changes(page) = call_database(&mut host, DATABASE, build_changes(GAP + 1)) else {
+        panic!("expected a page")
+    };
+    assert_eq!(page.events.len(), 2);
+    accept_loss(&mut host);
+    assert_eq!(commit_addition(&mut host, DATABASE), 2 * GAP + 4);
+}
+
+#[test]
+fn trim_that_was_planned_before_the_skip_has_no_effect() {
+    let mut host = start_resumed_host(DatabaseSettings { feed_retention_ms: 1000, ..Default::default() });
+    host.advance_time(5000);
+    host.run_until_idle();
+    let result = host.execute_operation(build_changes(5));
+    assert_eq!(get_unknown_reason(&result), Some(UnknownReason::FeedTrimmed));
+}
+
+#[test]
+fn creation_skips_only_if_it_replaces_a_lost_one() {
+    for (revision, expected_sequence) in [(1, 1), (2, GAP + 1)] {
+        let mut host = start_resumed_host(DatabaseSettings::default());
+        let settings = DatabaseSettings::default();
+        call_database(&mut host, NEW_DATABASE, Operation::Configure { revision, settings });
+        assert_eq!(commit_addition(&mut host, NEW_DATABASE), expected_sequence);
+    }
+}
+
+#[test]
+fn move_skips_only_for_the_losses_of_its_source_and_for_later_ones() {
+    for (is_source_resumed, expected_sequence) in [(false, 3), (true, GAP + 3)] {
+        let [mut source, mut target] =
+            [(); 2].map(|()| start_host(PipelineConfig::default(), Default::default()));
+        let perform_step = |host: &mut Host, database, step| match call_database(
+            host,
+            database,
+            Operation::Move { generation: 1, step },
+        ) {
+            Response::Move(status) => status.chunk,
+            response => panic!("the response is {response:?}, expected a status"),
+        };
+        (0..2).for_each(|_| accept_loss(&mut target));
+        // The two hosts would otherwise generate the same request ids.
+        target.advance_time(1);
+        commit_addition(&mut source, DATABASE);
+        perform_step(&mut source, DATABASE, MoveStep::BeginExport { target: ShardId(99) });
+        perform_step(
+            &mut target,
+            NEW_DATABASE,
+            MoveStep::BeginImport { source: ShardId(99), source_generation: 0 },
+        );
+        let mut start = MoveCursor::Snapshot(Bytes::new());
+        for index in 0.. {
+            if index == 1 {
+                if is_source_resumed {
+                    accept_loss(&mut source);
+                }
+                perform_step(&mut source, DATABASE, MoveStep::Seal);
+            }
+            let chunk =
+                perform_step(&mut source, DATABASE, MoveStep::ReadChunk { start, max_bytes: 1 << 20 })
+                    .unwrap();
+            start = chunk.end.clone();
+            perform_step(&mut target, NEW_DATABASE, MoveStep::WriteChunk(chunk.into()));
+            if start == MoveCursor::End {
+                break;
+            }
+        }
+        assert_eq!(commit_addition(&mut target, NEW_DATABASE), expected_sequence);
+        accept_loss(&mut target);
+        assert_eq!(commit_addition(&mut target, NEW_DATABASE), expected_sequence + GAP + 1);
+    }
+}
