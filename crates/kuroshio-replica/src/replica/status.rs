@@ -189,7 +189,7 @@ impl Replica {
             is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader && !is_removal_imminent,
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
-            lacks_commits: self.lacks_commits(),
+            lacks_commits: self.is_log_outdated(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),
             can_stop: self.can_stop(),
             has_successor: leader.and_then(|leader| leader.find_successor(&self.context, u64::MAX)).is_some(),

@@ -178,6 +178,24 @@ fn two_voters_with_an_empty_and_an_old_disk_wait_if_either_has_its_watermarks() 
     }
 }
 
+/// `force-recovery` sends the override to the other voters only while all report the missing commits.
+#[test]
+fn voter_reports_missing_commits_while_only_it_has_accepted_their_loss() {
+    let mut scenario = Scenario::start(|_| {});
+    let images = [A, B, C].map(|node| (node, scenario.simulation.take_disk_image(node)));
+    scenario.commit_increments(5);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    simulation.run_for(2 * SECOND);
+    images
+        .into_iter()
+        .for_each(|(node, image)| simulation.roll_back_disk(node, image, RollbackScope::DataDisk));
+    start_nodes(simulation, &[A, B, C]);
+    simulation.run_for(SECOND);
+    simulation.accept_data_loss(shard, A, Vec::new());
+    assert_no_leader(simulation, shard);
+    assert_eq!([A, B, C].map(|node| scenario.get_status(node).lacks_commits), [true; 3]);
+}
+
 /// A known issue: no running node has any evidence of the last 5 commits.
 #[test]
 #[should_panic(expected = "committed prefix:")]

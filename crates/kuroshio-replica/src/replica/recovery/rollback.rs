@@ -117,7 +117,12 @@ impl Replica {
         if committed_position > waived_position { committed_position } else { EntryPosition::default() }
     }
 
-    pub(in crate::replica) fn lacks_commits(&self) -> bool {
+    /// Unlike [`Self::lacks_commits`], it ignores a waiver. The other voters may still need theirs.
+    pub(in crate::replica) fn is_log_outdated(&self) -> bool {
+        self.context.get_last_position() < self.rollback_guard.committed_position
+    }
+
+    pub(super) fn lacks_commits(&self) -> bool {
         self.context.get_last_position() < self.get_required_position()
     }
 
