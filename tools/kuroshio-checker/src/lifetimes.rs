@@ -63,7 +63,7 @@ impl Lifetimes {
     }
 
     /// Returns the permitted results of `bundle`, which was first sent at `start_us`. Those that explain the most known
-    /// deadlines come first.
+    /// deadlines come first, and among them those that write the fewest others.
     pub fn list_evaluations(
         &self,
         model: &Model,
@@ -110,7 +110,12 @@ impl Lifetimes {
         evaluations.sort_by_cached_key(|Evaluation { writes, .. }| {
             let is_written =
                 |deadline_ms| writes.values().flatten().any(|entry| entry.expires_at_ms == Some(deadline_ms));
-            known_deadlines_ms.clone().filter(|&&deadline_ms| !is_written(deadline_ms)).count()
+            let unknown_deadlines_ms = (writes.values().flatten().filter_map(|entry| entry.expires_at_ms))
+                .filter(|deadline_ms| !known_deadlines_ms.clone().any(|known_ms| known_ms == deadline_ms));
+            (
+                known_deadlines_ms.clone().filter(|&&deadline_ms| !is_written(deadline_ms)).count(),
+                unknown_deadlines_ms.count(),
+            )
         });
         evaluations
     }

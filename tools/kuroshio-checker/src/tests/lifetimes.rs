@@ -4,6 +4,8 @@ use kuroshio_proto::*;
 
 use super::server::{ORIGIN_UNIX_MS, SerialServer, build_set};
 use crate::ViolationKind::{self, EarlyExpiry, WrongFeed};
+use crate::lifetimes::Lifetimes;
+use crate::model::Model;
 use crate::{ClockBounds, History, check_history};
 
 const TTL_MS: u64 = 500;
@@ -64,5 +66,31 @@ fn ttl_may_start_after_the_commit_time_by_the_skew() {
         shift_calls(&mut history, 0, 100);
         history.add_clock_skew(added_skew_ms);
         assert_eq!(find_violation(&history), expected, "added_skew_ms is {added_skew_ms}");
+    }
+}
+
+/// A range deletion removes the key only if its deadline was deferred, and no outcome shows the difference.
+#[test]
+fn deadline_that_nothing_shows_is_not_assumed_to_be_written() {
+    let deadline_ms = ORIGIN_UNIX_MS + 100;
+    let set =
+        Mutation::Set { key: key!["lock", 1], value: 1.into(), expiry: Some(Expiry::AtMs(deadline_ms)) };
+    let deletion = Mutation::DeleteRange { range: KeyRange::from_prefix(&key!["lock"]) };
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![set, deletion] };
+    let mut model = Model::default();
+    model.time_ms = deadline_ms + 20;
+    for expected_deadline_ms in [None, Some(deadline_ms)] {
+        let mut history = SerialServer::new().history;
+        expected_deadline_ms.inspect(|&deadline_ms| history.record_written_deadline(1, deadline_ms));
+        let lifetimes = Lifetimes::new(&history, &Default::default());
+        let evaluations =
+            lifetimes.list_evaluations(&model, &bundle, Versionstamp { sequence: 1, term: 1 }, 0);
+        let written_deadline_ms =
+            evaluations[0].writes.values().flatten().find_map(|entry| entry.expires_at_ms);
+        assert_eq!(written_deadline_ms, expected_deadline_ms);
+        assert_eq!(
+            lifetimes.check_evaluation(&evaluations[0], 0, 0).is_err(),
+            expected_deadline_ms.is_some()
+        );
     }
 }
