@@ -14,8 +14,8 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | A paused snapshot keeps its views | Fixed: `paused-snapshot-pins-deleted-data`. A running one: `snapshot-retains-deleted-database` |
 | A voter's disk under another node | Fixed: `cloned-node-loses-commits`, `installation-adopts-foreign-data` |
 | A cloned voter that runs beside its original, under load | Not reproduced: 6 rounds of a full restart, a partition and a pause; 37,348 acknowledged commits had distinct numbers, and the counter equaled the last |
-| `force-recovery` omits shards, or ignores a learner or an unreachable node | Fixed: `override-omits-later-shards`, `force-recovery-ignores-absent-learner`. Not run with a node that only the workstation cannot reach |
-| An outdated membership of two voters; equal terms after a former sole voter's rollback | The base cases are fixed: `kb4-outdated-membership`, `kb2-former-sole-voter`. These variants were not run |
+| `force-recovery` omits shards, or ignores a learner or an unreachable node | Fixed: `override-omits-later-shards`, `force-recovery-ignores-absent-learner`. With a node that only the workstation cannot reach: `override-ignores-connected-node` |
+| An outdated membership of two voters; equal terms after a former sole voter's rollback | The base cases are fixed: `kb4-outdated-membership`, `kb2-former-sole-voter`. These were not reproduced, in two variants each |
 | CPU starvation (KB-32) | Not reproduced under a light load: with 3 nodes and 8 busy loops on one core, 6 failovers took at most 40 ms |
 | **Moves and routing** | |
 | Moves to a dead region hold the slots | Fixed: `dead-target-holds-move-slots` |
@@ -26,7 +26,7 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | A failure after the seal; a writer faster than its move (KB-28) | Limits in `docs/moves.md`. Undoing a seal could lose the target's commits, and the fast writer's move is aborted without a loss |
 | A large batch just before the seal | 20 MB at 10 Mbit/s moved in 56 s. The run did not hit the seal itself |
 | `Describe` without a barrier; an import from a lost source | Fixed, by reading: the target commits a `Discard` first |
-| `retire-region` beside four voters, or a tombstone that is sealed toward it | See `domain-loss-with-four-voters` and `retire-region-omits-sealed-database`. The tombstone was not run |
+| `retire-region` beside four voters, or a tombstone that is sealed toward it | See `domain-loss-with-four-voters` and `retire-region-omits-sealed-database`. The tombstone gave no hang and no wrong data: a sealed name gets a final 409, but the command does not list it |
 | Delayed copies of shard operations | Not reproduced in 4,369 moves with 29 pauses and 13 drains. Revisions fence them |
 | A remote outage fills a router | Fixed: `region-outage-refuses-local`, `stalled-region-fills-router` |
 | A long poll is sent again with its whole wait | Fixed: `long-poll-times-out-after-failovers` |
@@ -55,12 +55,12 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | A watch on a cut-off node; over 16,384 watches | Fixed: `kv-watch-stays-on-failed-connection` |
 | A failed watch ends a Node.js process (KB-33) | Open, in the client: `kv-watch-ends-client-process` |
 | A distant subscriber (KB-42) | Open: `distant-subscriber-falls-behind` |
-| Copies of large commits on a limited uplink | Not run |
+| Copies of large commits on a limited uplink | About 1.1 copies from the TypeScript SDK and `restore`. The Rust SDK: `rust-sdk-copies-slow-upload` |
 | **Operator's tools** | |
 | A restore that is superseded or moved, or starts lower | Fixed: `superseded-restore-hangs`, `move-fails-restore-and-import`, `later-restore-has-lower-sequence` |
 | The rerun of a killed restore fails | Not reproduced in 14 runs |
 | A fast clock on the machine of `backup` or `restore` (KB-12) | Fixed: `fast-backup-clock-omits-commits`, `restore-uses-local-clock` |
-| A Deno KV retry across the upgrade | It can conflict, and none applied twice. The changed id of `examples/purchase.ts` was not run |
+| A Deno KV retry across the upgrade | It can conflict, and none applied twice. An order of `26ebd78`'s `examples/purchase.ts` executes again under the later recipe's id; the changelog has the step |
 | A short outage of an import's source; a silent first node | Fixed: `import-gives-up-on-short-outage`, `silent-first-node-delays-commands` |
 | `dev` on a directory of `init` | Fixed: `dev-deletes-cluster-file` |
 | A healthy `status` for a shard without a replica | Not reproduced with empty disks |
