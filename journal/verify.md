@@ -159,6 +159,30 @@ safety, and every changed test for strictness. That found no wrong answer, and o
 Shorter runs between those commits covered 12 nodes per region, repairs after 1 s, snapshots of 180 MB, `memory_mib = 256` with burst
 loss, and a nearly idle cluster. All passed. KV Connect is still in no recorded run.
 
+## Review of the tests changed from `50089dd6` to `3a31e51f`
+
+The reviewer wrote none of these changes. `78122119` and the adaptation of the simulator's `placement.rs` to it are not covered.
+
+| Changed test | Verdict |
+|---|---|
+| `6cd26531`: `record_accepted_loss` in five fault tests | **Looser than needed, and tightened.** It set the retention to 0, which permitted any trimming. The trimmed range must now end at a number without an outcome, and the scenarios assert exactly one gap. The events before the gap are no longer compared, because the override deletes them |
+| `6cd26531`: the forked log fails `committed prefix` instead of `unique stamps` | As strict. Overrides now skip terms, so the next audit reports the same fork |
+| `6cd26531`: `feed-position-survives-lost-commits.py` | The same assertion, for the case that stays open. The fixed case has a test in `resumption.rs` |
+| `f30eeded`: the order of the checker's evaluations | Accepted. The permitted results are the same, and known deadlines still rank first. An early deadline that neither an answer nor the log shows is no longer assumed |
+| `f79dc0dd`: the simulator kills founders with latent damage | Accepted. No check changed, but a shard no longer runs on a latently damaged majority of its founders, which exceeds the fault model |
+| `1d62e98a`: three scenarios of `retries.rs` | As strict. The assertions are the same, and the fault must cover the new relays to lose or delay the message |
+| `702364af`: `local_cluster.rs`, two audits, `result_meter.rs` | As strict. They handle `DoneInPlace`, which would otherwise escape the visibility audit |
+| `stale_catalog.rs`, `data_directory/tests.rs`, `pending_requests.rs`, `formats.rs`, `power_loss.rs`, the protocol version | As strict. Only signatures, shared functions and a constant changed |
+| `46619161`: `tls.rs`, and two deleted tests of `name_constraints.rs` | Accepted. They tested a certificate that no longer exists. `tls.rs` asserts its deletion |
+| `large_replies.rs`, `faults/old_disks.rs`, the retired region in `placement.rs`, 30 s of a withheld log, `large-range-deletion-causes-election.py` | Stricter |
+| Former expected failures in `foreign_data.rs`, `authentication.rs`, `paused_snapshots.rs` and `revocations.rs` | As strict or stricter. The revocation now waits for the entry, so that test asserts that the confirmation follows the commit |
+| Former expected failure in `manifest.rs` | As strict. The check needs the log, so it moved to `formats.rs`, with the data of both releases |
+| Former expected failure in `creation_limits.rs` | Accepted. It expects a retryable 503 instead of 403, and now also counts the names |
+| Former expected failure in `full_disk.rs` | **Weaker, as the fix is.** It required no write on any exhausted disk, and now only below 12 MiB. Another test bounds the writes above that ([the reason](bug-reads-fill-exhausted-disk.md)) |
+| `dbc868c9`: a late address | As strict. It waits for an error under traffic instead of a disconnection |
+| `broken-link-hides-leader.py` became a test in `failover.rs` | Looser on time only: 100 checked commits within the shared timeout, instead of one within 15 s |
+| `slow-leader-serves-expired-requests.py` became a scenario in `retry_storms.rs` | Accepted. It replayed two seeds, which most changes of the code alter |
+
 ## A deadlock that review missed
 
 In the first run of `ab59a71` on VMs, a node with two worker threads went silent 2 s after the load began, and stayed so until its

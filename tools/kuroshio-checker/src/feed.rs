@@ -67,7 +67,7 @@ pub(crate) fn check_feed_retention(history: &History, requests: &RequestIndex) -
 fn check_trimming(
     call: &Call,
     positions: Option<(u64, u64)>,
-    History { options, .. }: &History,
+    History { options, has_accepted_loss, .. }: &History,
     requests: &RequestIndex,
 ) -> Result<(), Violation> {
     let (after, oldest) = positions.unwrap_or_default();
@@ -77,6 +77,10 @@ fn check_trimming(
         "{} reports trimming, but the next event is retained",
         describe_call(call)
     );
+    // An accepted loss trims up to a skipped number, which has no outcome.
+    if *has_accepted_loss && !requests.resolved.contains_key(&(oldest - 1)) {
+        return Ok(());
+    }
     // Commit times never decrease, so the last trimmed event is no older than the last trimmed outcome.
     let last_outcome = requests.resolved.range(..oldest).rev().find_map(|(_, request)| request.outcome);
     let commit_time_ms = last_outcome.map(Outcome::get_time_ms);

@@ -174,10 +174,10 @@ impl History {
         self.options.max_move_count += 1;
     }
 
-    /// Records `--accept-data-loss` on the database's shard, which may trim the feed and skip sequence numbers. Every commit
-    /// must still have survived.
+    /// Records `--accept-data-loss` on the database's shard, which may skip sequence numbers and trim the feed up to them.
+    /// Every commit must still have survived.
     pub fn record_accepted_loss(&mut self) {
-        (self.has_accepted_loss, self.options.feed_retention_ms) = (true, 0);
+        self.has_accepted_loss = true;
     }
 
     /// Sets [`HistoryOptions::clock`], for a caller that knows the bounds only after the last call.

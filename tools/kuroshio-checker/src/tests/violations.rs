@@ -260,6 +260,13 @@ fn trimming_is_reported_unless_the_clocks_of_a_quorum_can_have_passed_the_retent
 }
 
 #[test]
+fn accepted_loss_permits_no_trimming_that_ends_at_a_commit() {
+    let mut history = build_corrupt_history(trim_all_events);
+    history.record_accepted_loss();
+    assert_violation(&history, WrongFeed);
+}
+
+#[test]
 fn trimmed_events_are_replayed_from_their_outcomes() {
     let mut history = build_corrupt_history(trim_all_events);
     history.options.feed_retention_ms = 0;

@@ -1,6 +1,6 @@
 //! Shards without a quorum: when they resume unaided, when they need the operator, and why some must wait.
 
-use kuroshio_proto::{NodeId, UnknownReason};
+use kuroshio_proto::{Consistency, NodeId, UnknownReason};
 use kuroshio_sim::{LinkFault, RollbackScope};
 
 use crate::restarts::{assert_unavailable, start_with_two_voters};
@@ -20,6 +20,8 @@ fn assert_resumed_after_gap(mut scenario: Scenario, lost_nodes: &[NodeId]) {
     assert_eq!(scenario.read_gold(), 5);
     let result = scenario.call_operation(SPARE, &build_changes(6, 1, 1000));
     assert_eq!(expect_unknown(result), UnknownReason::FeedTrimmed);
+    let read = expect_read(scenario.call_operation(SPARE, &build_gold_read(Consistency::Strong)));
+    assert_eq!(read.sequence, 5 + (1 << 32), "expected exactly one gap");
     assert_resumed(scenario, lost_nodes);
 }
 
