@@ -15,8 +15,8 @@ use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 use tower::util::MapRequest;
 
-/// A gateway notices only complete frames. At 1 Mbit/s, one of this size arrives well within the silence timeout.
-const MAX_REQUEST_FRAME_BYTES: usize = 16 << 10;
+/// A gateway notices only complete frames. At 400 kbit/s, one of this size arrives within its heartbeat interval.
+const MAX_REQUEST_FRAME_BYTES: usize = 4 << 10;
 
 pub(crate) type GatewayChannel = MapRequest<Channel, fn(Request<Body>) -> Request<Body>>;
 
@@ -44,4 +44,27 @@ fn split_frames(body: Body) -> Body {
         stream::iter(parts).map(|part| Ok::<_, tonic::Status>(Frame::data(part)))
     });
     Body::new(StreamBody::new(frames.try_flatten()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use http_body_util::Full;
+    use kuroshio_grpc::HEARTBEAT_INTERVAL;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn request_frame_arrives_within_the_heartbeat_interval_at_400_kbit_per_s() {
+        const BYTES_PER_S: u32 = 50_000;
+        let request: Bytes = (0..=250).cycle().take(900_000).collect();
+        let body = split_frames(Body::new(Full::new(request.clone())));
+        let frames: Vec<_> = body.into_data_stream().try_collect().await.unwrap();
+        assert!(frames.concat() == request, "the frames differ from the request");
+        let max_frame_bytes = frames.iter().map(Bytes::len).max().unwrap();
+        let frame_duration = Duration::from_secs(max_frame_bytes as u64) / BYTES_PER_S;
+        assert!(frame_duration < HEARTBEAT_INTERVAL, "frame_duration is {frame_duration:?}");
+    }
 }

@@ -132,6 +132,18 @@ fn first_transfer_leaves_a_slow_gateway_after_the_attempt_timeout() {
     assert!(list_attempts_after_answer(100, 1).len() > 3, "no call left the slow gateway");
 }
 
+/// An open bug: see `journal/bug-rust-sdk-copies-slow-upload.md`.
+#[test]
+#[should_panic(expected = "the upload was copied")]
+fn upload_is_not_copied_while_its_reports_are_delayed_by_a_second() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(0, RequestClass::Commit, BULK_OPTIONS);
+    fixture.advance_time(0..1500, receive_upload_report);
+    assert_eq!(fixture.attempt_indexes.len(), 1);
+    fixture.advance_time(1500..2500, |_, _, _| {});
+    assert_eq!(fixture.attempt_indexes.len(), 1, "the upload was copied");
+}
+
 /// Returns whether a stream fails its check after 6 s of `receive_input`.
 fn is_unhealthy_after_input(receive_input: fn(&mut Dispatcher, u64, usize)) -> bool {
     let mut fixture = Fixture::new();
