@@ -128,3 +128,9 @@ An earlier pairing of `40d4ca5` with `4895910`, with runs of 5 or 6 s and up to 
 | Their CPU, µs | 36.2, 33.1, 42.3 | 32.0, 31.0, 32.9 |
 | Hot counter at 500,000/s: p99, ms | 28.7, 30.0, 970 | 29.2, 23.8, 26.1 |
 | Gap with a paused leader, ms | 386, 359, 376 | 354, 353, 364 |
+
+## The cost of the fixes since `46e4bfa`
+
+[The manual](../docs/performance.md#cost-of-the-fixes) has the three alternating runs. Without steal time, the p50 rose by 0.5 ms and the p99 by 2 ms.
+The p50 of `rate_limiter` rose by about 3 ms, which fits the further round trip of a bundle with `ttl_ms`. With steal time the p99 was 85 and 157 ms,
+against 41 and 49 ms. No run had an election. We did not separate the fixes or look for that cause.
