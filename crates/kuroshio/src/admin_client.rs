@@ -1,5 +1,6 @@
 //! Calls the administrative HTTP routes of the nodes in a cluster file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -90,6 +91,21 @@ impl<'a> AdminClient<'a> {
             regions.map(|(name, rtt_ms)| RegionSpec { name, rtt_ms }).collect(),
             answers.collect().await,
         )
+    }
+
+    /// Makes each of `nodes` query all nodes over its links. Returns the name of each node that answered, with the name of a
+    /// node that received the answer. A failed request contributes no names.
+    pub async fn survey_peers(&self, nodes: &[&ClusterNode]) -> BTreeMap<String, String> {
+        let ask_node = async |node: &&ClusterNode| {
+            let request = self.http.get(format!("{}/v1/cluster/status", node.url));
+            let survey: Json =
+                request.bearer_auth(&self.cluster.admin_token).send().await.ok()?.json().await.ok()?;
+            let names =
+                survey["nodes"].as_array()?.iter().filter_map(|answer| answer["status"]["name"].as_str());
+            Some(Vec::from_iter(names.map(|name| (name.to_owned(), node.name.clone()))))
+        };
+        let surveys = stream::iter(nodes).map(ask_node).buffered(MAX_CONCURRENT_REQUEST_COUNT);
+        surveys.flat_map(|names| stream::iter(names.unwrap_or_default())).collect().await
     }
 
     pub async fn force_recovery(

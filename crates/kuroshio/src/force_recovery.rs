@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::{NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
@@ -17,6 +17,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// The interval at which a node that still waits gets the override again. Each one restarts its recovery rounds.
 const RESEND_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Longer than the second for which a node reuses the result of a survey.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct ForceRecoveryArguments {
@@ -56,6 +58,19 @@ fn depends_on_node(answer: &NodeAnswer, name: &String) -> bool {
     iter_replicas(answer).any(|replica| replica.waiting_for.contains(name) || replica.voters.contains(name))
 }
 
+/// Returns whether the node `name` has given its status. A replica lists a node that it does not know by its id.
+fn has_answered(answers: &[NodeAnswer], name: &String) -> bool {
+    answers
+        .iter()
+        .any(|answer| answer.status.as_ref().is_some_and(|status| answer.name == *name || status.id == *name))
+}
+
+/// Returns whether the node may have a connection to the node `name`. Its status omits most links to other regions.
+fn may_reach_node(answer: &NodeAnswer, name: &String) -> bool {
+    let link = answer.status.iter().flat_map(|status| &status.links).find(|link| link.peer == *name);
+    link.map_or_else(|| depends_on_node(answer, name), |link| link.is_connected)
+}
+
 fn find_replica<'a>(answers: &'a [NodeAnswer], name: &str, shard: &str) -> Option<&'a ReplicaReport> {
     iter_replicas(answers.iter().find(|answer| answer.name == name)?).find(|replica| replica.shard == shard)
 }
@@ -85,8 +100,10 @@ fn may_accept_loss(answers: &[NodeAnswer], shard: &str, name: &String, survivor:
 struct Diagnosis {
     /// The shards with a leader that needs no absent node.
     led_shards: BTreeSet<String>,
-    /// The shards of which every running voter is known to lack commits.
+    /// The shards of which every voter that is not absent is known to lack commits.
     outdated_shards: BTreeSet<String>,
+    /// The voters that are not absent, gave no status, and may have commits that all other voters of a shard lack.
+    unanswered_voters: BTreeSet<String>,
     /// By shard, the name of its leader, or else of the running voter with the newest log.
     survivors: BTreeMap<String, String>,
     /// By the name of a node, the shards in which it waits.
@@ -103,13 +120,20 @@ impl Diagnosis {
                 shards.entry(&replica.shard).or_default().insert(&answer.name, replica);
             }
         }
+        // Such a node may run and have every commit, although this command cannot reach it.
+        let is_unanswered = |name: &String| !absent.contains(name) && !has_answered(answers, name);
         let mut diagnosis = Self::default();
         for (shard, replicas) in shards {
             let voters: Vec<_> = replicas.values().filter(|replica| is_voter(replica)).collect();
             let is_leader = |voter: &ReplicaReport| {
                 voter.role == "leader" && has_majority(voter, |name| !absent.contains(name))
             };
-            let is_led = voters.iter().any(|voter| is_leader(voter));
+            let follows_unanswered_leader = |voter: &ReplicaReport| {
+                voter.is_ready
+                    && voter.leader.as_ref().is_some_and(is_unanswered)
+                    && has_majority(voter, |name| !absent.contains(name))
+            };
+            let is_led = voters.iter().any(|voter| is_leader(voter) || follows_unanswered_leader(voter));
             // A restarted learner has the same role as a restarted voter.
             let survivor = replicas.iter().max_by_key(|(name, replica)| {
                 (
@@ -119,8 +143,14 @@ impl Diagnosis {
                 )
             });
             diagnosis.survivors.extend(survivor.map(|(&name, _)| (shard.clone(), name.clone())));
-            let is_outdated = !voters.is_empty()
+            let lacks_commits = !voters.is_empty()
                 && voters.iter().all(|voter| voter.lacks_commits && voter.leader.is_none());
+            let unanswered_voters: Vec<_> =
+                voters.iter().flat_map(|voter| &voter.voters).filter(|name| is_unanswered(name)).collect();
+            let is_outdated = lacks_commits && unanswered_voters.is_empty();
+            if lacks_commits {
+                diagnosis.unanswered_voters.extend(unanswered_voters.into_iter().cloned());
+            }
             let may_vote = |name: &String| match replicas.get(name) {
                 Some(replica) => is_voter(replica),
                 None => !running_names.contains(name) && !absent.contains(name),
@@ -245,6 +275,32 @@ async fn resume_shards(
     }
 }
 
+/// Fails if one of the `absent` nodes answers another node. A connected link does not show that, because the kernel keeps the
+/// connections of a paused process.
+async fn require_no_peer_answer(
+    absent: &[String],
+    cluster: &ClusterFile,
+    client: &AdminClient<'_>,
+    answers: &[NodeAnswer],
+) -> Result<()> {
+    let peers: Vec<_> = (cluster.nodes.iter().zip(answers))
+        .filter(|(_, answer)| absent.iter().any(|name| may_reach_node(answer, name)))
+        .map(|(node, _)| node)
+        .collect();
+    let find_running_node =
+        async || client.survey_peers(&peers).await.into_iter().find(|(name, _)| absent.contains(name));
+    if find_running_node().await.is_some() {
+        // The first result may be from before the node stopped.
+        tokio::time::sleep(SURVEY_INTERVAL).await;
+        if let Some((name, peer)) = find_running_node().await {
+            bail!(
+                "--absent contains {name:?}, which answers node {peer:?}; expected a node that is down. Omit it from --absent"
+            );
+        }
+    }
+    Ok(())
+}
+
 async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let cluster = load_cluster_file(&arguments.cluster)?;
     let client = AdminClient::new(&cluster)?;
@@ -261,9 +317,17 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         );
         answers.iter().filter(|answer| answer.name == *name).try_for_each(require_no_refusal)?;
     }
-    let Diagnosis { outdated_shards, waiting_shards, .. } = Diagnosis::new(&answers, &arguments.absent);
+    require_no_peer_answer(&arguments.absent, &cluster, &client, &answers).await?;
+    let Diagnosis { outdated_shards, unanswered_voters, waiting_shards, .. } =
+        Diagnosis::new(&answers, &arguments.absent);
     for (name, shards) in &waiting_shards {
         print_message!("Node {name} waits in shards {}.", shards.join(", "));
+    }
+    for name in unanswered_voters {
+        print_message!(
+            "Node {name} does not answer this command, and may have commits that the other voters lack. If it is down, \
+             start it or add it to --absent."
+        );
     }
     let absent_names = match arguments.absent.is_empty() {
         true => "missing commits".into(),
@@ -347,6 +411,34 @@ mod tests {
                 ("leader".into(), [("east".into(), shards)].into());
             let text = describe_absent_disks(&[answer], &["n0".into()]);
             assert!(text.starts_with(expected_text), "{text}");
+        }
+    }
+
+    #[test]
+    fn shard_is_outdated_only_if_every_unanswered_voter_is_absent() {
+        let mut answers = [1, 3].map(|index| build_answer(index, &["n0", "n1", "n2", "0.3"]));
+        answers
+            .iter_mut()
+            .for_each(|answer| answer.status.as_mut().unwrap().replicas[0].lacks_commits = true);
+        let diagnosis = Diagnosis::new(&answers, &["n0".into()]);
+        assert_eq!(
+            (diagnosis.outdated_shards, diagnosis.unanswered_voters),
+            ([].into(), ["n2".into()].into())
+        );
+        assert_eq!(
+            Diagnosis::new(&answers, &["n0".into(), "n2".into()]).outdated_shards,
+            [SHARD.into()].into()
+        );
+    }
+
+    #[test]
+    fn ready_follower_shows_an_unanswered_leader_unless_that_is_absent() {
+        for (is_ready, absent, is_led) in [(true, "n0", true), (false, "n0", false), (true, "n2", false)] {
+            let mut answer = build_answer(1, &["n0", "n1", "n2"]);
+            let replica = &mut answer.status.as_mut().unwrap().replicas[0];
+            (replica.role, replica.leader, replica.is_ready) =
+                ("follower".into(), Some("n2".into()), is_ready);
+            assert_eq!(Diagnosis::new(&[answer], &[absent.into()]).led_shards.contains(SHARD), is_led);
         }
     }
 

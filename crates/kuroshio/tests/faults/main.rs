@@ -1,6 +1,7 @@
 //! The guarantees under faults, on real processes. The tests of the promises record their calls and have them checked by
 //! `kuroshio-checker`. They assert exact results, and never a rate or a latency.
 
+mod absent_nodes;
 mod backlogs;
 #[path = "../common/mod.rs"]
 mod common;
