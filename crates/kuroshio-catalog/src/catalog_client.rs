@@ -131,8 +131,7 @@ impl CatalogClient {
         bytes
     }
 
-    /// Returns a random number in `0..bound`.
-    pub fn generate_random_below(&self, bound: u64) -> u64 {
+    pub(crate) fn generate_random_below(&self, bound: u64) -> u64 {
         u64::from_le_bytes(self.generate_random_bytes()) % bound
     }
 

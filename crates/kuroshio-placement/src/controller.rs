@@ -1,7 +1,6 @@
 //! The rounds of a controller: observe, plan, record, act.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::future;
@@ -10,8 +9,8 @@ use kuroshio_catalog::{
     get_control_shard,
 };
 use kuroshio_proto::{
-    DatabaseId, Operation, RegionId, RequestError, Response, Route, ShardId, ShardOperation, ShardStatus,
-    Unknown, UnknownReason,
+    DatabaseId, MIN_SKIPPED_TERM_COUNT, Operation, RegionId, RequestError, Response, Route, ShardId,
+    ShardOperation, ShardStatus, Unknown, UnknownReason,
 };
 
 use super::Placement;
@@ -19,6 +18,7 @@ use super::hysteresis::Hysteresis;
 use super::inventory::Inventory;
 use super::liveness::Liveness;
 use super::planner::{Observation, Plan, list_foreign_shards, plan_round, requires_remote_reports};
+use super::shard_ids::iter_resumed_indexes;
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,8 +26,6 @@ const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_ROUND_RATIO: u32 = 8;
 /// The consecutive failed observations after which the delays start again. On a saturated node single ones are common.
 const MAX_FAILED_ROUND_COUNT: u32 = 3;
-/// The indexes from which new shards draw. The founding ones are below, and the planner's provisional ones fit above.
-const RANDOM_SHARD_INDEXES: Range<u16> = 4096..64_000;
 
 /// The liveness of the region's nodes, and that of the other regions' while the planner needs it.
 struct Observer {
@@ -162,15 +160,19 @@ impl Placement<'_> {
         future::join_all(calls).await.into_iter().flatten().collect()
     }
 
-    /// Replaces the planner's ids of the new shards among `records` by free ones from a random index. The next consecutive ids
-    /// may belong to shards that the catalog has lost, and it cannot always know that it has resumed from old disks.
-    fn assign_shard_ids(&self, topology: &Topology, records: &mut Vec<Record>) {
+    /// Replaces the planner's consecutive ids of the new shards among `records` if the catalog has skipped terms, because it
+    /// may then have lost the shards with those ids. If its term is unknown, the new shards are left to a later round.
+    async fn assign_shard_ids(&self, topology: &Topology, records: &mut Vec<Record>) {
         let is_new = |shard: &ShardRecord| !topology.shards.contains_key(&shard.id);
         if !records.iter().any(|record| matches!(record, Record::Shard(shard) if is_new(shard))) {
             return;
         }
-        let offset = self.catalog.get_client().generate_random_below(RANDOM_SHARD_INDEXES.len() as u64);
-        let mut free_ids = (RANDOM_SHARD_INDEXES.skip(offset as usize))
+        let statuses = self.call_shards([(ShardId::CATALOG, ShardOperation::Describe)].into_iter()).await;
+        let catalog_term = statuses.get(&ShardId::CATALOG).map(|status| status.term);
+        if catalog_term.is_some_and(|term| term < MIN_SKIPPED_TERM_COUNT) {
+            return;
+        }
+        let mut free_ids = (catalog_term.into_iter().flat_map(iter_resumed_indexes))
             .map(|index| ShardId::new(self.node.get_region(), index))
             .filter(|id| !topology.shards.contains_key(id));
         records.retain_mut(|record| match record {
@@ -192,7 +194,7 @@ impl Placement<'_> {
             tracing::info!(name, %shard, ?result, "moving a database");
         });
         future::join_all(moves).await;
-        self.assign_shard_ids(topology, &mut plan.records);
+        self.assign_shard_ids(topology, &mut plan.records).await;
         if plan.records.is_empty() {
             return Ok(());
         }

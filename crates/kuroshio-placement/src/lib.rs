@@ -14,6 +14,7 @@ mod inventory;
 mod liveness;
 mod planner;
 mod report;
+mod shard_ids;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, wait_until};
+use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, run_program, wait_until};
 use futures::future::join_all;
 use kuroshio_catalog::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_client::{
@@ -366,8 +366,16 @@ async fn resumed_catalog_gets_later_nodes_shards_and_regions_from_a_copy() {
     cluster.wait_until_ready().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn resumed_catalog_does_not_reuse_the_id_of_a_shard_that_no_running_node_knows() {
+/// How nodes continue from old data directories.
+#[derive(Clone, Copy, PartialEq)]
+enum Resumption {
+    AcceptedLoss,
+    DeletedWatermarks,
+    MachineImages,
+}
+
+/// Founds shards, resumes the catalog from before them while no running node knows them, and founds shards again.
+async fn assert_distinct_shard_ids(resumption: Resumption) {
     let mut cluster = TestCluster::start(&["--regions=1"]).await;
     let names: Vec<_> = cluster.file.nodes.iter().map(|node| node.name.clone()).collect();
     let topology = cluster.fetch_topology().await;
@@ -383,25 +391,62 @@ async fn resumed_catalog_does_not_reuse_the_id_of_a_shard_that_no_running_node_k
         .await
     };
     let image_directory = cluster.directory.path().to_owned();
+    let get_watermark_directory =
+        |cluster: &TestCluster, name| cluster.get_log_path(name).with_file_name("watermarks");
+    let get_watermark_image = |name| image_directory.join(format!("{name}-watermarks"));
+    // A node that is killed before it has stored its first watermarks skips terms.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     join_all(names.iter().map(|name| cluster.kill_node(name))).await;
     for name in &names {
         copy_directory(cluster.get_data_directory(name), &image_directory.join(name)).unwrap();
+        copy_directory(&get_watermark_directory(&cluster, name), &get_watermark_image(name)).unwrap();
         cluster.restart_node(name);
     }
     cluster.wait_until_ready().await;
     let lost_ids = found_shards(&mut cluster, "first", ports[0].0).await;
+    let later: Topology =
+        wait_until("the topology is read", async || cluster.get_json(&names[0], "/v1/cluster").await).await;
+    let indexes = Vec::from_iter(later.shards.keys().map(|id| usize::from(id.get_index())));
+    assert_eq!(indexes, Vec::from_iter(0..indexes.len()), "expected consecutive ids before the resumption");
 
     join_all(names.iter().map(String::as_str).chain(["first"]).map(|name| cluster.kill_node(name))).await;
     for name in &names {
         copy_directory(&image_directory.join(name), cluster.get_data_directory(name)).unwrap();
-        std::fs::remove_dir_all(cluster.get_log_path(name).with_file_name("watermarks")).unwrap();
+        let watermark_directory = get_watermark_directory(&cluster, name);
+        match resumption {
+            Resumption::AcceptedLoss => {}
+            Resumption::DeletedWatermarks => std::fs::remove_dir_all(watermark_directory).unwrap(),
+            Resumption::MachineImages => {
+                copy_directory(&get_watermark_image(name), &watermark_directory).unwrap()
+            }
+        }
         cluster.restart_node(name);
     }
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
     for name in &names {
-        wait_until("the node is ready", async || cluster.is_node_ready(name).await).await;
+        wait_until("the node is ready", async || {
+            if resumption == Resumption::AcceptedLoss {
+                run_program(&["force-recovery", &cluster_flag, "--accept-data-loss"]);
+            }
+            cluster.is_node_ready(name).await
+        })
+        .await;
     }
     let ids = found_shards(&mut cluster, "second", ports[1].0).await;
     assert!(ids.is_disjoint(&lost_ids), "the new shards are {ids:?}, and the lost ones {lost_ids:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_catalog_does_not_reuse_the_id_of_a_shard_that_no_running_node_knows() {
+    assert_distinct_shard_ids(Resumption::AcceptedLoss).await;
+    assert_distinct_shard_ids(Resumption::DeletedWatermarks).await;
+}
+
+/// A known issue: see `journal/bug-resumed-catalog-reuses-shard-id.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "and the lost ones")]
+async fn catalog_on_machine_images_does_not_reuse_a_shard_id() {
+    assert_distinct_shard_ids(Resumption::MachineImages).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

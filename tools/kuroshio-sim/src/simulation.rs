@@ -80,11 +80,6 @@ impl Simulation {
         Some(&self.get_process(node)?.replicas.get(&shard)?.status)
     }
 
-    /// Returns the shards of which a process of `node` hosts replicas, in id order.
-    pub fn list_hosted_shards(&self, node: NodeId) -> Vec<ShardId> {
-        self.get_process(node).map_or_else(Vec::new, |process| process.replicas.keys().copied().collect())
-    }
-
     /// Returns whether `/readyz` of `node` would succeed.
     pub fn is_node_ready(&self, node: NodeId) -> bool {
         self.get_process(node).is_some_and(Process::is_ready)

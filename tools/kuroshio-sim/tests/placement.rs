@@ -41,9 +41,7 @@ fn describe_region_progress(simulation: &Simulation, region: RegionId) -> Vec<u6
     for node in simulation.list_nodes() {
         let topology = simulation.get_catalog(node).expect("the node runs").get_topology();
         progress.push(topology.placement_versions.get(&region).copied().unwrap_or(0));
-        let shards =
-            simulation.list_hosted_shards(node).into_iter().filter(|shard| shard.get_region() == region);
-        for status in shards.filter_map(|shard| simulation.get_status(shard, node)) {
+        for status in (0..8).filter_map(|index| simulation.get_status(ShardId::new(region, index), node)) {
             let (voter_count, member_count) = (status.voters.len() as u64, status.members.len() as u64);
             progress.extend([
                 status.role as u64,
@@ -245,21 +243,15 @@ fn short_failures_of_the_control_shard_do_not_postpone_a_repair() {
     assert_eq!(list_dead_nodes(&mut simulation), [failed_node]);
 }
 
-/// The last of the shards with which a cluster of three nodes starts.
-const LAST_INITIAL_SHARD: ShardId = ShardId::new(HOME, 3);
-
 #[test]
 fn founding_whose_founder_is_destroyed_is_abandoned() {
     let mut simulation = start_cluster(&[3], build_fast_placement());
     simulation.wait_until_placed();
-    let founder = simulation.join_node(HOME, "zone-0");
+    let (founder, shard) = (simulation.join_node(HOME, "zone-0"), ShardId::new(HOME, 4));
     let controller = simulation.find_leader(get_control_shard(HOME)).unwrap();
-    let find_new_shard = |simulation: &Simulation| {
-        let topology = simulation.get_catalog(controller).unwrap().get_topology();
-        topology.shards.keys().copied().find(|&shard| shard > LAST_INITIAL_SHARD)
-    };
-    simulation.wait_until("the shard is recorded", |simulation| find_new_shard(simulation).is_some());
-    let shard = find_new_shard(&simulation).unwrap();
+    simulation.wait_until("the shard is recorded", |simulation| {
+        simulation.get_catalog(controller).unwrap().get_topology().shards.contains_key(&shard)
+    });
     simulation.destroy_node(founder);
     let topology = simulation.wait_until_placed();
     assert_eq!(topology.shards[&shard].state, ShardState::Abandoned);
@@ -274,12 +266,10 @@ fn founding_whose_founder_is_destroyed_is_abandoned() {
 
 #[test]
 fn founder_is_destroyed_at_every_step_of_a_founding() {
+    let shard = ShardId::new(HOME, 4);
     let describe_founding = |simulation: &Simulation| -> Vec<u64> {
-        let statuses = simulation.list_nodes().into_iter().filter_map(|node| {
-            let shard =
-                simulation.list_hosted_shards(node).into_iter().find(|&shard| shard > LAST_INITIAL_SHARD)?;
-            simulation.get_status(shard, node)
-        });
+        let statuses =
+            simulation.list_nodes().into_iter().filter_map(|node| simulation.get_status(shard, node));
         statuses.flat_map(|status| [status.role as u64, status.term, status.commit_index]).collect()
     };
     for founder_index in 1..=2 {

@@ -216,7 +216,7 @@ struct Planner<'a> {
     departing_nodes: BTreeSet<NodeId>,
     /// The shards that have a leader, no pending work and no change in this round.
     changeable_shards: BTreeSet<ShardId>,
-    /// The index of the region's last shard. The next ones are provisional, and the controller replaces them.
+    /// The index of the region's last shard. The controller replaces the next ones if the catalog may have lost shards.
     last_shard_index: u16,
     plan: Plan,
 }

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_proto::{MIN_SKIPPED_TERM_COUNT, NodeId, TERMS_PER_ACCEPTED_LOSS};
 use rand::Rng;
 
 use super::Round;
@@ -19,7 +19,7 @@ use crate::{CatalogView, Placement, Replica, Watermark};
 
 /// More than the elections of a lost history, and far less than the 2^16 terms that versionstamps distinguish. The number
 /// is random, because the same disks may be resumed twice.
-const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
+const SKIPPED_TERM_COUNTS: Range<u64> = MIN_SKIPPED_TERM_COUNT..4096;
 
 /// It outlives the replica's ids.
 #[derive(Default)]
