@@ -7,5 +7,5 @@ Found by model-run tests of the [fix for large requests](bug-large-requests-bloc
 - **Fix.** A body above 1 KiB takes permits of its token's semaphore, which has 64 KiB per event loop. A task returns them after the next poll of the sockets.
   That covers HTTP, batches, unary gRPC calls and KV Connect.
 - **Cost.** One task for each such body. The effect on throughput was not measured.
-- **What remains.** Smaller requests and the messages of `Exchange` streams still share the loops by task.
+- **What remains.** Smaller requests still share the loops by task. [`Exchange` streams](bug-exchange-streams-starve-event-loops.md) were added later.
 - **Test.** `concurrent_bodies_of_one_token_do_not_delay_another_token`.

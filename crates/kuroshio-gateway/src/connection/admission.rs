@@ -82,13 +82,18 @@ impl Protocol {
 }
 
 /// Returns whether `path` serves event streams, watches or long polls.
-pub(super) fn is_feed_route(path: &str) -> bool {
+pub fn is_feed_route(path: &str) -> bool {
     match path.rsplit_once('/') {
         Some((parent, "changes")) => parent.starts_with("/v1/databases/"),
         Some((parent, "watch")) => parent.starts_with("/kv/"),
         Some(("/kuroshio.v1.Kuroshio", "GetChanges" | "WatchChanges")) => true,
         _ => false,
     }
+}
+
+/// Returns the bytes of the `budget` of feed requests within which a new one is admitted.
+pub fn compute_feed_limit(budget: &ByteBudget) -> usize {
+    budget.get_max_bytes() - budget.get_max_bytes() / HEADROOM_DIVISOR
 }
 
 /// Returns whether the request of `head` can stay open indefinitely, even if its connection is retired.
@@ -122,9 +127,10 @@ impl RequestHandler {
         let is_feed_request = is_feed_route(head.uri.path());
         let mut reservation = self.service.identify_sender(&head.headers, is_feed_request);
         if !is_connection_idle || size_bytes > MAX_UNRESERVED_REQUEST_BYTES {
-            let max_bytes = reservation.get_budget().get_max_bytes();
-            let headroom_bytes = if is_feed_request { max_bytes / HEADROOM_DIVISOR } else { 0 };
-            reservation.add_bytes_within(size_bytes, max_bytes - headroom_bytes)?;
+            let budget = reservation.get_budget();
+            let limit_bytes =
+                if is_feed_request { compute_feed_limit(budget) } else { budget.get_max_bytes() };
+            reservation.add_bytes_within(size_bytes, limit_bytes)?;
         }
         Ok(reservation)
     }

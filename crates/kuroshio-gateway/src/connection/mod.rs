@@ -12,6 +12,7 @@ mod header_receipt;
 mod http1;
 mod http2;
 mod incomplete_head;
+mod input_clock;
 mod pseudo_table;
 mod quick_ack;
 mod refusal_pacer;
@@ -34,9 +35,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-pub use self::admission::{MAX_UNRESERVED_REPLY_BYTES, RequestHandler, ReservedReply};
+pub use self::admission::{
+    MAX_UNRESERVED_REPLY_BYTES, RequestHandler, ReservedReply, compute_feed_limit, is_feed_route,
+};
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
+pub use self::input_clock::{HeadArrivalTime, InputClock};
 use self::quick_ack::QuickAckReader;
 pub use self::send_window::SendWindow;
 pub use self::slots::ConnectionSlot;

@@ -4,6 +4,7 @@
 //! is open. The task of the stream therefore moves unread input to a reserved buffer, and discards the trailers. The
 //! window opens again only once the handler has read the input.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -14,6 +15,14 @@ use h2::RecvStream;
 use http_body::{Body, Frame, SizeHint};
 use kuroshio_budget::Reservation;
 use parking_lot::Mutex;
+
+use super::InputClock;
+use super::http2::MAX_FRAME_BYTES;
+
+/// Frames that arrive within this time share a [`Chunk`].
+const CHUNK_INTERVAL_US: u64 = 10_000;
+/// The memory of a [`Chunk`] besides its content.
+const CHUNK_OVERHEAD_BYTES: usize = 2 * size_of::<Chunk>();
 
 /// Every reset is an error, so that a truncated upload never appears complete. So is a lack of memory for unread input,
 /// which is an `Unknown`.
@@ -26,9 +35,19 @@ pub struct RequestBody {
 /// The part of a body that the task of its stream keeps.
 pub struct UnreadInput(Arc<Mutex<BodyState>>);
 
+/// Consecutive unread frames, of at most `MAX_FRAME_BYTES` together.
+struct Chunk {
+    content: Vec<u8>,
+    /// The arrival time of the first frame, or 0 without a clock.
+    received_us: u64,
+}
+
 struct BodyState {
     stream: RecvStream,
-    buffer: Vec<u8>,
+    clock: Option<Arc<InputClock>>,
+    buffer: VecDeque<Chunk>,
+    /// The size of the contents of `buffer`.
+    buffered_bytes: usize,
     /// Covers `buffer`.
     reservation: Reservation,
     /// Once it is set, further input is discarded.
@@ -39,14 +58,23 @@ struct BodyState {
     reader: Option<Waker>,
 }
 
-/// `reservation` must be empty.
+/// `reservation` must be empty. `clock` gets the arrival time of each chunk that the handler reads.
 pub fn split_body(
     stream: RecvStream,
     remaining_bytes: u64,
     reservation: Reservation,
+    clock: Option<Arc<InputClock>>,
 ) -> (RequestBody, UnreadInput) {
-    let state =
-        BodyState { stream, buffer: Vec::new(), reservation, refusal: None, is_drained: false, reader: None };
+    let state = BodyState {
+        stream,
+        clock,
+        buffer: VecDeque::new(),
+        buffered_bytes: 0,
+        reservation,
+        refusal: None,
+        is_drained: false,
+        reader: None,
+    };
     let state = Arc::new(Mutex::new(state));
     (RequestBody { state: state.clone(), remaining_bytes }, UnreadInput(state))
 }
@@ -63,10 +91,9 @@ impl UnreadInput {
                     state.release_window(data.len());
                 }
                 Some(Ok(data)) => {
-                    state.buffer.extend_from_slice(&data);
-                    if let Err(refusal) = state.reservation.resize_by_size_class(state.buffer.len()) {
-                        let discarded_bytes = state.take_buffer().len();
-                        state.release_window(discarded_bytes);
+                    state.append_frame(&data);
+                    if let Err(refusal) = state.reservation.resize_by_size_class(state.measure_buffer()) {
+                        state.discard_buffer();
                         state.refusal = Some(refusal);
                     }
                 }
@@ -84,8 +111,44 @@ impl UnreadInput {
 }
 
 impl BodyState {
-    fn take_buffer(&mut self) -> Bytes {
-        self.reservation.take_all().attach_to(std::mem::take(&mut self.buffer))
+    fn read_clock_us(&self) -> u64 {
+        self.clock.as_ref().map_or(0, |clock| clock.read_monotonic_us())
+    }
+
+    fn measure_buffer(&self) -> usize {
+        self.buffered_bytes + self.buffer.len() * CHUNK_OVERHEAD_BYTES
+    }
+
+    fn append_frame(&mut self, data: &[u8]) {
+        let received_us = self.read_clock_us();
+        self.buffered_bytes += data.len();
+        match self.buffer.back_mut() {
+            Some(chunk)
+                if received_us < chunk.received_us + CHUNK_INTERVAL_US
+                    && chunk.content.len() + data.len() <= MAX_FRAME_BYTES as usize =>
+            {
+                chunk.content.extend_from_slice(data)
+            }
+            _ => self.buffer.push_back(Chunk { content: data.to_vec(), received_us }),
+        }
+    }
+
+    /// Returns the content of the oldest chunk, which holds its part of the reservation, and its arrival time.
+    fn take_chunk(&mut self) -> Option<(Bytes, u64)> {
+        let Chunk { content, received_us } = self.buffer.pop_front()?;
+        self.buffered_bytes -= content.len();
+        if self.buffer.len() <= self.buffer.capacity() / 4 {
+            self.buffer.shrink_to_fit();
+        }
+        let reserved_bytes = self.reservation.get_size_bytes().saturating_sub(self.measure_buffer());
+        Some((self.reservation.split_off(reserved_bytes).attach_to(content), received_us))
+    }
+
+    fn discard_buffer(&mut self) {
+        self.buffer = VecDeque::new();
+        self.reservation.release_bytes(self.reservation.get_size_bytes());
+        let discarded_bytes = std::mem::take(&mut self.buffered_bytes);
+        self.release_window(discarded_bytes);
     }
 
     fn release_window(&mut self, size_bytes: usize) {
@@ -97,15 +160,18 @@ impl BodyState {
         if let Some(refusal) = &self.refusal {
             return Poll::Ready(Err(refusal.clone().into()));
         }
-        let data = if !self.buffer.is_empty() {
-            Some(self.take_buffer())
+        let (data, received_us) = if let Some((data, received_us)) = self.take_chunk() {
+            (Some(data), received_us)
         } else if let Poll::Ready(data) = self.stream.poll_data(context)? {
-            data
+            (data, self.read_clock_us())
         } else {
             self.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
         self.reader = None;
+        if let Some(clock) = &self.clock {
+            clock.set_received_us(received_us);
+        }
         if let Some(data) = &data {
             self.release_window(data.len());
         }
@@ -117,7 +183,7 @@ impl BodyState {
 impl Drop for BodyState {
     fn drop(&mut self) {
         if !self.buffer.is_empty() {
-            self.release_window(self.buffer.len());
+            self.discard_buffer();
         }
     }
 }

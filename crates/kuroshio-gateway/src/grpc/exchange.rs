@@ -13,12 +13,26 @@ use prost::Message;
 use tonic::Status;
 
 use super::reply_body::{encode_message, encode_message_parts, take_large_read};
-use super::request_batches::RequestBody;
+use super::request_batches::{RequestBody, RequestMessage};
 use crate::readiness::ReadinessCache;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
-use crate::service::{MAX_INLINE_RESULT_BYTES, MessageParts, Service, Session, convert_result};
+use crate::service::{
+    MAX_INLINE_RESULT_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
+};
+
+/// A smaller call or batch counts as this size toward the limit on decoding. It also covers a call's element in a list.
+const MIN_CALL_BYTES: usize = 64;
+
+/// One batch of a [`RequestMessage`].
+struct MessagePart {
+    batch: CallBatch<StreamCall>,
+    /// The size that counts toward the limit on decoding.
+    decoding_bytes: usize,
+    /// The memory of the message that no reservation covers.
+    unreserved_bytes: usize,
+}
 
 /// A [`v1::StreamRequest`].
 enum StreamCall {
@@ -51,10 +65,10 @@ pub fn open_exchange(
     let reservation = service.create_request_reservation(&session);
     let upload_duration = Arc::<Mutex<Duration>>::default();
     let batches = body.read_batches(reservation.create_sibling(), upload_duration.clone());
-    let (cluster, report_readiness) = (service.cluster.clone(), readiness.clone());
-    let batches =
-        batches.map_ok(move |message| split_message(message, cluster.read_clock().monotonic_us).map(Ok));
-    let mut messages = Exchange::new(service, session, batches.try_flatten().boxed())
+    let report_readiness = readiness.clone();
+    let parts = batches.map_ok(|message| split_message(message).map(Ok)).try_flatten();
+    let batches = limit_decoding(parts, StreamLimiter::new(service.clone(), &session));
+    let mut messages = Exchange::new(service, session, batches.boxed())
         .and_then(move |batch| {
             let is_unready = !readiness.is_ready();
             convert_result(batch.get_conversion_bytes(), move || encode_batch(batch, is_unready)).map(Ok)
@@ -85,27 +99,43 @@ fn decode_request(encoded_request: &[u8]) -> Result<Call, Status> {
 }
 
 /// Divides a message into batches that an event loop can decode without a pause. A larger request is decoded outside it.
-fn split_message(
-    RequestBatch { requests, timeout_ms }: RequestBatch,
-    received_us: u64,
-) -> impl Stream<Item = CallBatch<StreamCall>> {
+fn split_message(message: RequestMessage) -> impl Stream<Item = MessagePart> {
+    let RequestMessage { batch: RequestBatch { requests, timeout_ms }, received_us, unreserved_bytes } =
+        message;
+    let unreserved_bytes = unreserved_bytes + requests.len() * MIN_CALL_BYTES;
     let timeout = timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
     // An empty message yields a batch too, so that it counts as work.
     stream::unfold(Some(requests.into_iter().peekable()), move |requests| async move {
         let mut requests = requests?;
-        let (mut calls, mut free_bytes) = (Vec::new(), MAX_INLINE_RESULT_BYTES);
+        let (mut calls, mut free_bytes, mut decoding_bytes) = (Vec::new(), MAX_INLINE_RESULT_BYTES, 0);
         while let Some(request) = requests.next_if(|request| request.len() <= free_bytes) {
             free_bytes -= request.len();
+            decoding_bytes += request.len().max(MIN_CALL_BYTES);
             calls.push(StreamCall::Encoded(request));
         }
         if let Some(request) = requests.next_if(|_| calls.is_empty()) {
             let call = convert_result(request.len(), || Box::new((decode_request(&request), request)));
             calls.push(StreamCall::Decoded(Box::pin(call).await));
         }
-        Some((
-            CallBatch { calls, timeout, received_us: Some(received_us) },
-            (requests.len() > 0).then_some(requests),
-        ))
+        let batch = CallBatch { calls, timeout, received_us: Some(received_us) };
+        let part =
+            MessagePart { batch, decoding_bytes: decoding_bytes.max(MIN_CALL_BYTES), unreserved_bytes };
+        Some((part, (requests.len() > 0).then_some(requests)))
+    })
+}
+
+/// Yields the batch of each of `parts` once its token may decode it.
+fn limit_decoding(
+    parts: impl Stream<Item = Result<MessagePart, Status>>,
+    limiter: StreamLimiter,
+) -> impl Stream<Item = Result<CallBatch<StreamCall>, Status>> {
+    stream::try_unfold((Box::pin(parts), limiter), |(mut parts, mut limiter)| async move {
+        let Some(part) = parts.try_next().await? else { return Ok(None) };
+        limiter
+            .wait_for_permits(part.decoding_bytes, part.unreserved_bytes)
+            .await
+            .map_err(convert_to_status)?;
+        Ok(Some((part.batch, (parts, limiter))))
     })
 }
 

@@ -27,6 +27,7 @@ use self::reply_body::{
     reply_with_parts, reply_with_stream, take_large_read,
 };
 use self::request_batches::RequestBody;
+use crate::connection::is_feed_route;
 use crate::readiness::ReadinessCache;
 use crate::service::{
     FeedPage, MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
@@ -56,9 +57,14 @@ async fn admit_call(
         let mut body_reservation = None;
         if head.uri.path() != EXCHANGE_PATH {
             let (content, reservation) = service.read_body(&session, body).await?;
-            (body, body_reservation) = (content.into(), Some(reservation));
+            // A small body is decoded at once, and the budget of feed requests covers the wait that follows.
+            let is_covered =
+                is_feed_route(head.uri.path()) && reservation.get_size_bytes() <= MAX_INLINE_RESULT_BYTES;
+            (body, body_reservation) = (content.into(), (!is_covered).then_some(reservation));
         } else {
-            head.extensions.insert(RequestBody::new(std::mem::take(&mut body)));
+            let clock =
+                head.extensions.remove().expect("the connection adds an InputClock for EXCHANGE_PATH");
+            head.extensions.insert(RequestBody::new(std::mem::take(&mut body), clock));
         }
         let reply_reservation = service.create_request_reservation(&session);
         head.extensions.insert(session);

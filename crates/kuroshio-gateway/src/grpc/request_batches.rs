@@ -18,14 +18,23 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::reply_body::MESSAGE_PREFIX_BYTES;
+use crate::connection::InputClock;
 use crate::service::{MAX_INLINE_RESULT_BYTES, read_chunk};
 
+pub struct RequestMessage {
+    pub batch: RequestBatch,
+    /// The monotonic time at which its first byte arrived.
+    pub received_us: u64,
+    /// The size of its buffer, unless that holds a reservation.
+    pub unreserved_bytes: usize,
+}
+
 #[derive(Clone)]
-pub struct RequestBody(Arc<Mutex<Body>>);
+pub struct RequestBody(Arc<Mutex<Body>>, Arc<InputClock>);
 
 impl RequestBody {
-    pub fn new(body: Body) -> Self {
-        Self(Arc::new(Mutex::new(body)))
+    pub fn new(body: Body, clock: Arc<InputClock>) -> Self {
+        Self(Arc::new(Mutex::new(body)), clock)
     }
 
     /// An incomplete or large message counts toward the empty `reservation`. The waits for its parts add to `upload_duration`.
@@ -33,10 +42,13 @@ impl RequestBody {
         self,
         reservation: Reservation,
         upload_duration: Arc<Mutex<Duration>>,
-    ) -> impl Stream<Item = Result<RequestBatch, Status>> {
+    ) -> impl Stream<Item = Result<RequestMessage, Status>> {
         let reader = MessageReader {
             body: std::mem::take(&mut self.0.lock()),
+            clock: self.1,
             input: Bytes::new(),
+            is_input_reserved: false,
+            input_received_us: 0,
             reservation,
             upload_duration,
         };
@@ -49,17 +61,21 @@ impl RequestBody {
 
 struct MessageReader {
     body: Body,
+    clock: Arc<InputClock>,
     /// The rest of the latest chunk of `body`.
     input: Bytes,
+    is_input_reserved: bool,
+    input_received_us: u64,
     reservation: Reservation,
     upload_duration: Arc<Mutex<Duration>>,
 }
 
 impl MessageReader {
-    async fn read_batch(&mut self) -> Result<Option<RequestBatch>, RequestError> {
+    async fn read_batch(&mut self) -> Result<Option<RequestMessage>, RequestError> {
         if !self.fill_input().await? {
             return Ok(None);
         }
+        let received_us = self.input_received_us;
         let mut prefix = self.read_bytes(MESSAGE_PREFIX_BYTES).await?;
         let (compression_flag, message_bytes) = (prefix.get_u8(), prefix.get_u32() as usize);
         if compression_flag != 0 {
@@ -73,7 +89,20 @@ impl MessageReader {
                 format!("the batch has {message_bytes} bytes, expected at most {MAX_REQUEST_MESSAGE_BYTES}");
             return Err(InvalidRequest::new_too_large(message).into());
         }
-        Ok(Some(RequestBatch::decode_message(self.read_bytes(message_bytes).await?)?))
+        let batch = RequestBatch::decode_message(self.read_bytes(message_bytes).await?)?;
+        self.reserve_input()?;
+        let unreserved_bytes = if message_bytes > MAX_INLINE_RESULT_BYTES { 0 } else { message_bytes };
+        Ok(Some(RequestMessage { batch, received_us, unreserved_bytes }))
+    }
+
+    /// The stream can wait for its client before it reads `input`, which would retain a whole read buffer without a copy.
+    fn reserve_input(&mut self) -> Result<(), Unknown> {
+        if !self.input.is_empty() && !self.is_input_reserved {
+            let mut reservation = self.reservation.create_sibling();
+            reservation.resize_to(self.input.len())?;
+            (self.input, self.is_input_reserved) = (reservation.attach_to(self.input.to_vec()), true);
+        }
+        Ok(())
     }
 
     async fn read_bytes(&mut self, size_bytes: usize) -> Result<Bytes, Unknown> {
@@ -104,7 +133,8 @@ impl MessageReader {
     async fn fill_input(&mut self) -> Result<bool, Unknown> {
         while self.input.is_empty() {
             let Some(chunk) = read_chunk(&mut self.body).await? else { return Ok(false) };
-            self.input = chunk;
+            (self.input, self.is_input_reserved) = (chunk, false);
+            self.input_received_us = self.clock.get_received_us();
         }
         Ok(true)
     }

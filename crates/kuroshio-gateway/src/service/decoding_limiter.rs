@@ -1,14 +1,16 @@
-//! Limits the request bodies that one token decodes between two polls of the sockets.
+//! Limits the request bodies and stream messages that one token decodes between two polls of the sockets.
 //!
 //! An event loop runs its ready tasks in turn, so a token's share of it would otherwise grow with its concurrent requests.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use kuroshio_budget::SHARE_COUNT;
+use kuroshio_proto::Unknown;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::MAX_INLINE_RESULT_BYTES;
+use super::{MAX_INLINE_RESULT_BYTES, Reservation, Service, Session};
 
 /// A body up to this size takes about as long to decode as the rest of its request takes to handle.
 const MAX_UNLIMITED_BODY_BYTES: usize = 1 << 10;
@@ -49,7 +51,71 @@ impl DecodingLimiter {
     }
 }
 
+/// Applies the [`DecodingLimiter`] to the batches of one stream.
+pub struct StreamLimiter {
+    service: Arc<Service>,
+    /// An empty reservation in the token's share of open requests.
+    share: Reservation,
+    /// The size of the batches since the latest permits. Small ones add up, because one poll of a stream decodes many.
+    uncounted_bytes: usize,
+}
+
+impl StreamLimiter {
+    pub fn new(service: Arc<Service>, session: &Session) -> Self {
+        Self { share: service.create_request_reservation(session), service, uncounted_bytes: 0 }
+    }
+
+    /// Returns once the stream may decode `batch_bytes`. Only if it must wait, it reserves `unreserved_bytes` or refuses.
+    pub async fn wait_for_permits(
+        &mut self,
+        batch_bytes: usize,
+        unreserved_bytes: usize,
+    ) -> Result<(), Unknown> {
+        self.uncounted_bytes += batch_bytes;
+        if self.uncounted_bytes <= MAX_UNLIMITED_BODY_BYTES {
+            return Ok(());
+        }
+        let size_bytes = std::mem::take(&mut self.uncounted_bytes).min(PERMIT_BYTES_PER_LOOP);
+        let mut permits =
+            pin!(self.service.decoding_limiter.wait_for_permits(self.share.get_share_index(), size_bytes));
+        if futures::poll!(&mut permits).is_pending() {
+            let mut reservation = self.share.create_sibling();
+            reservation.resize_by_size_class(unreserved_bytes)?;
+            permits.await;
+        }
+        Ok(())
+    }
+}
+
 /// The runtime polls its sockets before it resumes a task that has yielded.
 async fn release_after_yield(_permits: OwnedSemaphorePermit) {
     tokio::task::yield_now().await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// See `journal/bug-decoding-limiter-starves-other-token.md`.
+    #[tokio::test]
+    #[should_panic(expected = "the shares are unequal")]
+    async fn token_with_large_bodies_decodes_no_more_than_another() {
+        let (limiter, decoded_bytes) = (DecodingLimiter::new(), [Cell::new(0), Cell::new(0)]);
+        let decode_bodies = async |index: usize, body_bytes: usize| {
+            for _ in 0..100 {
+                limiter.wait_for_permits(Some(index), body_bytes).await;
+                decoded_bytes[index].set(decoded_bytes[index].get() + body_bytes);
+            }
+        };
+        tokio::select! {
+            () = decode_bodies(0, MAX_INLINE_RESULT_BYTES) => {}
+            () = decode_bodies(1, PERMIT_BYTES_PER_LOOP) => {}
+        }
+        assert!(
+            decoded_bytes[0].get() < 2 * decoded_bytes[1].get(),
+            "the shares are unequal: {decoded_bytes:?}"
+        );
+    }
 }

@@ -36,6 +36,7 @@ use super::{
     FeedPage, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access,
     measure_commit_excess,
 };
+use crate::connection::compute_feed_limit;
 use crate::kv_connect::has_request_id_check;
 
 /// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
@@ -44,7 +45,7 @@ pub const MIN_REPLY_BYTES: usize = 256;
 const ROUTED_OVERHEAD_BYTES: usize = MIN_REPLY_BYTES;
 /// The same for a request with a task.
 const TASK_OVERHEAD_BYTES: usize = 4096;
-/// From this number of tasks, the polls of a stream leave half of the node's budget to requests that do not wait.
+/// From this number of tasks, the polls of a stream are bulk reservations, which leave memory to the feed requests of others.
 const MIN_LIMITED_TASK_COUNT: usize = 1024;
 /// The requests and replies after which the task lets others on its thread run.
 const YIELD_WORK_COUNT: usize = 512;
@@ -406,12 +407,14 @@ impl<C: EncodedCall> Exchange<C> {
     fn spawn_feed_request(&mut self, tag: u64, name: String, request: ChangesRequest) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let reservation = service.create_reservation(&session);
-        let mut task_reservation = reservation.create_sibling();
-        let divisor = if self.tasks.count_tasks() < MIN_LIMITED_TASK_COUNT { 1 } else { 2 };
-        let limit_bytes = reservation.get_budget().get_max_bytes() / divisor;
-        if let Err(refusal) =
-            task_reservation.add_bytes_within(TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES, limit_bytes)
-        {
+        let mut task_reservation = service.create_feed_reservation(&session);
+        let task_bytes = TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES;
+        let admission = if self.tasks.count_tasks() < MIN_LIMITED_TASK_COUNT {
+            task_reservation.add_bytes_within(task_bytes, compute_feed_limit(task_reservation.get_budget()))
+        } else {
+            task_reservation.add_bulk_bytes(task_bytes)
+        };
+        if let Err(refusal) = admission {
             return queue.deliver_result(tag, Err(refusal.into()), None, reservation);
         }
         self.tasks.spawn_task(async move {

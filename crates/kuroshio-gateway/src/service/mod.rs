@@ -46,6 +46,7 @@ pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read
 pub use self::conversion::{MAX_INLINE_RESULT_BYTES, convert_result};
 pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
 use self::decoding_limiter::DecodingLimiter;
+pub(crate) use self::decoding_limiter::StreamLimiter;
 pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;

@@ -11,6 +11,11 @@ impl Service {
         self.open_requests.create_reservation(self.identify_holder(&session.grant))
     }
 
+    /// Like [`Self::create_request_reservation`], in the memory of feed requests.
+    pub(super) fn create_feed_reservation(&self, session: &Session) -> Reservation {
+        self.feed_requests.create_reservation(self.identify_holder(&session.grant))
+    }
+
     /// Returns an empty reservation in the share of the token in `headers`. All requests without a token that this node
     /// knows have one budget of their own.
     pub(crate) fn identify_sender(&self, headers: &HeaderMap, is_feed_request: bool) -> Reservation {

@@ -6,6 +6,8 @@ mod connection;
 mod creation_limits;
 mod decoding;
 mod deferred_outcomes;
+mod delayed_input;
+mod exchange_limits;
 mod feed;
 mod feed_text;
 mod grpc;

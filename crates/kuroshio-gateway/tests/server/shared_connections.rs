@@ -83,12 +83,12 @@ async fn surplus_polls_of_a_stream_leave_memory_to_commits() {
         Fixture::start(GatewayLimits { memory: memory.clone(), ..GatewayLimits::default() }).await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
     let poll = ChangesRequest { after: Some(0), limit: 1, wait_ms: 60_000, prefix: None, min_revision: 0 };
-    for _ in 0..50 {
+    for _ in 0..80 {
         stream
             .send_batch(vec![Operation::Changes(v1::ChangesRequest::new("game".into(), poll.clone())); 100]);
     }
     assert_eq!(get_reason(&stream.receive_results(1).await[0]), Some(UnknownReason::Overloaded));
-    assert!(memory.in_flight.get_reserved_bytes() < 11 << 20, "{memory:?}");
+    assert!(memory.in_flight.get_reserved_bytes() < 3 << 20, "{memory:?}");
 }
 
 #[tokio::test]
