@@ -7,6 +7,7 @@
 - **Tests.** `revocation_waits_for_an_entry_in_a_log_without_a_quorum`, `revocation_waits_for_a_write_at_a_leader_that_passes_read_barriers`.
 - **Costs.** A new operation between nodes, and one or two requests per shard and confirmation. While all nodes run and one shard has no quorum, every revocation answers 202, although it is in effect.
 - **Limit.** The barrier covers what a leader's pipeline has received. A copy that is still in transit or queued is covered only by its gateway's permit, which ends with the process.
+  Three runs on real processes in one region dropped the packets of a small or a large commit, restarted the gateway and revoked the token. The commit did not apply afterwards. A copy at another region's ingress was not tried.
 
 | Rejected | Reason |
 |---|---|

@@ -7,3 +7,4 @@
   pops, and 16 MiB for the rest.
 - **Test.** `removals_are_limited_once_they_have_written_much_or_almost_no_space_is_left` in `crates/kuroshio-node/src/maintenance.rs`.
 - **Open.** `tests/known-issues/foreign-file-refuses-removals.py` shows the remainder. The first case left 14 MiB on a small disk. Its pop is still refused, because one large pop or failed check in each shard could end the node.
+  With 11 MiB free, the test's strong read of a newly expired key is refused too, which is the cost of [another fix](bug-reads-fill-exhausted-disk.md).

@@ -121,7 +121,7 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Found by:** the tests with 40,000 speculated bundles, which hung on a loaded machine (`verify.md`).
 - **Cause:** after one `overloaded` refusal, all calls of the database shared one queue. While the shard could not commit,
   retries spent the whole budget, so an eventual read stayed queued until `total_timeout`.
-- **Fix:** eventual reads have a throttle of their own. Test: `overloaded_database_queues_its_calls_and_delays_no_other`.
+- **Fix:** eventual reads have a throttle of their own. Test: `overloaded_database_refuses_its_calls_before_their_deadline_and_delays_no_other`.
 
 ## A deposed leader answered a duplicate with the outcome from a deleted database
 

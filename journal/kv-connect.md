@@ -10,7 +10,7 @@ Deno re-sends an atomic write without limit after any failure that precedes the 
 a re-send has the same bytes as a deliberate repeat, so the server cannot deduplicate it. The server can only make sure
 that the client is past the point of re-sending before it submits.
 
-`tests/kv_connect.rs` runs 32 concurrent sums on distinct keys through a TCP proxy that resets the connection in place of
+`tests/server/kv_connect.rs` runs 32 concurrent sums on distinct keys through a TCP proxy that resets the connection in place of
 one chunk in 200, and kills each of three gateways in turn. The first two rows are temporary edits of `kv_connect/write.rs`,
 which also show that the test can fail.
 

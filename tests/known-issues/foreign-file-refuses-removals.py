@@ -1,4 +1,5 @@
 """Fills one follower's disk with a foreign file, and sends a delete, a pop and a cancellation.
+It then takes 3 MiB more, and reads a key that has just expired.
 
 `--control` leaves 48 MiB of the reserve of 64 MiB free, in place of 14 MiB.
 """
@@ -34,6 +35,8 @@ def test_removals(is_control):
                 )
 
             rows = [{"op": "set", "key": ["queue", index], "value": {"int": index}} for index in range(9)]
+            rows.append({"op": "set", "key": ["expiring"], "value": {"int": 1}, "ttl_ms": 65_000})
+            expiry_time_s = time.monotonic() + 65
             if (result := send_bundle("commit", mutations=rows))[0] != 200:
                 raise SetupError(f"the first commit returned {result}")
             with open(data_directory / "foreign-file", "wb") as file:
@@ -49,11 +52,14 @@ def test_removals(is_control):
                 "pop": send_bundle("commit", mutations=[{"op": "pop", "prefix": ["queue"], "count": 1}]),
                 "cancellation": send_bundle("cancel"),
             }
+            (data_directory / "second-foreign-file").write_bytes(bytes(3 << 20))
+            time.sleep(max(0, expiry_time_s - time.monotonic()) + 3)
+            results["read"] = cluster.send_request(leader, "POST", f"{path}/read", {"keys": [["expiring"]]})
             print(
                 f"{follower}: is_running {cluster.is_running(follower)}, {shutil.disk_usage(data_directory).free >> 20} MiB free"
             )
             for operation, (status, reply) in results.items():
-                print(f"{operation}: expected an outcome, actual {status} {reply['status']} {reply.get('message', '')}")
+                print(f"{operation}: expected 200, actual {status} {reply.get('message', '')}")
             return int(any(reply.get("reason") == "disk_full" for _, reply in results.values()))
         finally:
             subprocess.run(["umount", "--lazy", data_directory], check=False)
