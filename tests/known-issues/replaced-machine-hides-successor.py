@@ -12,7 +12,11 @@ import threading
 import time
 from contextlib import suppress
 
-from known_cluster import Cluster, run_test, wait_until
+from known_cluster import BASE_PORT, Cluster, run_test, wait_until
+
+OLD_PEER_PORT = BASE_PORT + 101
+SUCCESSOR_PEER_PORT = BASE_PORT + 102
+SUCCESSOR_CLIENT_PORT = BASE_PORT + 103
 
 
 def copy_stream(source, destination):
@@ -35,21 +39,21 @@ def test_successor(is_control):
         cluster.stop_nodes(node)
         successor_directory = directory.with_name("successor")
         shutil.copytree(directory, successor_directory, ignore=shutil.ignore_patterns("data", "watermarks"))
-        (directory / "node.toml").write_text(config.replace(port, "27001"))
+        (directory / "node.toml").write_text(config.replace(port, str(OLD_PEER_PORT)))
         client_port = cluster.nodes[node]["url"].rsplit(":", 1)[1]
         (successor_directory / "node.toml").write_text(
-            config.replace(port, "27002")
-            .replace(client_port, "27003")
+            config.replace(port, str(SUCCESSOR_PEER_PORT))
+            .replace(client_port, str(SUCCESSOR_CLIENT_PORT))
             .replace(str(directory), str(successor_directory))
         )
-        route = {"port": 27001}
+        route = {"port": OLD_PEER_PORT}
         listener = socket.create_server(("127.0.0.1", int(port)))
 
         def run_proxy():
             while True:
                 client, address = listener.accept()
                 owner = subprocess.getoutput(f"ss -Htnp sport = :{address[1]}")
-                if route["port"] == 27002 and f"pid={cluster.nodes[peer]['pid']}," in owner:
+                if route["port"] == SUCCESSOR_PEER_PORT and f"pid={cluster.nodes[peer]['pid']}," in owner:
                     client.close()
                     continue
                 try:
@@ -64,9 +68,9 @@ def test_successor(is_control):
         cluster.start_nodes(node)
         cluster.wait_until_voters(names)
         cluster.signal_node(node, signal.SIGSTOP)
-        route["port"] = 27002
+        route["port"] = SUCCESSOR_PEER_PORT
         cluster.nodes["successor"] = {
-            "url": "http://127.0.0.1:27003",
+            "url": f"http://127.0.0.1:{SUCCESSOR_CLIENT_PORT}",
             "command": [
                 part.replace(str(directory), str(successor_directory)) for part in cluster.nodes[node]["command"]
             ],
