@@ -1,8 +1,8 @@
-//! The confirmation of a revocation while a shard holds a write of the token, whose request has timed out.
+//! The confirmation of a revocation while a shard or an ingress holds a write of the token, whose request has ended.
 
 use kuroshio_catalog::{Access, Credential, DatabaseScope, Survive, TokenDefinition};
 use kuroshio_proto::{Bundle, Consistency, NodeId, Operation, RegionId, ShardId, key};
-use kuroshio_sim::Simulation;
+use kuroshio_sim::{LinkFault, Simulation};
 
 use crate::old_disks::start_managed_cluster;
 use crate::scenario::*;
@@ -69,4 +69,60 @@ fn revocation_waits_for_an_entry_in_a_log_without_a_quorum() {
 #[test]
 fn revocation_waits_for_a_write_at_a_leader_that_passes_read_barriers() {
     assert_revocation_waits(Simulation::set_writer_paused);
+}
+
+/// Asserts that a confirmation follows the commit that an ingress holds for a restarted gateway. If `is_commit_late`, it
+/// reaches the ingress when only the gateway's permit delays the first round.
+fn assert_confirmation_waits_for_ingress(is_commit_late: bool) {
+    let mut simulation = start_managed_cluster(&[3, 3]);
+    simulation.create_database("other", REGION, Survive::Zone);
+    let client = simulation.create_database("game", REGION, Survive::Zone);
+    let shard =
+        simulation.call_catalog(async |catalog| catalog.resolve_database("game").await).unwrap().route.shard;
+    let leader = simulation.find_leader(shard).unwrap();
+    let ingress = [C, B].into_iter().find(|&node| node != leader).unwrap();
+    let has_ingress = |node: &NodeId| node.get_region() != REGION && node.get_index() == ingress.get_index();
+    let gateway = simulation.list_nodes().into_iter().find(has_ingress).unwrap();
+    let credential = Credential::from_token("revoked");
+    let _permit = simulation.get_catalog(gateway).unwrap().acquire_change_permit(&credential);
+    let start_confirmation = |simulation: &mut Simulation| {
+        let catalog = simulation.get_catalog(leader).unwrap();
+        simulation.spawn_task(None, async move { catalog.confirm_replication().await })
+    };
+
+    let early_confirmation = is_commit_late.then(|| start_confirmation(&mut simulation));
+    simulation.run_for(SECOND);
+    simulation.disrupt_links(&[ingress], &[leader], LinkFault::Drop);
+    simulation.disrupt_links(&[leader], &[ingress], LinkFault::Drop);
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], 1)] };
+    let commit = Operation::new_commit("reward/1".parse().unwrap(), bundle);
+    simulation.spawn_task(None, client.clone().call_operation(gateway, commit, 10 * SECOND));
+    simulation.run_for(50 * MILLISECOND);
+    simulation.kill_node(gateway);
+    // The link drops the ingress's retransmissions after 1 s and 3 s. The next one follows after 7 s.
+    simulation.run_for(3200 * MILLISECOND);
+    simulation.heal_network();
+    simulation.start_node(gateway);
+
+    let confirmation = early_confirmation.unwrap_or_else(|| start_confirmation(&mut simulation));
+    assert_eq!(simulation.wait_for_task(confirmation), Ok(Vec::new()));
+    let counters = [(); 2].map(|()| {
+        let call = client.clone().call_operation(leader, build_gold_read(Consistency::Strong), SECOND);
+        let counter = get_counters(&expect_read(simulation.block_on(call)))[0];
+        simulation.run_for(10 * SECOND);
+        counter
+    });
+    assert_eq!(counters, [1, 1], "the counter at the confirmation and 10 s later");
+}
+
+#[test]
+#[should_panic(expected = "left: [0, 1]")]
+fn revocation_waits_for_a_commit_that_an_ingress_holds_for_a_restarted_gateway() {
+    assert_confirmation_waits_for_ingress(false);
+}
+
+#[test]
+#[should_panic(expected = "left: [0, 1]")]
+fn revocation_waits_for_a_commit_that_reaches_an_ingress_after_its_first_report() {
+    assert_confirmation_waits_for_ingress(true);
 }
