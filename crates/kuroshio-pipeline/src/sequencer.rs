@@ -9,33 +9,27 @@
 //!
 //! After an accepted loss of commits, a database first skips the numbers that the lost history may have issued.
 
+mod disk_admission;
+mod horizon;
+mod lifecycle;
+mod request_admission;
+
 use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::transfer::LoadEnd;
-use kuroshio_proto::{
-    Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, RequestId, Versionstamp,
-};
+use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Versionstamp};
 
+pub(crate) use self::disk_admission::has_only_removals;
 use crate::context::Context;
-use crate::disk_throttle::compute_max_expansion_bytes;
 use crate::evaluator::Work;
-use crate::format::descriptor::{DatabaseState, Header, select_earliest};
+use crate::format::descriptor::{DatabaseState, Header};
 use crate::format::entry::BatchKind;
 use crate::gate::Query;
-use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan, compute_trim_margin_ms};
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
 use crate::quorum_time::BatchTime;
-use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes};
-use crate::requests::{Request, RequestIndex, RequestTable};
+use crate::record_limit::RecordUsage;
+use crate::requests::{RequestIndex, RequestTable};
 use crate::{DiskState, PipelineConfig};
-
-/// The rate quota permits a burst of this duration's worth of commits.
-const BURST_NS: u64 = 1_000_000_000;
-/// What a system bundle counts in the disk throttle while requests are refused. It is far more than its size, because strong
-/// reads need these bundles without end: 16 MiB of free space permit 8 per second.
-const EXHAUSTED_BUNDLE_COST_BYTES: u64 = 64 << 10;
-/// The numbers that a database skips per accepted loss: those of almost 12 hours at 100,000 commits per second.
-const SEQUENCES_PER_ACCEPTED_LOSS: u64 = 1 << 32;
 
 /// An element of the sequencer's queue.
 pub(crate) enum Input {
@@ -50,6 +44,20 @@ pub(crate) enum Input {
     Control(Box<(u64, Option<DatabaseSettings>, Query)>),
     /// `BeginExport`, `Seal` or `Abort`, with the generation of the move.
     Move(u64, Box<MoveStep>),
+}
+
+impl Input {
+    /// Returns whether a batch that already has bundles may take this input.
+    fn can_follow_bundles(&self, header: &Header) -> bool {
+        match self {
+            Self::Request(_) | Self::Expiry(..) => true,
+            Self::Control(control) => lifecycle::is_revision_obsolete(header, control.0),
+            Self::Move(..) => false,
+            // These horizons were computed earlier, and may exclude an id of this batch.
+            Self::ExpiredLookup(..) => false,
+            Self::Trim(plan) => plan.horizon_ms <= header.horizon_ms,
+        }
+    }
 }
 
 /// Work with its position in the database's history.
@@ -125,6 +133,27 @@ pub(crate) struct SequencedBatch {
     pub max_expansion_bytes: u64,
 }
 
+/// The state of one call of `Sequencer::cut_batch`.
+struct Cut<'a> {
+    database: DatabaseId,
+    batch: SequencedBatch,
+    /// The size of the inputs in `batch`.
+    cost_bytes: usize,
+    usage: RecordUsage<'a>,
+    requests: &'a mut RequestTable,
+    refusals: &'a mut Vec<(RequestIndex, Refusal)>,
+    context: &'a mut Context,
+}
+
+/// How a cut proceeds after one input.
+enum CutStep {
+    Continue,
+    /// The batch takes no further input.
+    End,
+    /// The batch ends, and the input returns to the front of the queue.
+    Requeue(Input),
+}
+
 #[derive(Default)]
 pub(crate) struct Sequencer {
     /// The header after the newest batch.
@@ -141,11 +170,6 @@ pub(crate) struct Sequencer {
     is_paused: bool,
     /// The theoretical arrival time of the generic cell rate algorithm.
     rate_time_ns: u64,
-}
-
-/// Returns whether a `Configure` or a `Delete` with `revision` has no effect on a database with `header`.
-fn is_revision_obsolete(header: &Header, revision: u64) -> bool {
-    revision <= header.revision && header.state != DatabaseState::Absent
 }
 
 impl Sequencer {
@@ -212,7 +236,7 @@ impl Sequencer {
         &mut self,
         database: DatabaseId,
         earliest_deadline_ms: Option<u64>,
-        mut usage: RecordUsage<'_>,
+        usage: RecordUsage<'_>,
         requests: &mut RequestTable,
         refusals: &mut Vec<(RequestIndex, Refusal)>,
         context: &mut Context,
@@ -233,172 +257,23 @@ impl Sequencer {
             return None;
         }
         let PipelineConfig { max_batch_bundle_count, max_entry_bytes, .. } = context.config;
-        let quorum_time = context.quorum_time;
-        let time =
-            quorum_time.select_batch_time(self.header.time_ms.max(self.min_time_ms), earliest_deadline_ms);
-        let time_ms = time.commit_ms;
-        self.advance_horizon(database, quorum_time.estimate_ms);
+        let min_time_ms = self.header.time_ms.max(self.min_time_ms);
+        let time = context.quorum_time.select_batch_time(min_time_ms, earliest_deadline_ms);
+        self.advance_horizon(database, context.quorum_time.estimate_ms);
         let mut batch = SequencedBatch { time, ..SequencedBatch::default() };
         batch.bundles.reserve_exact(self.queue.len().min(max_batch_bundle_count));
-        let mut cost_bytes = 0;
-        while batch.bundles.len() < max_batch_bundle_count
-            && cost_bytes < max_entry_bytes
-            && let Some((round, input)) = self.queue.pop_front_if(|(_, input)| match input {
-                Input::Control(control) if is_revision_obsolete(&self.header, control.0) => true,
-                Input::Control(_) | Input::Move(..) => batch.bundles.is_empty(),
-                // These horizons were computed earlier, and may exclude an id of this batch.
-                Input::ExpiredLookup(..) => batch.bundles.is_empty(),
-                Input::Trim(plan) if plan.horizon_ms > self.header.horizon_ms => batch.bundles.is_empty(),
-                _ => true,
+        let mut cut = Cut { database, batch, cost_bytes: 0, usage, requests, refusals, context };
+        while cut.batch.bundles.len() < max_batch_bundle_count
+            && cut.cost_bytes < max_entry_bytes
+            && let Some((round, input)) = self.queue.pop_front_if(|(_, input)| {
+                cut.batch.bundles.is_empty() || input.can_follow_bundles(&self.header)
             })
         {
-            let bundle = if let Input::Request(index) = input { requests[index].get_bundle() } else { None };
-            if round > quorum_time.completed_round
-                && !quorum_time.permits_stamp(time, bundle.into_iter().flat_map(Bundle::iter_expiries))
-            {
-                let last_round = self.queue.back().map_or(round, |(round, _)| *round);
-                context.requested_round = context.requested_round.max(last_round);
-                context.databases_awaiting_round.insert((round, database));
-                if quorum_time.permits_stamp(time, std::iter::empty()) {
-                    self.deferred_inputs.push_back((round, input));
-                    continue;
-                }
-                self.awaits_round = true;
-                self.queue.push_front((round, input));
-                break;
-            }
-            match input {
-                Input::Request(index) => {
-                    let request = &mut requests[index];
-                    let (gate, waiter) = (&context.gate, &request.waiters[0].0);
-                    if gate.is_fenced(waiter, self.header.revision)
-                        || gate.awaits_deletion(waiter, &self.header)
-                    {
-                        refusals.push((index, Refusal::Fenced));
-                    } else if self.header.is_active()
-                        && self.expire_request_id(&request.id, quorum_time.estimate_ms)
-                    {
-                        batch.outputs.push(GatedOutput::Expired(index));
-                    } else {
-                        let max_expansion_bytes = request.get_bundle().map_or(0, compute_max_expansion_bytes);
-                        match self.admit_request(
-                            database,
-                            request,
-                            max_expansion_bytes > 0,
-                            &usage,
-                            time_ms,
-                            context,
-                        ) {
-                            Ok(true) => {}
-                            Ok(false) => {
-                                self.queue.push_front((round, Input::Request(index)));
-                                break;
-                            }
-                            Err(refusal) => {
-                                refusals.push((index, refusal));
-                                continue;
-                            }
-                        }
-                        context.disk_throttle.reserved_bytes += max_expansion_bytes;
-                        batch.max_expansion_bytes += max_expansion_bytes;
-                        let max_record_bytes = compute_max_record_bytes(request.get_bundle());
-                        usage.reserved_bytes += max_record_bytes;
-                        batch.max_record_bytes += max_record_bytes;
-                        let max_row_bytes = compute_max_row_bytes(request);
-                        usage.reserved_row_bytes += max_row_bytes;
-                        batch.max_row_bytes += max_row_bytes;
-                        let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
-                        self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
-                        let expiries = request.get_bundle().into_iter().flat_map(Bundle::iter_expiries);
-                        let deadline_ms = expiries.map(|expiry| time.compute_deadline_ms(expiry)).min();
-                        batch.earliest_deadline_ms = select_earliest(batch.earliest_deadline_ms, deadline_ms);
-                        cost_bytes += request.cost_bytes;
-                        let work = request.work.take().expect("a request is sequenced once");
-                        let versionstamp = self.issue_versionstamp(time_ms, context.term);
-                        batch.bundles.push(StampedWork { work, versionstamp, request: Some(index) });
-                    }
-                }
-                Input::Expiry(keys, queries) => {
-                    // Any bundle advances the commit time.
-                    let needs_bundle =
-                        self.header.is_active() && (!keys.is_empty() || batch.bundles.is_empty());
-                    if needs_bundle && context.get_disk_state(database) == DiskState::Exhausted {
-                        if !context.disk_throttle.admit_database(database, context.now.monotonic_us) {
-                            self.queue.push_front((round, Input::Expiry(keys, queries)));
-                            break;
-                        }
-                        context
-                            .disk_throttle
-                            .charge_bytes(EXHAUSTED_BUNDLE_COST_BYTES, context.now.monotonic_us);
-                    }
-                    batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));
-                    if needs_bundle {
-                        let is_full_bundle = keys.len() >= EXPIRY_BUNDLE_KEY_COUNT;
-                        cost_bytes += keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>();
-                        let versionstamp = self.issue_versionstamp(time_ms, context.term);
-                        batch.bundles.push(StampedWork {
-                            work: Work::Expiry(keys),
-                            versionstamp,
-                            request: None,
-                        });
-                        if is_full_bundle {
-                            break;
-                        }
-                    }
-                }
-                Input::Trim(plan) => {
-                    let is_current =
-                        (plan.revision, plan.loss_count) == (self.header.revision, self.header.loss_count);
-                    if is_current {
-                        self.raise_horizon(plan.horizon_ms);
-                    }
-                    batch.final_effect = FinalEffect::Trim(is_current.then_some(plan));
-                    break;
-                }
-                Input::ExpiredLookup(horizon_ms, query) => {
-                    self.raise_horizon(horizon_ms);
-                    batch.outputs.push(GatedOutput::RepeatedRead(*query));
-                }
-                // Retries would otherwise take one batch each, and could arrive faster than batches commit.
-                Input::Control(control) if is_revision_obsolete(&self.header, control.0) => {
-                    batch.outputs.push(GatedOutput::Status(control.2));
-                }
-                // The shard has lost the deletion, because it resumed from old disks.
-                Input::Control(control)
-                    if control.1.is_some() && self.header.is_active_predecessor(control.0) =>
-                {
-                    batch.final_effect =
-                        self.change_state(self.header.revision + 1, None, time, context.term);
-                    self.queue.push_front((round, Input::Control(control)));
-                    break;
-                }
-                Input::Control(control) => {
-                    let (revision, settings, query) = *control;
-                    // With any later revision, the shard may have lost the creation and what followed it.
-                    if revision == 1 {
-                        self.header.loss_count = loss_count;
-                    }
-                    let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
-                    batch.final_effect = self.change_state(revision, settings, time, context.term);
-                    if database == DatabaseId::CATALOG && min_sequence > self.header.sequence {
-                        self.header.sequence = min_sequence;
-                        batch.final_effect = FinalEffect::SequenceGap;
-                    }
-                    batch.outputs.push(GatedOutput::Status(query));
-                    break;
-                }
-                Input::Move(generation, step) => {
-                    let was_active = self.header.is_active();
-                    batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, &step));
-                    if was_active && self.header.is_sealed() {
-                        // The seal is a system bundle without changes.
-                        let versionstamp = self.issue_versionstamp(time_ms, context.term);
-                        batch.bundles.push(StampedWork {
-                            work: Work::Expiry(Vec::new()),
-                            versionstamp,
-                            request: None,
-                        });
-                    }
+            match self.sequence_input(round, input, &mut cut) {
+                CutStep::Continue => {}
+                CutStep::End => break,
+                CutStep::Requeue(input) => {
+                    self.queue.push_front((round, input));
                     break;
                 }
             }
@@ -406,85 +281,70 @@ impl Sequencer {
         if self.queue.is_empty() {
             self.queue.shrink_to(4);
         }
-        batch.header = self.header.clone();
+        let batch = SequencedBatch { header: self.header.clone(), ..cut.batch };
         let has_effect = !matches!(batch.final_effect, FinalEffect::None);
         (has_effect || !batch.bundles.is_empty() || !batch.outputs.is_empty()).then_some(batch)
     }
 
-    /// Returns the batch after which every feed position of a lost history is trimmed.
-    fn skip_lost_sequences(&mut self, loss_count: u64) -> SequencedBatch {
-        self.header.sequence += (loss_count - self.header.loss_count) * SEQUENCES_PER_ACCEPTED_LOSS;
-        self.header.loss_count = loss_count;
-        SequencedBatch {
-            header: self.header.clone(),
-            final_effect: FinalEffect::SequenceGap,
-            ..SequencedBatch::default()
-        }
-    }
-
-    fn raise_horizon(&mut self, horizon_ms: u64) {
-        self.header.horizon_ms = self.header.horizon_ms.max(horizon_ms);
-    }
-
-    /// Keeps the horizon one retention behind `now_ms`, in small steps only. A large step may be an error of the clocks,
-    /// after whose correction the horizon would exclude every new id. It then passes only ids that are trimmed or refused.
-    fn advance_horizon(&mut self, database: DatabaseId, now_ms: u64) {
-        let retention_ms = self.header.settings.request_retention_ms;
-        let horizon_ms = now_ms.saturating_sub(retention_ms);
-        // Nodes test their clocks against the horizon of a system database, so that needs one from the start.
-        let is_first_system_horizon =
-            database.is_system() && self.header.is_active() && self.header.horizon_ms == 0;
-        if is_first_system_horizon
-            || horizon_ms <= self.header.horizon_ms + compute_trim_margin_ms(retention_ms)
+    /// Adds `input` to the batch, unless its times need the clock round `round` and that is incomplete.
+    fn sequence_input(&mut self, round: u64, input: Input, cut: &mut Cut<'_>) -> CutStep {
+        let (quorum_time, time) = (cut.context.quorum_time, cut.batch.time);
+        let bundle = if let Input::Request(index) = input { cut.requests[index].get_bundle() } else { None };
+        if round > quorum_time.completed_round
+            && !quorum_time.permits_stamp(time, bundle.into_iter().flat_map(Bundle::iter_expiries))
         {
-            self.raise_horizon(horizon_ms);
-        }
-    }
-
-    /// Raises the horizon past `request_id` if it is older than the retention. Returns whether it is behind the horizon.
-    fn expire_request_id(&mut self, request_id: &RequestId, now_ms: u64) -> bool {
-        self.raise_horizon(self.header.find_expiring_horizon_ms(request_id, now_ms).unwrap_or(0));
-        self.header.is_behind_horizon(request_id)
-    }
-
-    /// Returns `false` if the request has to wait for the evaluation or the commit of earlier ones, or for the disk throttle.
-    fn admit_request(
-        &mut self,
-        database: DatabaseId,
-        request: &Request,
-        can_expand: bool,
-        usage: &RecordUsage<'_>,
-        time_ms: u64,
-        context: &mut Context,
-    ) -> Result<bool, Refusal> {
-        if !self.header.is_active() {
-            return Err(Refusal::DatabaseNotFound);
-        }
-        let bundle = request.get_bundle();
-        let load_id = self.header.settings.load_id;
-        if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
-            return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
-        }
-        if !usage.has_capacity(&request.id, bundle, &self.header.settings, time_ms)? {
-            return Ok(false);
-        }
-        let disk_state = context.get_disk_state(database);
-        if disk_state > DiskState::Available && disk_state > get_max_disk_state(bundle) {
-            return Err(Refusal::DiskFull(disk_state));
-        }
-        if can_expand && !context.disk_throttle.admit_database(database, context.now.monotonic_us) {
-            return Ok(false);
-        }
-        if let Some(max_commits_per_s) = self.header.settings.max_commits_per_s.filter(|_| bundle.is_some()) {
-            let now_ns = context.now.monotonic_us.saturating_mul(1000);
-            let interval_ns = BURST_NS.checked_div(max_commits_per_s.into()).unwrap_or(u64::MAX);
-            let rate_time_ns = self.rate_time_ns.max(now_ns).saturating_add(interval_ns);
-            if rate_time_ns - now_ns > BURST_NS {
-                return Err(Refusal::RateLimited { max_commits_per_s });
+            let last_round = self.queue.back().map_or(round, |(round, _)| *round);
+            cut.context.requested_round = cut.context.requested_round.max(last_round);
+            cut.context.databases_awaiting_round.insert((round, cut.database));
+            if quorum_time.permits_stamp(time, std::iter::empty()) {
+                self.deferred_inputs.push_back((round, input));
+                return CutStep::Continue;
             }
-            self.rate_time_ns = rate_time_ns;
+            self.awaits_round = true;
+            return CutStep::Requeue(input);
         }
-        Ok(true)
+        match input {
+            Input::Request(index) => self.sequence_request(index, cut),
+            Input::Expiry(keys, queries) => self.sequence_expiry(keys, queries, cut),
+            Input::Trim(plan) => {
+                let is_current =
+                    (plan.revision, plan.loss_count) == (self.header.revision, self.header.loss_count);
+                if is_current {
+                    self.raise_horizon(plan.horizon_ms);
+                }
+                cut.batch.final_effect = FinalEffect::Trim(is_current.then_some(plan));
+                CutStep::End
+            }
+            Input::ExpiredLookup(horizon_ms, query) => {
+                self.raise_horizon(horizon_ms);
+                cut.batch.outputs.push(GatedOutput::RepeatedRead(*query));
+                CutStep::Continue
+            }
+            Input::Control(control) => self.sequence_control(control, cut),
+            Input::Move(generation, step) => self.sequence_move_step(generation, &step, cut),
+        }
+    }
+
+    fn sequence_expiry(&mut self, keys: Vec<Key>, queries: Vec<Query>, cut: &mut Cut<'_>) -> CutStep {
+        // Any bundle advances the commit time.
+        let needs_bundle = self.header.is_active() && (!keys.is_empty() || cut.batch.bundles.is_empty());
+        if needs_bundle && !disk_admission::admit_system_bundle(cut.database, cut.context) {
+            return CutStep::Requeue(Input::Expiry(keys, queries));
+        }
+        cut.batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));
+        if !needs_bundle {
+            return CutStep::Continue;
+        }
+        let is_full_bundle = keys.len() >= EXPIRY_BUNDLE_KEY_COUNT;
+        cut.cost_bytes += keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>();
+        self.stamp_work(Work::Expiry(keys), None, cut);
+        if is_full_bundle { CutStep::End } else { CutStep::Continue }
+    }
+
+    /// Appends `work` to the batch under the next sequence number.
+    fn stamp_work(&mut self, work: Work, request: Option<RequestIndex>, cut: &mut Cut<'_>) {
+        let versionstamp = self.issue_versionstamp(cut.batch.time.commit_ms, cut.context.term);
+        cut.batch.bundles.push(StampedWork { work, versionstamp, request });
     }
 
     fn issue_versionstamp(&mut self, time_ms: u64, term: u64) -> Versionstamp {
@@ -492,84 +352,4 @@ impl Sequencer {
         self.header.time_ms = time_ms;
         Versionstamp { sequence: self.header.sequence, term: term as u16 }
     }
-
-    /// Returns the load id that results from a request for `requested_id`, and raises the horizon if that ends a load.
-    fn change_load_id(
-        &mut self,
-        requested_id: Option<u64>,
-        is_next_revision: bool,
-        time: BatchTime,
-        term: u64,
-    ) -> Option<u64> {
-        let current_id = self.header.settings.load_id;
-        if current_id.is_none() || current_id == requested_id {
-            return requested_id;
-        }
-        let horizon_ms = match requested_id.map(LoadEnd::from_load_id) {
-            Some(Some(end)) if end.term == term as u16 => u64::from(end.horizon_s) * 1000,
-            Some(_) => return requested_id,
-            None if is_next_revision => time.commit_ms,
-            // The shard has lost the revision that ended the load, and possibly a part of the load.
-            None => return current_id,
-        };
-        // The loaded data may hold the effects of any earlier UUIDv7, without its record.
-        self.raise_horizon(horizon_ms.max(time.clock_ms));
-        None
-    }
-
-    fn change_state(
-        &mut self,
-        revision: u64,
-        settings: Option<DatabaseSettings>,
-        time: BatchTime,
-        term: u64,
-    ) -> FinalEffect {
-        let was_active = self.header.is_active();
-        let is_next_revision = revision == self.header.revision + 1;
-        self.header.revision = revision;
-        self.header.state = if settings.is_some() { DatabaseState::Active } else { DatabaseState::Deleted };
-        match settings {
-            Some(settings) if was_active => {
-                let load_id = self.change_load_id(settings.load_id, is_next_revision, time, term);
-                let initial_sequence = self.header.settings.initial_sequence;
-                self.header.settings = DatabaseSettings { initial_sequence, load_id, ..settings };
-                FinalEffect::None
-            }
-            Some(settings) => {
-                self.header.sequence = self.header.sequence.max(settings.initial_sequence);
-                self.header.settings =
-                    DatabaseSettings { initial_sequence: self.header.sequence, ..settings };
-                FinalEffect::Creation
-            }
-            None if was_active => {
-                self.issue_versionstamp(time.commit_ms, term);
-                self.is_paused = true;
-                FinalEffect::Deletion
-            }
-            None => FinalEffect::None,
-        }
-    }
-}
-
-/// Returns the fullest state in which `bundle`, or a cancellation, is accepted.
-fn get_max_disk_state(bundle: Option<&Bundle>) -> DiskState {
-    let Some(Bundle { checks, mutations }) = bundle else { return DiskState::Low };
-    let states = mutations.iter().map(|mutation| match mutation {
-        Mutation::Delete { .. } | Mutation::DeleteRange { .. } if checks.is_empty() => DiskState::Low,
-        Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => {
-            DiskState::WithoutCompactionSpace
-        }
-        _ => DiskState::Available,
-    });
-    states.min().unwrap_or(DiskState::Available)
-}
-
-pub(crate) fn has_only_removals(bundle: &Bundle) -> bool {
-    let is_removal = |mutation: &Mutation| {
-        matches!(
-            mutation,
-            Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { into: None, .. }
-        )
-    };
-    !bundle.mutations.is_empty() && bundle.mutations.iter().all(is_removal)
 }

@@ -1,0 +1,85 @@
+//! Decides whether a bundle or cancellation takes a sequence number, and reserves what its evaluation may write.
+
+use kuroshio_proto::Bundle;
+
+use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
+use crate::disk_throttle::compute_max_expansion_bytes;
+use crate::format::descriptor::select_earliest;
+use crate::record_limit::{compute_max_record_bytes, compute_max_row_bytes};
+use crate::requests::RequestIndex;
+
+/// The rate quota permits a burst of this duration's worth of commits.
+const BURST_NS: u64 = 1_000_000_000;
+
+impl Sequencer {
+    pub(super) fn sequence_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) -> CutStep {
+        self.admit_request(index, cut).unwrap_or_else(|refusal| {
+            cut.refusals.push((index, refusal));
+            CutStep::Continue
+        })
+    }
+
+    /// Requeues a request that has to wait for the evaluation or the commit of earlier ones, or for disk space.
+    fn admit_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) -> Result<CutStep, Refusal> {
+        let request = &cut.requests[index];
+        let (gate, waiter) = (&cut.context.gate, &request.waiters[0].0);
+        if gate.is_fenced(waiter, self.header.revision) || gate.awaits_deletion(waiter, &self.header) {
+            return Err(Refusal::Fenced);
+        }
+        if !self.header.is_active() {
+            return Err(Refusal::DatabaseNotFound);
+        }
+        if self.expire_request_id(&request.id, cut.context.quorum_time.estimate_ms) {
+            cut.batch.outputs.push(GatedOutput::Expired(index));
+            return Ok(CutStep::Continue);
+        }
+        let bundle = request.get_bundle();
+        let load_id = self.header.settings.load_id;
+        if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
+            return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
+        }
+        let max_expansion_bytes = bundle.map_or(0, compute_max_expansion_bytes);
+        if !cut.usage.has_capacity(&request.id, bundle, &self.header.settings, cut.batch.time.commit_ms)?
+            || !disk_admission::admit_bundle(cut.database, bundle, max_expansion_bytes > 0, cut.context)?
+        {
+            return Ok(CutStep::Requeue(Input::Request(index)));
+        }
+        if bundle.is_some() {
+            self.charge_rate_quota(cut.context.now.monotonic_us)?;
+        }
+        self.stamp_request(index, max_expansion_bytes, cut);
+        Ok(CutStep::Continue)
+    }
+
+    fn charge_rate_quota(&mut self, now_us: u64) -> Result<(), Refusal> {
+        let Some(max_commits_per_s) = self.header.settings.max_commits_per_s else { return Ok(()) };
+        let now_ns = now_us.saturating_mul(1000);
+        let interval_ns = BURST_NS.checked_div(max_commits_per_s.into()).unwrap_or(u64::MAX);
+        let rate_time_ns = self.rate_time_ns.max(now_ns).saturating_add(interval_ns);
+        if rate_time_ns - now_ns > BURST_NS {
+            return Err(Refusal::RateLimited { max_commits_per_s });
+        }
+        self.rate_time_ns = rate_time_ns;
+        Ok(())
+    }
+
+    fn stamp_request(&mut self, index: RequestIndex, max_expansion_bytes: u64, cut: &mut Cut<'_>) {
+        let (request, batch) = (&mut cut.requests[index], &mut cut.batch);
+        cut.context.disk_throttle.reserved_bytes += max_expansion_bytes;
+        batch.max_expansion_bytes += max_expansion_bytes;
+        let max_record_bytes = compute_max_record_bytes(request.get_bundle());
+        cut.usage.reserved_bytes += max_record_bytes;
+        batch.max_record_bytes += max_record_bytes;
+        let max_row_bytes = compute_max_row_bytes(request);
+        cut.usage.reserved_row_bytes += max_row_bytes;
+        batch.max_row_bytes += max_row_bytes;
+        let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
+        self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
+        let expiries = request.get_bundle().into_iter().flat_map(Bundle::iter_expiries);
+        let deadline_ms = expiries.map(|expiry| batch.time.compute_deadline_ms(expiry)).min();
+        batch.earliest_deadline_ms = select_earliest(batch.earliest_deadline_ms, deadline_ms);
+        cut.cost_bytes += request.cost_bytes;
+        let work = request.work.take().expect("a request is sequenced once");
+        self.stamp_work(work, Some(index), cut);
+    }
+}
