@@ -22,7 +22,7 @@ use crate::error::ConnectionError;
 use crate::{NodeCredentials, TransportError};
 
 /// The ALPN identifier. An incompatible change of the wire format requires a new one.
-pub(crate) const PROTOCOL_VERSION: &str = "kuroshio/6";
+pub(crate) const PROTOCOL_VERSION: &str = "kuroshio/7";
 
 /// The TLS configurations derived from one set of credentials.
 #[derive(Clone)]

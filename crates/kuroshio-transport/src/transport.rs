@@ -356,7 +356,7 @@ mod tests {
             let error = wait_for_refusal(node, |_, tls| {
                 Arc::make_mut(&mut tls.client).alpn_protocols = vec!["kuroshio/999".into()];
             });
-            assert_eq!(&*error.await, "the peer does not support protocol version kuroshio/6");
+            assert_eq!(&*error.await, "the peer does not support protocol version kuroshio/7");
         }
     }
 
