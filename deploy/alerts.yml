@@ -1,5 +1,5 @@
 # Example alert rules for Prometheus. They assume that one job named `kuroshio` scrapes every node of one cluster.
-# Each `runbook` names a section of docs/runbook.md.
+# Each `runbook` names a section of docs/operating/runbook.md.
 groups:
   - name: kuroshio
     rules:

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds target/optimized/kuroshio with profile-guided optimization (docs/deployment.md).
+# Builds target/optimized/kuroshio with profile-guided optimization (docs/operating/deployment.md).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -146,7 +146,7 @@ run_etcd() {
     local members="" index version tuning=() session_count=64
     stop_signal=KILL
     version="$("${options[etcd]}" --version | sed -n 's/^etcd Version: //p')"
-    # etcd 3.4 copies its write buffer for every Txn, so a small buffer raises its rate (journal/peers.md).
+    # etcd 3.4 copies its write buffer for every Txn, so a small buffer raises its rate (journal/measurements/peers.md).
     [[ "$version" != 3.4.* ]] || tuning=(--backend-batch-limit 1000)
     for index in 0 1 2; do members+=",member$index=http://127.0.0.1:$((port + 10 + index))"; done
     for index in 0 1 2; do

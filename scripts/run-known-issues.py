@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the tests of the README's known issues, which are expected to fail. It needs root, for namespaces and mounts.
+"""Runs the tests of the known issues, which are expected to fail. It needs root, for namespaces and mounts.
 
 A test exits with 1 if its bug shows, with 0 if it does not, and with 2 if its setup failed. Many depend on timing, so
 scripts/test.sh runs only --check-list. Run `cargo build --release`, scripts/install-test-tools.sh, and
@@ -17,6 +17,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 TEST_DIRECTORY = ROOT / "tests/known-issues"
+LIST_PATH = ROOT / "docs/operating/known-issues.md"
 INTERPRETERS = {".py": sys.executable, ".mjs": "node"}
 ISOLATION_COMMAND = [
     *[
@@ -40,11 +41,11 @@ EXPECTED_RESULT = "expected failure"
 
 
 def list_tests() -> list[Path]:
-    """Returns the tests, whose names have a hyphen, unlike their harnesses. The README must link exactly those."""
+    """Returns the tests, whose names have a hyphen, unlike their harnesses. The list must link exactly those."""
     file_names = {path.name for path in TEST_DIRECTORY.glob("*-*.*")}
-    linked_names = set(re.findall(r"\(tests/known-issues/([^)]+)\)", (ROOT / "README.md").read_text()))
+    linked_names = set(re.findall(r"/tests/known-issues/([^)]+)\)", LIST_PATH.read_text()))
     if file_names != linked_names:
-        sys.exit(f"README.md and {TEST_DIRECTORY} differ in {sorted(file_names ^ linked_names)}")
+        sys.exit(f"{LIST_PATH} and {TEST_DIRECTORY} differ in {sorted(file_names ^ linked_names)}")
     return [TEST_DIRECTORY / name for name in sorted(file_names)]
 
 
@@ -75,7 +76,7 @@ def run_test(path: Path) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=[""], help="parts of the tests' names; all tests by default")
-    parser.add_argument("--check-list", action="store_true", help="only compare the README with the tests")
+    parser.add_argument("--check-list", action="store_true", help="only compare the list of known issues with the tests")
     parser.add_argument("--jobs", type=int, default=4, help="the tests that run at the same time")
     arguments = parser.parse_args()
     paths = [path for path in list_tests() if any(pattern in path.stem for pattern in arguments.patterns)]

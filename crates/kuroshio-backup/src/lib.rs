@@ -1,4 +1,4 @@
-//! Backup, restore and import, as clients of a running cluster. `docs/backup.md` is the manual.
+//! Backup, restore and import, as clients of a running cluster. `docs/operating/backup.md` is the manual.
 //!
 //! A backup is a scan whose pages see different sequence numbers, and the change feed from before the first page.
 //! A change holds the resulting value, so replaying the feed over the pages gives the exact state at any sequence

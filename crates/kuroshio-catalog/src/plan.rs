@@ -3,7 +3,7 @@
 //! Each node is the first leader of `shards_per_node` zone-survivable shards. Every further replica goes to
 //! the node that shares a failure domain with the fewest earlier replicas of its shard, and among those to
 //! the node with the fewest replicas. A node that already exchanges Raft messages with the leader comes first
-//! while it has less than its share, because messages to the same node share packets (`journal/node-count.md`).
+//! while it has less than its share, because messages to the same node share packets (`journal/measurements/node-count.md`).
 //! The result depends only on the arguments.
 
 use std::collections::{BTreeMap, BTreeSet};

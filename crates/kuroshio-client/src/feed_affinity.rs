@@ -1,7 +1,7 @@
 //! Keeps the polls of a database's change feed on as few gateways as possible.
 //!
 //! A gateway fetches a feed once for all of its subscribers. Polls that rotated over the gateways would make each of them
-//! fetch it (`journal/message-cost.md`). The first gateway is random for each client and database, and concurrent polls
+//! fetch it (`journal/measurements/message-cost.md`). The first gateway is random for each client and database, and concurrent polls
 //! fill the next ones in groups, so many subscribers of one database are still spread evenly. A gateway that has failed
 //! a poll is avoided for that database, because its heartbeats do not show whether it reaches the shard.
 

@@ -6,7 +6,7 @@
 //!
 //! A remote commit waits half a tick at each of five hops, so the length is a small share of the log's sync time, and a
 //! quiet loop has no tick. Only a loop that lacks CPU time gets a longer one. The end of a sync also ends the tick, whose
-//! records then start the next sync at once. `journal/tick.md` has the measurements.
+//! records then start the next sync at once. `journal/decisions/tick.md` has the measurements.
 
 /// The interval at which the length is adjusted.
 const MEASUREMENT_INTERVAL_US: u64 = 100_000;

@@ -1,4 +1,4 @@
-//! The JSON forms of the HTTP API (`docs/api.md`), for the gateway and the command-line program.
+//! The JSON forms of the HTTP API (`docs/reference/api.md`), for the gateway and the command-line program.
 //!
 //! Requests implement [`FromJson`], replies implement [`ToJson`], and keys and values implement both. Parsing
 //! is strict: an unknown or duplicate field is an error that names its path. It takes linear time, and stops at

@@ -51,22 +51,22 @@ pub struct NodeConfig {
     pub allow_plaintext_clients: bool,
     /// Declares that clients connect directly or through TCP load balancers, which permits Deno KV writes without a
     /// request id. It is off because a node cannot detect every HTTP proxy, behind which such a write can apply
-    /// twice; turn it on if there is none (`journal/kv-resend-guard.md`).
+    /// twice; turn it on if there is none (`journal/decisions/kv-resend-guard.md`).
     #[serde(default)]
     pub no_http_proxy: bool,
     /// Accepts Deno KV writes without a request id from any client and through any proxy. It is off because such a
-    /// write can apply twice; turn it on only if every write is safe to repeat (`journal/kv-resend-guard.md`).
+    /// write can apply twice; turn it on only if every write is safe to repeat (`journal/decisions/kv-resend-guard.md`).
     #[serde(default)]
     pub allow_proxied_kv_writes: bool,
     /// Reports a region with fewer than 3 zones as a notice and not as a problem. It is off because the loss of one
-    /// zone can destroy that region's databases; turn it on where no third zone exists (`journal/failure-domains.md`).
+    /// zone can destroy that region's databases; turn it on where no third zone exists (`journal/decisions/failure-domains.md`).
     #[serde(default)]
     pub allow_fewer_zones: bool,
     /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
     pub disk_reserve_mib: Option<u32>,
     /// The time for which a stopping node fails `/readyz` and still accepts clients. It lets a load balancer
     /// withdraw the node before its idle connections close. It is 0 because it prolongs every restart; set it
-    /// behind a load balancer (`journal/operations.md`).
+    /// behind a load balancer (`journal/decisions/operations.md`).
     #[serde(default)]
     pub stop_delay_ms: u16,
     /// The certificates for mutual TLS between nodes.
@@ -156,10 +156,10 @@ pub struct TestingConfig {
     /// The time added to every log fsync.
     pub fsync_delay_ms: f64,
     /// Enables `PUT /v1/node/faults` for the admin token. It is off because it can stop a node from serving; turn
-    /// it on only in tests, such as `kuroshio verify` (`journal/verify.md`).
+    /// it on only in tests, such as `kuroshio verify` (`journal/decisions/verify.md`).
     pub allow_fault_injection: bool,
     /// Serves `/metrics` without a token. It is off because the metrics show the version, the topology and the
-    /// load of tenants with a dedicated shard; turn it on only on loopback (`journal/safe-defaults.md`).
+    /// load of tenants with a dedicated shard; turn it on only on loopback (`journal/decisions/safe-defaults.md`).
     pub allow_anonymous_metrics: bool,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,

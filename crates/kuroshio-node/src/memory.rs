@@ -1,4 +1,4 @@
-//! The division of `memory_mib`, and the release of freed memory. `docs/configuration.md` explains each share.
+//! The division of `memory_mib`, and the release of freed memory. `docs/reference/configuration.md` explains each share.
 
 use std::time::Duration;
 

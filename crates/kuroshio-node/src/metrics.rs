@@ -1,4 +1,4 @@
-//! The Prometheus metrics (`docs/monitoring.md`). They are read from the components at each scrape. Labels name
+//! The Prometheus metrics (`docs/operating/monitoring.md`). They are read from the components at each scrape. Labels name
 //! shards, peers, regions and tables, never databases.
 
 use kuroshio_gateway::NodeInspector;

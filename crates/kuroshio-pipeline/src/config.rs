@@ -24,7 +24,7 @@ pub struct PipelineConfig {
     /// The keys in memory up to which a database also caches large values that were written and never read.
     pub max_small_row_count: usize,
     /// The number of bundles from which a job encodes an entry, or frees applied values, while the event loop resolves
-    /// later batches. A host without a second core sets `usize::MAX`. See `journal/serial-section.md`.
+    /// later batches. A host without a second core sets `usize::MAX`. See `journal/decisions/serial-section.md`.
     pub parallel_bundle_count: usize,
 }
 

@@ -1,4 +1,4 @@
-//! Keeps large rows in blob files, so that a compaction rewrites only their keys (`journal/large-values.md`).
+//! Keeps large rows in blob files, so that a compaction rewrites only their keys (`journal/decisions/large-values.md`).
 //!
 //! A compaction that drops a key counts its blob as garbage, and a file without a live blob is removed. RocksDB's own
 //! garbage collection rewrites the oldest files in every compaction, whether they have garbage or not, so it is off.

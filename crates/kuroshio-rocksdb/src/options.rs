@@ -1,4 +1,4 @@
-//! The configuration of RocksDB. `journal/state-store.md` has the measurements behind it.
+//! The configuration of RocksDB. `journal/decisions/state-store.md` has the measurements behind it.
 //!
 //! One block cache holds data, index and filter blocks, and the memtables are charged to it, so its capacity
 //! is the memory budget of the whole store.

@@ -1,4 +1,4 @@
-//! Compacts the ranges whose obsolete data wastes more than their compaction costs (`journal/compaction.md`).
+//! Compacts the ranges whose obsolete data wastes more than their compaction costs (`journal/decisions/compaction.md`).
 //!
 //! RocksDB compacts only as new writes arrive. Until then deleted data stays on the disk, and scans pass its tombstones.
 

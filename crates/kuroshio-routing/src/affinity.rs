@@ -3,7 +3,7 @@
 //! With n nodes in a region, a node forwards requests over n - 1 connections, so in a large region nearly every
 //! forwarded request and reply has a packet of its own. A client avoids that hop if it sends a local database's
 //! requests to the leader, and a remote one's to the gateway whose first ingress is the leader. Gateways name that
-//! node in their replies. It is only a hint: any gateway serves any database (`journal/node-count.md`).
+//! node in their replies. It is only a hint: any gateway serves any database (`journal/measurements/node-count.md`).
 
 use std::hash::BuildHasher;
 

@@ -558,7 +558,7 @@ fn callers_that_start_gradually_are_not_refused_while_their_waits_are_short() {
     assert_eq!(refusal_counts, [0; 4]);
 }
 
-/// An open bug: see `journal/bug-gradual-start-refused.md`.
+/// An open bug: see `journal/bugs/open/gradual-start-refused.md`.
 #[test]
 #[should_panic(expected = "bounded callers were refused")]
 fn callers_that_start_gradually_are_not_refused_despite_long_waits() {

@@ -2,7 +2,7 @@
 //!
 //! A *flow* is the requests of one class to one database. In a [`FairQueue`], flows take turns by cost, so only a flow
 //! above its share waits for long. An [`OverloadDetector`] decides when such a wait ends in a refusal. A gateway's
-//! [`RequestWindow`] moves the backlog from the cluster to its own queue, and by credits to the clients. See `docs/overload.md`.
+//! [`RequestWindow`] moves the backlog from the cluster to its own queue, and by credits to the clients. See `docs/internals/overload.md`.
 //!
 //! Snapshots and moves take what the requests leave, at the [`BulkRate`]. So do refusals, through a [`RefusalQueue`].
 

@@ -2,7 +2,7 @@
 //!
 //! A flush writes in a fraction of a second what took many seconds to accumulate. It only has to finish before the next one
 //! is due, so twice the rate of its input is enough. The pacer needs no estimate of the disk's bandwidth, which a node could
-//! only obtain by delaying syncs, and which it may share with other processes (`journal/large-values.md`).
+//! only obtain by delaying syncs, and which it may share with other processes (`journal/decisions/large-values.md`).
 
 use std::time::{Duration, Instant};
 

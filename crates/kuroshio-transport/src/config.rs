@@ -42,7 +42,7 @@ pub enum RedundancyMode {
     /// Always uses `copy_count`. This gives constant bandwidth and full protection against the first
     /// outage after a period without loss. It is not the default because it sends about 35% more bytes
     /// under independent loss; use it where outages are rare and bandwidth is cheap. See
-    /// `journal/transport-redundancy.md`.
+    /// `journal/decisions/transport-redundancy.md`.
     Fixed,
 }
 
@@ -56,7 +56,7 @@ pub struct RedundancyConfig {
     pub copy_count: usize,
     /// The lower bound of the adaptive copy count. 0 halves the bytes on a link without loss. It is not
     /// the default because every loss in the first second of a lossy period then costs a retry; use it
-    /// where bandwidth is expensive. See `journal/transport-redundancy.md`.
+    /// where bandwidth is expensive. See `journal/decisions/transport-redundancy.md`.
     pub min_copy_count: usize,
     /// The earliest time of each copy after the first transmission. A copy survives a shorter outage.
     pub copy_delays_ms: [u64; MAX_COPY_COUNT],

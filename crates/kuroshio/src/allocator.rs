@@ -1,4 +1,4 @@
-//! The memory allocator. It also serves RocksDB. `journal/memory.md` has the measurements behind its options.
+//! The memory allocator. It also serves RocksDB. `journal/decisions/memory.md` has the measurements behind its options.
 
 use std::ffi::{CStr, c_char};
 use std::ptr::null_mut;

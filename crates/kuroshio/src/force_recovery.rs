@@ -1,4 +1,4 @@
-//! `kuroshio force-recovery`: the operator's override of the restart rule (`docs/runbook.md`).
+//! `kuroshio force-recovery`: the operator's override of the restart rule (`docs/operating/runbook.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;

@@ -109,7 +109,7 @@ impl NodeSettings {
 }
 
 /// Returns the default `worker_thread_count`. On two cores, a second event loop would cause more packets and wake-ups,
-/// and compete with the log, the store and the kernel's network work (`journal/tick.md`).
+/// and compete with the log, the store and the kernel's network work (`journal/decisions/tick.md`).
 pub fn choose_event_loop_count(core_count: usize) -> usize {
     if core_count == 2 { 1 } else { core_count }
 }

@@ -11,7 +11,7 @@ use kuroshio_client::{Bundle, CommitOutcome};
 use serde_json::{Value as Json, json};
 
 const OPENAPI_TEXT: &str = include_str!("../../../docs/openapi.yaml");
-const REFERENCE_TEXT: &str = include_str!("../../../docs/api.md");
+const REFERENCE_TEXT: &str = include_str!("../../../docs/reference/api.md");
 const GAME: &str = "/v1/databases/game";
 
 /// Sends each request to the next node.

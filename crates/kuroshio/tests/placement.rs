@@ -442,7 +442,7 @@ async fn resumed_catalog_does_not_reuse_the_id_of_a_shard_that_no_running_node_k
     assert_distinct_shard_ids(Resumption::DeletedWatermarks).await;
 }
 
-/// A known issue: see `journal/bug-resumed-catalog-reuses-shard-id.md`.
+/// A known issue: see `journal/bugs/open/resumed-catalog-reuses-shard-id.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "and the lost ones")]
 async fn catalog_on_machine_images_does_not_reuse_a_shard_id() {

@@ -2,7 +2,7 @@ import type { Call } from "./call.js";
 
 /**
  * Calls in the order of their start, linked through their own fields. A `Set` keeps its earlier hash tables, and with
- * them finished calls, alive until a major garbage collection (journal/typescript-batching.md).
+ * them finished calls, alive until a major garbage collection (journal/decisions/typescript-batching.md).
  */
 export class CallList {
   size = 0;

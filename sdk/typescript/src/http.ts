@@ -1,6 +1,6 @@
 /**
  * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` saves about 1 ms per request
- * (journal/typescript-sdk.md), and on Bun, where it has no limit of concurrent requests.
+ * (journal/decisions/typescript-sdk.md), and on Bun, where it has no limit of concurrent requests.
  */
 
 import type { ClientConfig } from "./config.js";

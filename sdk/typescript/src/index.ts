@@ -1,4 +1,4 @@
-/** The TypeScript SDK of Kuroshio (docs/typescript-sdk.md). */
+/** The TypeScript SDK of Kuroshio (docs/guides/typescript-sdk.md). */
 
 export type {
   DatabaseDefinition,

@@ -1,5 +1,5 @@
 /**
- * The calls of one database and class that wait for credits (docs/overload.md).
+ * The calls of one database and class that wait for credits (docs/internals/overload.md).
  *
  * A refusal costs the cluster a large part of a commit, so the excess of an overloaded database waits in the client.
  * Each credit releases one call, and a timer releases probes. A backlog that shrinks or is constant completes whole, in

@@ -1,5 +1,5 @@
 // The connection of a client process to `kuroshio verify`: one JSON command per line of standard input, and one reply
-// per line of standard output. Requests and results have the JSON forms of docs/api.md.
+// per line of standard output. Requests and results have the JSON forms of docs/reference/api.md.
 import { Buffer } from "node:buffer";
 import process from "node:process";
 import { createInterface } from "node:readline";

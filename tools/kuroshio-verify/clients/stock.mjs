@@ -35,7 +35,7 @@ async function callRandomNode(database, runCall) {
   }
 }
 
-/** Inverts the table of docs/deno-kv.md. The workload's only `v8` values are the strings that begin with `v`. */
+/** Inverts the table of docs/guides/deno-kv.md. The workload's only `v8` values are the strings that begin with `v`. */
 function formatValue(value) {
   if (value instanceof Uint8Array) return { bytes: encodeBase64(value) };
   if (typeof value !== "string") {

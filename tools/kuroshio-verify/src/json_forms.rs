@@ -1,4 +1,4 @@
-//! The client's side of the HTTP/JSON API, written from `docs/api.md`. Only keys, values and integers use the
+//! The client's side of the HTTP/JSON API, written from `docs/reference/api.md`. Only keys, values and integers use the
 //! server's conversions. A `format_*` function returns `None` for what the API cannot express without an opaque token.
 
 use anyhow::{Context, Result, bail};

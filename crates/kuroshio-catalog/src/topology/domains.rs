@@ -2,7 +2,7 @@
 //!
 //! The domain is the region for a region-survivable shard, and for the catalog of a cluster with at least 3 regions.
 //! Otherwise it is the zone. [`Topology::find_domain_deficit`] is the only implementation of the rule: `init`, the
-//! controllers, the status and the metrics call it (`journal/failure-domains.md`).
+//! controllers, the status and the metrics call it (`journal/decisions/failure-domains.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -125,14 +125,14 @@ fn transfer_leaves_a_slow_gateway_for_one_that_has_carried_as_much_quickly() {
     assert_eq!(list_attempts_after_answer(1 << 20, 1500), [1, 1, 1]);
 }
 
-/// An open bug: see `journal/bug-large-call-stays-on-slow-gateway.md`.
+/// An open bug: see `journal/bugs/open/large-call-stays-on-slow-gateway.md`.
 #[test]
 #[should_panic(expected = "no call left the slow gateway")]
 fn first_transfer_leaves_a_slow_gateway_after_the_attempt_timeout() {
     assert!(list_attempts_after_answer(100, 1).len() > 3, "no call left the slow gateway");
 }
 
-/// An open bug: see `journal/bug-rust-sdk-copies-slow-upload.md`.
+/// An open bug: see `journal/bugs/open/rust-sdk-copies-slow-upload.md`.
 #[test]
 #[should_panic(expected = "the upload was copied")]
 fn upload_is_not_copied_while_its_reports_are_delayed_by_a_second() {

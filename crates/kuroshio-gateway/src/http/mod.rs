@@ -1,4 +1,4 @@
-//! The HTTP/JSON API (`docs/api.md`). Every reply under `/v1`, and every error, is a JSON object.
+//! The HTTP/JSON API (`docs/reference/api.md`). Every reply under `/v1`, and every error, is a JSON object.
 
 mod batch;
 mod changes;

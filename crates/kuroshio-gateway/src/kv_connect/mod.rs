@@ -1,4 +1,4 @@
-//! Deno KV Connect, versions 2 and 3, on the same data as the native API (`docs/deno-kv.md`).
+//! Deno KV Connect, versions 2 and 3, on the same data as the native API (`docs/guides/deno-kv.md`).
 //!
 //! Stock clients send no request id and re-send a write after a network error or a 5xx status. [`write`] keeps
 //! them at most once. An error is plain text, which the clients show to the application.

@@ -3,7 +3,7 @@
 //! The rules of [`super::write`] hold only for a client that is known not to re-send, on a connection that no HTTP
 //! proxy terminates: a proxy acknowledges the PING itself, and its own 502 makes every stock client re-send. Many
 //! proxies add no header, so a request must have the signature that such a client has on a direct connection. A proxy
-//! could reproduce that, so the operator must also declare that there is none. `journal/kv-resend-guard.md` has the
+//! could reproduce that, so the operator must also declare that there is none. `journal/decisions/kv-resend-guard.md` has the
 //! recorded signatures.
 
 use axum::extract::Request;

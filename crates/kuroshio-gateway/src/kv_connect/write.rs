@@ -10,7 +10,7 @@
 //! - [`super::resend_guard`] refuses every other write.
 //!
 //! The gateway retries under one request id until `WRITE_TIMEOUT`. It uses another id for the same write only
-//! after a recorded rejection. See `journal/kv-connect.md` for the alternatives.
+//! after a recorded rejection. See `journal/decisions/kv-connect.md` for the alternatives.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -98,7 +98,7 @@ mod tests {
 
     use super::*;
 
-    /// See `journal/bug-decoding-limiter-starves-other-token.md`.
+    /// See `journal/bugs/open/decoding-limiter-starves-other-token.md`.
     #[tokio::test]
     #[should_panic(expected = "the shares are unequal")]
     async fn token_with_large_bodies_decodes_no_more_than_another() {

@@ -50,7 +50,7 @@ async fn batch_returns_outcomes_that_together_exceed_the_free_memory() {
     }
 }
 
-/// A known issue: see `journal/bug-escaped-outcome-is-discarded.md`.
+/// A known issue: see `journal/bugs/open/escaped-outcome-is-discarded.md`.
 #[tokio::test]
 #[should_panic(expected = "its result was discarded")]
 async fn batch_returns_outcomes_that_grow_in_json() {

@@ -231,7 +231,7 @@ async fn endpoints_keep_the_path_prefix_of_a_proxy() {
     }
 }
 
-/// A known issue: see `journal/bug-kv-write-error-lacks-cause.md`.
+/// A known issue: see `journal/bugs/open/kv-write-error-lacks-cause.md`.
 #[tokio::test]
 #[should_panic(expected = "the reply lacks the cause")]
 async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {

@@ -135,7 +135,7 @@ async fn deletion_time_in_the_future_causes_no_final_refusal() {
     assert_eq!(check_retry_after_deletion_with_fast_clock().await, Some(UnknownReason::Unavailable));
 }
 
-/// A known issue: see `journal/bug-fast-deletion-time-refuses-later-calls.md`.
+/// A known issue: see `journal/bugs/open/fast-deletion-time-refuses-later-calls.md`.
 #[tokio::test]
 #[should_panic(expected = "a later call was refused")]
 async fn deletion_time_in_the_future_causes_no_refusal() {
@@ -201,7 +201,7 @@ async fn node_that_learns_of_a_deletion_after_a_stall_accepts_a_later_call() {
     }
 }
 
-/// A known issue: see `journal/bug-proxied-kv-write-applies-twice.md`. The harness allows proxied writes.
+/// A known issue: see `journal/bugs/open/proxied-kv-write-applies-twice.md`. The harness allows proxied writes.
 #[tokio::test]
 #[should_panic(expected = "the write has applied twice")]
 async fn resent_kv_write_without_a_request_id_applies_once() {

@@ -1,4 +1,4 @@
-//! The source and the target of a move (`docs/moves.md`).
+//! The source and the target of a move (`docs/operating/moves.md`).
 //!
 //! ```text
 //! source:  Resident -BeginExport-> Exporting -Seal-> Sealed -Release-> Departed

@@ -130,7 +130,7 @@ fn deletion_reaches_a_follower_whose_log_is_withheld_through_a_snapshot() {
     assert_eq!(count_sent_snapshots(&cluster), 1);
 }
 
-/// An open bug: see `journal/bug-withheld-log-blocks-deletion-on-voter.md`.
+/// An open bug: see `journal/bugs/open/withheld-log-blocks-deletion-on-voter.md`.
 #[test]
 #[should_panic(expected = "the deletion has not reached the voter")]
 fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {

@@ -12,7 +12,7 @@ use super::relocation::{RelocationSource, SegmentEntries};
 use crate::{File, FileSystem, StorageError};
 
 /// The size of each write of zeros. It sets the folio size in the page cache: smaller folios slow large
-/// appends, and larger ones slow small appends (`journal/log.md`).
+/// appends, and larger ones slow small appends (`journal/decisions/log.md`).
 const ZERO_FILL_CHUNK_BYTES: usize = 64 << 10;
 
 /// An open segment, with one handle for each concurrent sync.

@@ -1,4 +1,4 @@
-//! Copies the live entries of the oldest segment to the end of the log (`journal/log-relocation.md`).
+//! Copies the live entries of the oldest segment to the end of the log (`journal/decisions/log-relocation.md`).
 //!
 //! Segments are recycled in order, so an entry that its shard cannot compact would retain all later writes of the other
 //! shards. A copy is an ordinary append: its source is recycled only once a durable frame reports it as durable.

@@ -2,7 +2,7 @@
 //!
 //! With `n` evenly staggered syncs of duration `T`, a submission is durable after at most `T + T / n`. Overlap therefore
 //! helps until it lengthens `T`, as it does on a device that serializes flushes or on a saturated machine. The limit moves
-//! by one step at a time toward the lowest measured value of that bound. `journal/log.md` has the measurements.
+//! by one step at a time toward the lowest measured value of that bound. `journal/decisions/log.md` has the measurements.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! One iteration delivers the messages of the waiting packets, and waits for the handler's write phase. It then polls
 //! the links that had input, new messages or an expired deadline, and sends their packets in one batch. So
-//! acknowledgments and due copies share packets with the messages of that tick (`journal/tick.md`).
+//! acknowledgments and due copies share packets with the messages of that tick (`journal/decisions/tick.md`).
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};

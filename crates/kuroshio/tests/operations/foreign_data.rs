@@ -24,7 +24,7 @@ async fn start_node_with_commit() -> Deployment {
     deployment
 }
 
-/// Copies a node's directory over the machine with `index`, as docs/deployment.md does.
+/// Copies a node's directory over the machine with `index`, as docs/operating/deployment.md does.
 fn install_node(source_directory: &str, deployment: &Deployment, index: usize) {
     let mut command = Command::new("cp");
     command.args(["-r", &format!("{source_directory}/.")]).arg(deployment.get_machine_directory(index));
@@ -138,7 +138,7 @@ async fn founder_of_an_earlier_version_opens_although_it_has_never_stored_the_ca
     deployment.start_cluster().await;
 }
 
-/// A known issue: see `journal/bug-upgrade-adopts-foreign-replicas.md`.
+/// A known issue: see `journal/bugs/open/upgrade-adopts-foreign-replicas.md`.
 #[tokio::test]
 #[should_panic(expected = "serving clients")]
 async fn foreign_replicas_of_an_earlier_version_are_refused_without_a_flushed_database() {

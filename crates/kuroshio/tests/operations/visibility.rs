@@ -12,8 +12,8 @@ use crate::deployment::assert_success;
 use crate::load::{Load, assert_committed, increment_counter};
 
 const ALERTS_TEXT: &str = include_str!("../../../../deploy/alerts.yml");
-const MONITORING_TEXT: &str = include_str!("../../../../docs/monitoring.md");
-const RUNBOOK_TEXT: &str = include_str!("../../../../docs/runbook.md");
+const MONITORING_TEXT: &str = include_str!("../../../../docs/operating/monitoring.md");
+const RUNBOOK_TEXT: &str = include_str!("../../../../docs/operating/runbook.md");
 const CLUSTER_FLAGS: &[&str] = &["--regions=2", "--rtt-ms=40"];
 
 fn find_metric_names(text: &str) -> BTreeSet<&str> {
@@ -69,7 +69,7 @@ async fn metrics_match_the_commits_the_alert_rules_and_the_documentation() {
     let [actual, documented] = [metric_names, find_metric_names(MONITORING_TEXT)]
         .map(|names| names.into_iter().map(remove_suffix).collect::<BTreeSet<_>>());
     let differences: Vec<_> = actual.symmetric_difference(&documented).collect();
-    assert!(differences.is_empty(), "/metrics and docs/monitoring.md differ in {differences:?}");
+    assert!(differences.is_empty(), "/metrics and docs/operating/monitoring.md differ in {differences:?}");
 }
 
 #[tokio::test]

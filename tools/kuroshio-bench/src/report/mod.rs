@@ -1,4 +1,4 @@
-//! The report of a run, as JSON and as a table. `docs/bench.md` describes every field.
+//! The report of a run, as JSON and as a table. `docs/reference/bench.md` describes every field.
 
 mod latency;
 pub mod results;

@@ -30,7 +30,7 @@ const HOUR_MS: i64 = 3_600_000;
 
 /// A kind of fault.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
-#[expect(missing_docs, reason = "docs/simulator.md describes each kind")]
+#[expect(missing_docs, reason = "docs/internals/simulator.md describes each kind")]
 pub enum FaultKind {
     Crash,
     PowerLoss,

@@ -163,7 +163,7 @@ fn snapshot_sends_each_chunk_once_although_one_takes_longer_than_the_abandon_tim
     scenario.finish();
 }
 
-/// An open bug: see `journal/bug-transfer-outlasts-request-timeout.md`.
+/// An open bug: see `journal/bugs/open/transfer-outlasts-request-timeout.md`.
 #[test]
 #[should_panic(expected = "the reply was late")]
 fn commit_gets_a_reply_within_the_request_timeout_during_its_transfer() {

@@ -9,7 +9,7 @@ use crate::scenario::*;
 
 const REGION: RegionId = RegionId(0);
 
-/// See `journal/bug-catalog-resumes-from-sole-voter-image.md`.
+/// See `journal/bugs/open/catalog-resumes-from-sole-voter-image.md`.
 #[test]
 #[should_panic(expected = "shard 0.0 has a leader")]
 fn former_sole_voter_of_the_catalog_does_not_lead_on_an_image_of_its_machine() {
@@ -33,7 +33,7 @@ fn change_node(simulation: &mut Simulation, node: NodeId, build_change: fn(Strin
     });
 }
 
-/// See `journal/bug-removed-nodes-supply-catalog-copy.md`.
+/// See `journal/bugs/open/removed-nodes-supply-catalog-copy.md`.
 #[test]
 #[should_panic(expected = "has taken the copy of two removed nodes")]
 fn empty_disk_takes_no_copy_from_two_removed_nodes() {

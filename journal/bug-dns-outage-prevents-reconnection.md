@@ -1,4 +1,0 @@
-# While DNS failed, a region did not resume after a partition of 5 s
-
-- **Found by** model-run tests of the operator's tools.
-- **Cause, fix and test** are those of [large messages](bug-dns-outage-blocks-large-messages.md).

@@ -1,6 +1,0 @@
-# A node that restarted while another still drained voided that node's stop record
-
-- **Found by** model-run tests. The shards waited for an absent node despite the records.
-- **Cause.** `Recover` raised the term of the draining process.
-- **Fix.** Stop records [no longer exist](bug-unconsumed-stop-records-fork.md). The wait is [a known
-  issue](bug-kb23-restart-beside-lost-node.md).

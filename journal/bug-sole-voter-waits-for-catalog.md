@@ -1,6 +1,0 @@
-# A restarted sole voter serves nothing during an outage of the catalog
-
-- **Open.** Found by a model-run comparison of the manual with its earlier promises.
-  `tests/known-issues/sole-voter-waits-for-catalog.py` shows it.
-- **Cause.** It is a cost of [detecting old disks](watermarks.md): only the catalog can tell a sole voter from an image of a machine
-  whose shard has since gained voters and commits. `force-recovery` resumes it.

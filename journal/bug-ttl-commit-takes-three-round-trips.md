@@ -1,18 +1,0 @@
-# A remote commit with `ttl_ms` takes three round trips on a region-survivable database
-
-**Open in part.** Found by model-run tests of the [bounds of the time](quorum-time.md), whose cost it is.
-`tests/known-issues/ttl-commit-takes-three-round-trips.py` shows it.
-
-**Symptom.** At 150 ms, a commit from another region took 458 ms with `ttl_ms`, and 442 ms beside such commits. On `46e4bfa` both took 303 ms.
-
-**Fixed part.** The sequencer's queue was FIFO. Other bundles now overtake those whose TTLs wait for a round
-(`bundle_without_a_ttl_overtakes_one_that_waits_for_a_round`).
-
-**Remainder.** The deadline is part of the replicated entry, and must count from a time that is not before the request was sent. A leader whose
-clocks stopped during a pause cannot know such a time without reading another clock after the request. These options were only reasoned about:
-
-| Option | Why not |
-|---|---|
-| The highest of the extrapolated clocks | All depend on the leader's monotonic clock, so a frozen leader shortens a lock by its pause |
-| Stamp at once, and verify with the acknowledgments | The next leader can commit the entry unverified. A follower cannot refuse it, because a late valid entry looks the same |
-| The gateway's clock as the second reading | Its reading is half a round trip older than the leader's, so the bounds never cross. While keys expire, which is always in a rate limiter, the bundle still waits, or its deadline is not the commit time plus `ttl_ms` |

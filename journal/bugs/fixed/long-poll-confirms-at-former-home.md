@@ -1,0 +1,7 @@
+# A long poll confirmed its empty page at the former home of a moved database
+
+- **Found by** model-run tests of [the confirmation of empty pages](long-poll-false-empty-page.md), before its release. The poll
+  timed out when that region stopped.
+- **Cause.** The confirmation used the route from the start of the poll.
+- **Fix.** It resolves the database again.
+- **Test.** `long_poll_that_began_during_a_move_does_not_depend_on_the_former_home` in `crates/kuroshio/tests/moves.rs`.
