@@ -9,15 +9,13 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
-use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{
     IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply,
 };
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
-    Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
-    encode_control_message, encode_replica_message, is_bulk_request, is_catalog_request, is_result_message,
-    take_reply_message,
+    Delivery, Message, OutgoingMessage, ResultSink, Router, RouterMetrics, RouterOutput, ServiceId, Subject,
+    Submission, decode_message, encode_replica_message, encode_service_message, take_reply_message,
 };
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
@@ -113,11 +111,8 @@ impl NodeCore {
                 Ok(Message::Replica(shard, payload)) => {
                     self.deliver_replica_message(sender, shard, payload, outputs)
                 }
-                Ok(Message::Control(payload)) => {
-                    outputs.actions.push(NodeOutput::DeliverControlMessage(sender, payload))
-                }
-                Ok(Message::Status(payload)) => {
-                    outputs.actions.push(NodeOutput::DeliverStatusMessage(sender, payload))
+                Ok(Message::Service(service, payload)) => {
+                    outputs.actions.push(NodeOutput::DeliverMessage(service, sender, payload))
                 }
                 Ok(Message::Router(message)) => match message.get_subject() {
                     Subject::Shard(shard) => {
@@ -143,9 +138,15 @@ impl NodeCore {
         }
     }
 
-    /// Sends `message` to the catalog of `peer`.
-    pub fn send_control_message(&self, peer: NodeId, message: &[u8], outputs: &mut Outputs) {
-        outputs.send_message(peer, MessagePriority::Replication, encode_control_message(message));
+    /// Sends `message` to the `service` of `peer`.
+    pub fn send_service_message(
+        &self,
+        peer: NodeId,
+        service: ServiceId,
+        message: &[u8],
+        outputs: &mut Outputs,
+    ) {
+        outputs.send_message(peer, MessagePriority::Replication, encode_service_message(service, message));
     }
 
     /// Handles the reset, the refusal or the timeout of the connection to `peer`.
@@ -228,13 +229,13 @@ impl NodeCore {
         outputs: &mut Outputs,
     ) {
         for (address, mut reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
-            let message = take_reply_message(address.token, &mut reply);
-            if message.len() >= MIN_TRACKED_BYTES {
+            let message = take_reply_message(shard, address.token, &mut reply);
+            if message.content.len() >= MIN_TRACKED_BYTES {
                 self.update_router(now, self.routers.get_shard_index(shard), outputs, |router, now| {
                     router.send_replica_result(now, address, message);
                 });
             } else {
-                self.send_router_message(address.node, shard == ShardId::CATALOG, message, outputs);
+                self.send_router_message(address.node, message, outputs);
             }
         }
         for (index, replies) in
@@ -270,9 +271,7 @@ impl NodeCore {
         let mut requests = Groups::default();
         for output in self.routers.update_router(now, index, outputs, update) {
             match output {
-                RouterOutput::Send(peer, message) => {
-                    self.send_router_message(peer, is_catalog_request(&message), message, outputs)
-                }
+                RouterOutput::Send(peer, message) => self.send_router_message(peer, message, outputs),
                 RouterOutput::Withdraw(peer, id) => outputs.actions.push(NodeOutput::Withdraw(peer, id)),
                 RouterOutput::Request(address, request) => {
                     requests.push_item(
@@ -309,22 +308,16 @@ impl NodeCore {
         }
     }
 
-    /// Keeps large requests and results from delaying small ones, and those of tenants from delaying the catalog's.
-    fn send_router_message(&self, peer: NodeId, is_catalog: bool, mut message: Bytes, outputs: &mut Outputs) {
-        if message.len() > UNRESERVED_RESULT_BYTES && is_result_message(&message) {
+    fn send_router_message(&self, peer: NodeId, message: OutgoingMessage, outputs: &mut Outputs) {
+        let OutgoingMessage { priority, is_result, mut content } = message;
+        if is_result && content.len() > UNRESERVED_RESULT_BYTES {
             // The result counts toward the peer's share until it is sent, so that reads are refused before they run,
             // and not dropped from a full send queue.
             let mut reservation = self.budget.get_result_budget().create_reservation(Some(peer.0.into()));
-            reservation.force_bytes(message.len());
-            message = reservation.attach_to(message);
+            reservation.force_bytes(content.len());
+            content = reservation.attach_to(content);
         }
-        let priority = match message.len() > SMALL_RESULT_BYTES {
-            _ if is_bulk_request(&message) => MessagePriority::Bulk,
-            true => MessagePriority::Large,
-            false if is_catalog => MessagePriority::Replication,
-            false => MessagePriority::Normal,
-        };
-        outputs.send_message(peer, priority, message);
+        outputs.send_message(peer, priority, content);
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_proto::{MoveAssignment, NodeId, RegionId};
 use kuroshio_replica::{Job, MessagePriority};
-use kuroshio_routing::{Delivery, MessageId, ResultSink};
+use kuroshio_routing::{Delivery, MessageId, ResultSink, ServiceId};
 use kuroshio_storage::LogRecord;
 
 use crate::{ShardHandle, ShardOpening};
@@ -23,10 +23,8 @@ pub enum NodeOutput {
     DeliverResults(Arc<dyn ResultSink>, Vec<Delivery>),
     /// Record the home region and the latency, in microseconds, of local callers' commits that have an outcome.
     RecordCommits(Vec<CommitSample>),
-    /// Give the peer's message to the catalog.
-    DeliverControlMessage(NodeId, Bytes),
-    /// Give the peer's message to the status survey.
-    DeliverStatusMessage(NodeId, Bytes),
+    /// Give the peer's message to the service.
+    DeliverMessage(ServiceId, NodeId, Bytes),
     /// Call [`NodeCore::open_shard`](crate::NodeCore::open_shard), and run the loop that it returns.
     OpenShard(Box<ShardOpening>),
     /// Run a turn of the shard's loop soon.

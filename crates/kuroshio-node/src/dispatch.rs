@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use kuroshio_core::{LinkState, NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput};
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_replica::{JobKind, MessagePriority};
-use kuroshio_routing::{ClusterClient, GatewayAffinity, ResultSink, Submission};
+use kuroshio_routing::{ClusterClient, GatewayAffinity, ResultSink, ServiceId, Submission};
 use kuroshio_storage::DurableCallback;
 use kuroshio_transport::{MessageHandler, Priority, Transport};
 use rand::RngCore;
@@ -33,6 +33,10 @@ impl Node {
 
     pub(crate) fn broadcast_shard_input(&self, build_input: impl Fn() -> ShardInput) {
         self.update_core(|core, _, outputs| core.broadcast_shard_input(build_input, outputs));
+    }
+
+    pub(crate) fn send_service_message(&self, peer: NodeId, service: ServiceId, message: &[u8]) {
+        self.update_core(|core, _, outputs| core.send_service_message(peer, service, message, outputs));
     }
 
     pub(crate) async fn run_router_timer(&self) {
@@ -59,10 +63,12 @@ impl Node {
             }
             NodeOutput::DeliverResults(sink, results) => self.ticker.deliver_results(sink, results),
             NodeOutput::RecordCommits(samples) => self.activity.record_commits(&samples),
-            NodeOutput::DeliverControlMessage(sender, message) => {
+            NodeOutput::DeliverMessage(ServiceId::Catalog, sender, message) => {
                 self.get_catalog().handle_control_message(sender, message)
             }
-            NodeOutput::DeliverStatusMessage(sender, message) => self.handle_survey_message(sender, &message),
+            NodeOutput::DeliverMessage(ServiceId::Status, sender, message) => {
+                self.handle_survey_message(sender, &message)
+            }
             // The replica would begin no handover, and could become a voter just before the process ends.
             NodeOutput::OpenShard(_) if self.is_stopping.load(Ordering::SeqCst) => {}
             NodeOutput::OpenShard(opening) => match self.core.open_shard(now, *opening, rand::random()) {
@@ -147,7 +153,7 @@ impl ClusterClient for Node {
     }
 
     fn send_control_message(&self, peer: NodeId, message: Bytes) {
-        self.update_core(|core, _, outputs| core.send_control_message(peer, &message, outputs));
+        self.send_service_message(peer, ServiceId::Catalog, &message);
     }
 
     fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {

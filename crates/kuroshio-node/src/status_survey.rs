@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_proto::NodeId;
-use kuroshio_routing::encode_status_message;
-use kuroshio_transport::Priority;
+use kuroshio_routing::ServiceId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -85,7 +84,6 @@ impl Node {
 
     fn send_survey_message(&self, peer: NodeId, message: &SurveyMessage) {
         let payload = serde_json::to_vec(message).expect("every map key is a string");
-        let message = encode_status_message(&payload);
-        self.get_transport().send_messages(peer, Priority::Replication, vec![message]);
+        self.send_service_message(peer, ServiceId::Status, &payload);
     }
 }

@@ -11,6 +11,21 @@ use bytes::Bytes;
 /// The size from which senders track a message. The copies of smaller ones cannot fill a link.
 pub const MIN_TRACKED_BYTES: usize = 16 << 10;
 
+/// How the host schedules a message among its other traffic to the same node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MessagePriority {
+    /// A small message whose delay looks like a failure: a heartbeat, a vote or an acknowledgment.
+    Control,
+    /// Log entries, or records of the catalog.
+    Replication,
+    /// A request or a result.
+    Normal,
+    /// A large request or result, which smaller messages may overtake.
+    Large,
+    /// Part of a snapshot or of a move.
+    Bulk,
+}
+
 /// The sender's view of its messages.
 #[derive(Debug, Default)]
 pub struct TransitTracker(Arc<()>);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+pub use kuroshio_proto::MessagePriority;
 use kuroshio_proto::{
     Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, TransitGuard, Unknown, UnknownReason,
 };
@@ -10,21 +11,6 @@ use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 use crate::job::{Completion, Job, JobKind, ProbeSlot};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, Header, OutgoingMessage, SnapshotMessage};
-
-/// How the host schedules a message among its other traffic to the same node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum MessagePriority {
-    /// A small message whose delay looks like a failure: a heartbeat, a vote or an acknowledgment.
-    Control,
-    /// Log entries, or records of the catalog.
-    Replication,
-    /// A request or a result.
-    Normal,
-    /// A large request or result, which smaller messages may overtake.
-    Large,
-    /// Part of a snapshot or of a move.
-    Bulk,
-}
 
 /// An action that the host performs for a replica.
 #[derive(Debug)]

@@ -11,6 +11,7 @@
 
 mod affinity;
 mod client;
+mod envelope;
 mod ingress_table;
 mod leader_table;
 mod message;
@@ -21,6 +22,7 @@ mod token_map;
 
 pub use affinity::GatewayAffinity;
 pub use client::*;
+pub use envelope::*;
 pub use ingress_table::get_first_ingress_index;
 pub use message::*;
 pub use router::*;

@@ -1,10 +1,14 @@
-//! The messages between nodes: a [`Header`], followed by a payload that routers never decode.
+//! The messages between routers: a [`Header`], followed by a payload that routers never decode.
 
 use bytes::Bytes;
-use kuroshio_proto::codec::{self, DecodeError};
-use kuroshio_proto::limits::RESERVED_FEED_PAGE_BYTES;
-use kuroshio_proto::{Forwarding, NodeId, RequestClass, Route, ShardId, ShardReply, ShardRequest};
+use kuroshio_proto::codec;
+use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
+use kuroshio_proto::{
+    Forwarding, MessagePriority, NodeId, RequestClass, Route, ShardId, ShardReply, ShardRequest,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::envelope::Envelope;
 
 /// An upper bound on the size of every header but `Group`.
 const HEADER_CAPACITY_BYTES: usize = 56;
@@ -28,8 +32,6 @@ pub(crate) struct Relay {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Header {
-    /// The payload is a message between two replicas of the shard.
-    Replica(ShardId),
     /// The payload is the operation. Without `relay`, it is for the receiver's own replica.
     Request {
         token: u64,
@@ -64,10 +66,6 @@ pub(crate) enum Header {
     /// Asks for a `Pong`, to learn whether a silent ingress is back.
     Ping,
     Pong,
-    /// The payload is a message between the control planes of two nodes.
-    Control,
-    /// The payload is a message of a status survey.
-    Status,
     /// Answers `ResultFollows` for a request that is not pending.
     CancelResult {
         token: u64,
@@ -77,7 +75,7 @@ pub(crate) enum Header {
 impl Header {
     pub fn encode_message(&self, payload: &[u8]) -> Bytes {
         let mut message = Vec::with_capacity(HEADER_CAPACITY_BYTES + payload.len());
-        codec::encode_into(self, &mut message);
+        codec::encode_into(&Envelope::Router(self), &mut message);
         message.extend_from_slice(payload);
         message.into()
     }
@@ -87,23 +85,40 @@ impl Header {
         if payload.len() <= RESERVED_FEED_PAGE_BYTES || !payload.is_unique() {
             return self.encode_message(&payload);
         }
-        let (header, mut message) = (codec::encode(self), Vec::from(payload));
+        let (header, mut message) = (codec::encode(&Envelope::Router(self)), Vec::from(payload));
         message.reserve_exact(header.len());
         message.splice(..0, header);
         message.into()
     }
 }
 
-/// A received message, by its recipient.
-pub enum Message {
-    /// For the replica of the shard.
-    Replica(ShardId, Bytes),
-    /// For the control plane.
-    Control(Bytes),
-    /// For the status survey.
-    Status(Bytes),
-    /// For a router.
-    Router(RouterMessage),
+/// An encoded message for the router of another node.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OutgoingMessage {
+    /// Keeps large requests and results from delaying small ones, and those of tenants from delaying the catalog's.
+    pub priority: MessagePriority,
+    /// Whether it carries the result of a request.
+    pub is_result: bool,
+    /// The envelope and the payload.
+    pub content: Bytes,
+}
+
+impl OutgoingMessage {
+    pub(crate) fn from_header(header: &Header) -> Self {
+        Self { priority: MessagePriority::Normal, is_result: false, content: header.encode_message(&[]) }
+    }
+
+    pub(crate) fn from_result(shard: ShardId, content: Bytes) -> Self {
+        Self { priority: choose_priority(shard, content.len()), is_result: true, content }
+    }
+}
+
+fn choose_priority(shard: ShardId, message_bytes: usize) -> MessagePriority {
+    match message_bytes > SMALL_RESULT_BYTES {
+        true => MessagePriority::Large,
+        false if shard == ShardId::CATALOG => MessagePriority::Replication,
+        false => MessagePriority::Normal,
+    }
 }
 
 /// A message between two routers.
@@ -134,33 +149,23 @@ impl RouterMessage {
             | Header::Moved { token, .. }
             | Header::ResultFollows { token } => Subject::Token(token),
             Header::Group(..) | Header::Pong => Subject::Cluster,
-            Header::Ping
-            | Header::CancelResult { .. }
-            | Header::Replica(_)
-            | Header::Control
-            | Header::Status => Subject::Node,
+            Header::Ping | Header::CancelResult { .. } => Subject::Node,
         }
     }
 }
 
-/// Decodes the header of `message`.
-pub fn decode_message(mut message: Bytes) -> Result<Message, DecodeError> {
-    let (header, payload) = codec::decode_prefix(&message)?;
-    let header_bytes = message.len() - payload.len();
-    bytes::Buf::advance(&mut message, header_bytes);
-    Ok(match header {
-        Header::Replica(shard) => Message::Replica(shard, message),
-        Header::Control => Message::Control(message),
-        Header::Status => Message::Status(message),
-        header => Message::Router(RouterMessage(header, message)),
-    })
-}
-
-pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> Bytes {
+pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> OutgoingMessage {
     let ShardRequest { route, max_revision, class, timeout_ms, allows_follower, wait_ms, ref operation } =
         *request;
-    Header::Request { token, relay, route, max_revision, class, timeout_ms, allows_follower, wait_ms }
-        .encode_message(operation)
+    let content =
+        Header::Request { token, relay, route, max_revision, class, timeout_ms, allows_follower, wait_ms }
+            .encode_message(operation);
+    // A large request that waits by design, such as a chunk of a move, tolerates delay.
+    let priority = match wait_ms > 0 && content.len() > BULK_REQUEST_BYTES {
+        true => MessagePriority::Bulk,
+        false => choose_priority(route.shard, content.len()),
+    };
+    OutgoingMessage { priority, is_result: false, content }
 }
 
 /// Identifies the messages of one request in the send queue to a peer.
@@ -176,8 +181,8 @@ impl MessageId {
     /// Returns whether the encoded `message` has this id.
     pub fn matches_message(self, message: &[u8]) -> bool {
         match codec::decode_prefix(message) {
-            Ok((Header::Request { token, .. }, _)) => self == Self::Request(token),
-            Ok((Header::Done { token, .. }, _)) => self == Self::Result(token),
+            Ok((Envelope::Router(Header::Request { token, .. }), _)) => self == Self::Request(token),
+            Ok((Envelope::Router(Header::Done { token, .. }), _)) => self == Self::Result(token),
             _ => false,
         }
     }
@@ -196,43 +201,12 @@ pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
 }
 
 /// Like [`encode_reply`], and takes the result of a `DoneInPlace`. Its reservation stays in `reply`.
-pub fn take_reply_message(token: u64, reply: &mut ShardReply) -> Bytes {
-    match reply {
+pub fn take_reply_message(shard: ShardId, token: u64, reply: &mut ShardReply) -> OutgoingMessage {
+    let content = match reply {
         ShardReply::DoneInPlace { result, .. } => {
             Header::Done { token, leader: None }.prepend_to(std::mem::take(result))
         }
         _ => encode_reply(token, reply),
-    }
-}
-
-/// Returns whether a router's `message` is a large request that tolerates delay, such as a chunk of a move. The
-/// host should send it at a low priority.
-pub fn is_bulk_request(message: &[u8]) -> bool {
-    message.len() > BULK_REQUEST_BYTES
-        && matches!(codec::decode_prefix(message), Ok((Header::Request { wait_ms: 1.., .. }, _)))
-}
-
-/// Returns whether a router's `message` is a request to the catalog's shard.
-pub fn is_catalog_request(message: &[u8]) -> bool {
-    matches!(codec::decode_prefix(message), Ok((Header::Request { route, .. }, _)) if route.shard == ShardId::CATALOG)
-}
-
-/// Returns whether a router's `message` carries the result of a request.
-pub fn is_result_message(message: &[u8]) -> bool {
-    matches!(codec::decode_prefix(message), Ok((Header::Done { .. }, _)))
-}
-
-/// Wraps `message`, so that the receiving node delivers it to its control plane.
-pub fn encode_control_message(message: &[u8]) -> Bytes {
-    Header::Control.encode_message(message)
-}
-
-/// Wraps a replica's `message`, so that the receiving node delivers it to its replica of `shard`.
-pub fn encode_replica_message(shard: ShardId, message: &impl Serialize) -> Bytes {
-    codec::encode(&(Header::Replica(shard), message))
-}
-
-/// Wraps `message`, so that the receiving node delivers it to its status survey.
-pub fn encode_status_message(message: &[u8]) -> Bytes {
-    Header::Status.encode_message(message)
+    };
+    OutgoingMessage::from_result(shard, content)
 }

@@ -132,7 +132,7 @@ impl Network {
             for output in outputs {
                 let now = self.now;
                 match output {
-                    RouterOutput::Send(peer, message) => self.send_message(node, peer, message),
+                    RouterOutput::Send(peer, message) => self.send_message(node, peer, message.content),
                     RouterOutput::Request(address, request) => {
                         let reply = self.answer_request(node, request);
                         if address.node == node {
@@ -569,14 +569,14 @@ fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
         panic!()
     };
     let router = network.get_router(leader);
-    deliver_message(router, Now::default(), MEMBERS[0], message);
+    deliver_message(router, Now::default(), MEMBERS[0], message.content);
     let Some(RouterOutput::Request(address, _)) = router.take_outputs().pop() else { panic!() };
-    let message = encode_reply(address.token, &ShardReply::Done(vec![0; 1 << 20].into()));
+    let message = take_reply_message(SHARD, address.token, &mut ShardReply::Done(vec![0; 1 << 20].into()));
     router.send_replica_result(Now::default(), address, message);
     let Ok([RouterOutput::Send(_, announcement), _]) = <[_; 2]>::try_from(router.take_outputs()) else {
         panic!("expected an announcement and the result")
     };
-    deliver_message(network.get_router(MEMBERS[0]), Now::default(), leader, announcement);
+    deliver_message(network.get_router(MEMBERS[0]), Now::default(), leader, announcement.content);
     network.run_for_ms(2900);
     assert_eq!(network.get_router(MEMBERS[0]).get_metrics().retransmitted_count, 0);
 }

@@ -20,7 +20,8 @@ fn create_routers() -> [Router<bool>; 2] {
 }
 
 fn take_messages(router: &mut Router<bool>) -> Vec<Bytes> {
-    let get_message = |output| if let RouterOutput::Send(_, message) = output { Some(message) } else { None };
+    let get_message =
+        |output| if let RouterOutput::Send(_, message) = output { Some(message.content) } else { None };
     router.take_outputs().into_iter().filter_map(get_message).collect()
 }
 
@@ -45,7 +46,8 @@ fn answer_request(leader: &mut Router<bool>, request: &Bytes, result_bytes: usiz
     let [RouterOutput::Request(address, _)] = leader.take_outputs()[..] else {
         panic!("expected an execution")
     };
-    let message = encode_reply(address.token, &ShardReply::Done(vec![0; result_bytes].into()));
+    let message =
+        take_reply_message(SHARD, address.token, &mut ShardReply::Done(vec![0; result_bytes].into()));
     leader.send_replica_result(Now::default(), address, message);
     take_messages(leader)
 }
@@ -116,7 +118,7 @@ fn largest_result_becomes_a_message_in_its_own_buffer() {
     let buffer_pointer = buffer.as_ptr();
     let mut reply = ShardReply::DoneInPlace { result: buffer.into(), reservation: Default::default() };
     let expected = encode_reply(7, &reply);
-    let message = kuroshio_routing::take_reply_message(7, &mut reply);
+    let message = take_reply_message(SHARD, 7, &mut reply).content;
     assert!(message == expected, "the message differs from that of encode_reply");
     assert_eq!(message.as_ptr(), buffer_pointer);
 }

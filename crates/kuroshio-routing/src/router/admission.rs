@@ -78,14 +78,14 @@ impl<C> Router<C> {
             Err(share) => {
                 self.metrics.refused_count += 1;
                 let refusal = self.encode_memory_refusal(&request, target, share);
-                return self.deliver_result(now_us, origin, None, refusal, None);
+                return self.deliver_result(now_us, origin, request.route.shard, None, refusal, None);
             }
         };
         let is_scheduled = is_scheduled(&origin, &request);
         if is_scheduled && !self.stages.check_admission(now_us, request.get_flow()) {
             self.metrics.shed_count += 1;
             self.memory.release_charge(&request, &charge);
-            return self.deliver_result(now_us, origin, None, REFUSAL.clone(), Some(0));
+            return self.deliver_result(now_us, origin, request.route.shard, None, REFUSAL.clone(), Some(0));
         }
         let token = self.next_token;
         self.next_token += 1;
@@ -162,6 +162,13 @@ impl<C> Router<C> {
         self.finish_deferral(now_us, &pending);
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
-        self.deliver_result(now_us, pending.origin, leader, result, credit_count);
+        self.deliver_result(
+            now_us,
+            pending.origin,
+            pending.request.route.shard,
+            leader,
+            result,
+            credit_count,
+        );
     }
 }

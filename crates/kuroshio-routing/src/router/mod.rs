@@ -36,7 +36,7 @@ use self::scheduling::{Permits, Stages};
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
-use crate::message::{Header, MessageId, RouterMessage};
+use crate::message::{Header, MessageId, OutgoingMessage, RouterMessage};
 use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
@@ -89,7 +89,7 @@ impl Default for RouterConfig {
 #[derive(Debug, PartialEq, Eq)]
 pub enum RouterOutput<C> {
     /// Send the message to the router of the node.
-    Send(NodeId, Bytes),
+    Send(NodeId, OutgoingMessage),
     /// Remove the message from the send queue to the node, unless its transfer has begun.
     Withdraw(NodeId, MessageId),
     /// Give the request to this node's replica of its shard.
@@ -307,7 +307,6 @@ impl<C> Router<C> {
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
             Header::Ping => self.send_header(sender, &Header::Pong),
             Header::Pong => self.ingresses.record_pong(sender),
-            Header::Replica(_) | Header::Control | Header::Status => {}
         }
     }
 
@@ -359,7 +358,7 @@ impl<C> Router<C> {
     }
 
     fn send_header(&mut self, peer: NodeId, header: &Header) {
-        self.outputs.push(RouterOutput::Send(peer, header.encode_message(&[])));
+        self.outputs.push(RouterOutput::Send(peer, OutgoingMessage::from_header(header)));
     }
 
     /// Returns, in arrival order, the tokens of the pending requests that satisfy `predicate`.

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply, Unknown, codec,
+    Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardId, ShardReply, Unknown, codec,
 };
 
 use super::scheduling::classify_result;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
-use crate::message::Header;
+use crate::message::{Header, OutgoingMessage};
 use crate::{decode_result, is_ok_result};
 
 /// Returns the error in `result` if it excludes an effect.
@@ -143,6 +143,7 @@ impl<C> Router<C> {
         &mut self,
         now_us: u64,
         origin: Origin<C>,
+        shard: ShardId,
         leader: Option<NodeId>,
         result: Bytes,
         credit_count: Option<u8>,
@@ -151,11 +152,8 @@ impl<C> Router<C> {
             Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result, credit_count)),
             Origin::Gateway(address) => {
                 self.relayed_addresses.remove(&address);
-                self.send_result(
-                    now_us,
-                    address,
-                    Header::Done { token: address.token, leader }.prepend_to(result),
-                );
+                let content = Header::Done { token: address.token, leader }.prepend_to(result);
+                self.send_result(now_us, address, OutgoingMessage::from_result(shard, content));
             }
         }
     }

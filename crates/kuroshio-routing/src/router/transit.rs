@@ -4,12 +4,11 @@
 //! each message from the peer. The sender of a result ignores copies of the request, and announces the result periodically,
 //! which suspends the timers of the requester. A message that nobody awaits any more is withdrawn from the send queue.
 
-use bytes::Bytes;
 use kuroshio_proto::{MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, TransitTracker, UnknownReason};
 
 use super::{Origin, Pending, RELAY_MARGIN_US, Router, RouterOutput, Target, encode_unknown};
 use crate::DeterministicMap;
-use crate::message::{Header, MessageId};
+use crate::message::{Header, MessageId, OutgoingMessage};
 
 /// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
 const LARGE_RESULT_BYTES: usize = 100 * 1024;
@@ -70,8 +69,13 @@ impl<C> Pending<C> {
     }
 
     /// Returns `message`, which carries this request to `peer`, in the form that the host must send.
-    pub(super) fn track_request(&mut self, now_us: u64, peer: NodeId, message: Bytes) -> Bytes {
-        if message.len() < MIN_TRACKED_BYTES {
+    pub(super) fn track_request(
+        &mut self,
+        now_us: u64,
+        peer: NodeId,
+        mut message: OutgoingMessage,
+    ) -> OutgoingMessage {
+        if message.content.len() < MIN_TRACKED_BYTES {
             return message;
         }
         let outgoing = OutgoingRequest {
@@ -83,7 +87,9 @@ impl<C> Pending<C> {
             result_deadline_us: 0,
             overdue_check_count: 0,
         };
-        self.outgoing.insert(Box::new(outgoing)).tracker.create_guard().attach_to(message)
+        message.content =
+            self.outgoing.insert(Box::new(outgoing)).tracker.create_guard().attach_to(message.content);
+        message
     }
 
     /// Forgets the latest transmission. Returns the output that withdraws it, if it is in transit.
@@ -99,20 +105,21 @@ impl<C> Router<C> {
         self.is_caller_cancelled = is_caller_cancelled;
     }
 
-    /// Sends a `message` from [`encode_reply`](crate::encode_reply). The host must pass every one of at least
+    /// Sends a `message` from [`take_reply_message`](crate::take_reply_message). The host must pass every one of at least
     /// `MIN_TRACKED_BYTES` to the router that received the request.
-    pub fn send_replica_result(&mut self, now: Now, address: ReplyAddress, message: Bytes) {
+    pub fn send_replica_result(&mut self, now: Now, address: ReplyAddress, message: OutgoingMessage) {
         self.send_result(now.monotonic_us, address, message);
     }
 
     /// Sends the `Done` `message`, unless another result for `address` is in transit.
-    pub(super) fn send_result(&mut self, now_us: u64, address: ReplyAddress, mut message: Bytes) {
-        if message.len() >= MIN_TRACKED_BYTES {
+    pub(super) fn send_result(&mut self, now_us: u64, address: ReplyAddress, mut message: OutgoingMessage) {
+        if message.content.len() >= MIN_TRACKED_BYTES {
             if self.outgoing_results.is_in_transit(address) {
                 return;
             }
-            let (tracker, is_announced) = (TransitTracker::default(), message.len() > LARGE_RESULT_BYTES);
-            message = tracker.create_guard().attach_to(message);
+            let (tracker, is_announced) =
+                (TransitTracker::default(), message.content.len() > LARGE_RESULT_BYTES);
+            message.content = tracker.create_guard().attach_to(message.content);
             self.outgoing_results.results.insert(address, OutgoingResult { tracker, is_announced });
             self.outgoing_results.next_check_us.get_or_insert(now_us + ANNOUNCEMENT_INTERVAL_US);
             if is_announced {

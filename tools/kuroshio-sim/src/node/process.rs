@@ -17,7 +17,7 @@ use kuroshio_pipeline::NodeBudget;
 use kuroshio_placement::{NodeSample, ShardSample};
 use kuroshio_proto::{DiskId, NodeId, Now, RequestError, ShardId, UnknownReason};
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Role, Timing};
-use kuroshio_routing::{ClusterClient, Delivery, decode_result, is_ok_result};
+use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
 use kuroshio_scheduler::RefusalQueue;
 use kuroshio_storage::{SegmentedStore, StorageError};
 use parking_lot::Mutex;
@@ -345,7 +345,7 @@ impl Process {
                 core.handle_disconnect(now, peer, outputs);
             }
             ProcessInput::SendControlMessage(peer, message) => {
-                core.send_control_message(peer, &message, outputs)
+                core.send_service_message(peer, ServiceId::Catalog, &message, outputs)
             }
             ProcessInput::Submit(Submissions { submissions, timeout, sink }) => {
                 for submission in &submissions {
@@ -446,14 +446,12 @@ impl Process {
                     }
                 }
                 NodeOutput::DeliverResults(sink, results) => sink.deliver_results(results),
-                NodeOutput::RecordCommits(_)
-                | NodeOutput::Withdraw(..)
-                | NodeOutput::DeliverStatusMessage(..) => {}
-                NodeOutput::DeliverControlMessage(sender, message) => {
+                NodeOutput::DeliverMessage(ServiceId::Catalog, sender, message) => {
                     if let Some(catalog) = &self.catalog {
                         catalog.handle_control_message(sender, message);
                     }
                 }
+                NodeOutput::RecordCommits(_) | NodeOutput::Withdraw(..) | NodeOutput::DeliverMessage(..) => {}
                 NodeOutput::OpenShard(opening) => self.open_shard(now, *opening, environment)?,
                 NodeOutput::WakeShard(handle) => {
                     let delay_us = environment.random.random_range(0..=environment.config.max_turn_delay_us);
