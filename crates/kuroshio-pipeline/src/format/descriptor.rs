@@ -9,18 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Reader;
 use super::layout::{Section, StoreView};
+use super::legacy_descriptor::read_legacy_descriptor;
 use super::stamped_key::PresetSequences;
 use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
 
 /// The first byte of a descriptor, which covers all records of its database.
-const DESCRIPTOR_VERSION: u8 = 4;
-/// The version whose descriptors are followed by `Header::loss_count`. It is written only if that is not zero.
-const LOSS_COUNT_VERSION: u8 = 5;
-/// The version whose descriptors end before `Contents::timed_records`. Those of version 2 end after it.
-const UNMETERED_VERSION: u8 = 1;
-/// The version whose descriptors end with `Contents::feed_early_trim_time_ms`.
-const EARLY_TRIM_VERSION: u8 = 3;
+const DESCRIPTOR_VERSION: u8 = 6;
 
 /// The life cycle of a database on a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +48,6 @@ pub(crate) struct Header {
     /// No recorded UUIDv7 carries this time or a later one.
     pub id_time_limit_ms: u64,
     /// The accepted losses of this shard that `sequence` has skipped, or that preceded the database's arrival here.
-    #[serde(skip)]
     pub loss_count: u64,
 }
 
@@ -196,38 +190,16 @@ pub(crate) struct Descriptor {
 
 impl Descriptor {
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        match self.header.loss_count {
-            0 => codec::encode_into(&(DESCRIPTOR_VERSION, self), output),
-            loss_count => codec::encode_into(&(LOSS_COUNT_VERSION, self, loss_count), output),
-        }
+        codec::encode_into(&(DESCRIPTOR_VERSION, self), output);
     }
 
     pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
         match reader.read_value::<u8>()? {
             DESCRIPTOR_VERSION => reader.read_value(),
-            LOSS_COUNT_VERSION => {
-                let mut descriptor: Self = reader.read_value()?;
-                descriptor.header.loss_count = reader.read_value()?;
-                Ok(descriptor)
-            }
-            version @ UNMETERED_VERSION..DESCRIPTOR_VERSION => {
-                let mut completed = reader.0.to_vec();
-                if version == UNMETERED_VERSION {
-                    codec::encode_into(&TimedRecords::default(), &mut completed);
-                }
-                if version < EARLY_TRIM_VERSION {
-                    codec::encode_into(&(PresetSequences::UNKNOWN, None::<u64>), &mut completed);
-                }
-                codec::encode_into(&None::<u64>, &mut completed);
-                let mut descriptor: Self = Reader(&completed).read_value()?;
-                if version == UNMETERED_VERSION {
-                    descriptor.contents.timed_records.uncounted_sequence = descriptor.header.sequence;
-                }
-                Ok(descriptor)
-            }
+            version @ 1..DESCRIPTOR_VERSION => read_legacy_descriptor(version, reader),
             version => Err(StorageError::UnsupportedFormat(format!(
-                "descriptor format version is {version}, expected {UNMETERED_VERSION}..={LOSS_COUNT_VERSION}"
+                "descriptor format version is {version}, expected 1..={DESCRIPTOR_VERSION}"
             ))),
         }
     }

@@ -8,6 +8,7 @@ use super::scenarios::{DATABASE, build_add, build_pop, get_unknown_reason, start
 use crate::PipelineConfig;
 use crate::format::descriptor::Descriptor;
 use crate::format::layout::Section;
+use crate::format::legacy_descriptor::encode_version_1;
 
 const VALUE_BYTES: u64 = 64 << 10;
 const MAX_RECORD_BYTES: u64 = VALUE_BYTES + 200;
@@ -236,16 +237,8 @@ fn default_limit_holds_two_retentions_of_400_000_small_commits_per_second() {
 /// Starts a new epoch on descriptors of version 1.
 pub fn downgrade_descriptors(host: &mut Host) {
     let mut batch = WriteBatch::default();
-    for (key, mut record) in host.replica.list_records(Table::Metadata) {
-        let contents = Descriptor::decode_record(&record).unwrap().contents;
-        let added_fields = (
-            contents.timed_records,
-            contents.preset_sequences,
-            contents.feed_early_trim_time_ms,
-            contents.feed_trimmed_time_ms,
-        );
-        record.truncate(record.len() - codec::encode(&added_fields).len());
-        record[0] = 1;
+    for (key, record) in host.replica.list_records(Table::Metadata) {
+        let record = encode_version_1(&Descriptor::decode_record(&record).unwrap());
         batch.put_key(Table::Metadata, &key, &record);
     }
     host.replica.store.write_batch(&batch).unwrap();
