@@ -303,7 +303,7 @@ impl FeedReader {
     /// Returns up to `limit` events that follow the sequence number `after`, with the exported request ids.
     async fn fetch_events(&self, after: u64, limit: u32) -> Result<Vec<FeedEvent>, RequestError> {
         let (after, prefix) = (Some(after), Some(EXPORT_FEED_PREFIX));
-        let request = ChangesRequest { after, limit, wait_ms: 0, prefix, min_revision: 0 };
+        let request = ChangesRequest { after, limit, wait_ms: 0, prefix, ..ChangesRequest::default() };
         Ok(self.connection.get_changes(&request).await?.events)
     }
 }

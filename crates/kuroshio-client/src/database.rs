@@ -185,7 +185,7 @@ impl Database {
             limit: WATCH_PAGE_EVENT_COUNT,
             wait_ms: WATCH_WAIT_MS,
             prefix,
-            min_revision: 0,
+            ..ChangesRequest::default()
         };
         let pages = stream::try_unfold((self.clone(), request), |(database, mut request)| async move {
             let page = loop {

@@ -22,7 +22,7 @@ impl v1::ChangesRequest {
             limit: self.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT),
             wait_ms: self.wait_ms,
             prefix: self.prefix.map(parse_key).transpose()?,
-            min_revision: 0,
+            ..ChangesRequest::default()
         };
         request.validate_limits()?;
         Ok((self.database, request))

@@ -37,6 +37,7 @@ impl v1::ReadRequest {
             consistency,
             is_unpaged: false,
             min_revision: 0,
+            max_result_bytes: None,
         };
         read.validate_limits()?;
         Ok((self.database, read))

@@ -88,15 +88,20 @@ fn every_request_round_trips() {
         ranges,
         consistency: Consistency::Eventual,
         is_unpaged: false,
-        min_revision: 0,
+        ..ReadRequest::default()
     };
     assert_eq!(
         send_request(Read(v1::ReadRequest::new("game".into(), read.clone()))),
         Ok(Operation::Read(read))
     );
 
-    let changes =
-        ChangesRequest { after: Some(0), limit: 3, wait_ms: 4, prefix: Some(key!["p"]), min_revision: 0 };
+    let changes = ChangesRequest {
+        after: Some(0),
+        limit: 3,
+        wait_ms: 4,
+        prefix: Some(key!["p"]),
+        ..ChangesRequest::default()
+    };
     let request = v1::ChangesRequest::new("game".into(), changes.clone());
     assert_eq!(send_request(Changes(request)), Ok(Operation::Changes(changes)));
 }

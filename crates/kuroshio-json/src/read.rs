@@ -90,6 +90,7 @@ impl FromJson for ReadRequest {
             consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
             is_unpaged: false,
             min_revision: 0,
+            max_result_bytes: None,
         })
     }
 }

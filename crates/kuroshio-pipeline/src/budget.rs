@@ -123,8 +123,12 @@ impl NodeBudget {
     }
 
     /// Returns the limit for the result of a read by `requester`.
-    pub fn build_result_limit(&self, requester: NodeId, is_small_only: bool) -> ResultLimit {
-        ResultLimit { budget: self.results.clone(), requester, is_small_only }
+    pub fn build_result_limit(&self, requester: NodeId, max_result_bytes: Option<usize>) -> ResultLimit {
+        ResultLimit {
+            budget: self.results.clone(),
+            requester,
+            max_result_bytes: max_result_bytes.unwrap_or(usize::MAX),
+        }
     }
 
     /// Returns what the free space of this node's disk permits.
@@ -331,7 +335,7 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
             });
             check_sizes.chain(mutation_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
         }
-        Operation::Read(read) | Operation::SmallRead(read) => {
+        Operation::Read(read) => {
             let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
             read.keys
                 .iter()
@@ -339,7 +343,7 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
                 .chain(range_sizes)
                 .fold(REQUEST_OVERHEAD_BYTES, add_operation)
         }
-        Operation::Changes(changes) | Operation::SmallChanges(changes) => {
+        Operation::Changes(changes) => {
             add_operation(REQUEST_OVERHEAD_BYTES, changes.prefix.as_ref().map_or(0, |key| key.len()))
         }
         Operation::Move { step: MoveStep::WriteChunk(chunk), .. } => {

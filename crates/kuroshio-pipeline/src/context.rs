@@ -82,8 +82,8 @@ impl Context {
         self.snapshot.get_or_insert_with(|| self.store.take_snapshot())
     }
 
-    pub fn build_result_limit(&self, waiter: &Waiter, is_small_only: bool) -> ResultLimit {
-        self.budget.node.build_result_limit(self.gate.get_requester(waiter), is_small_only)
+    pub fn build_result_limit(&self, waiter: &Waiter, max_result_bytes: Option<usize>) -> ResultLimit {
+        self.budget.node.build_result_limit(self.gate.get_requester(waiter), max_result_bytes)
     }
 
     /// Returns an empty reservation in the share of the read results that `requester` has.

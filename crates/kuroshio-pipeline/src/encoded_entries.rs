@@ -18,7 +18,7 @@ impl EncodedEntries {
         // Growth would copy the buffer. Its unused capacity is never written, so it does not become resident.
         let unused_key_bytes: usize =
             request.keys.iter().map(|key| MAX_KEY_BYTES.saturating_sub(key.len())).sum();
-        let mut encoded = Self(Vec::with_capacity(request.get_max_result_bytes() - unused_key_bytes));
+        let mut encoded = Self(Vec::with_capacity(request.compute_result_bound_bytes() - unused_key_bytes));
         entries.iter_mut().for_each(|entry| encoded.push_entry(entry.take()));
         encoded
     }

@@ -155,7 +155,7 @@ mod tests {
     use crate::tests::scenarios::{DATABASE, start_host};
 
     fn build_request(after: u64, limit: u32) -> ChangesRequest {
-        ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, min_revision: 0 }
+        ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, ..ChangesRequest::default() }
     }
 
     /// Commits the proposed entries, and applies none.
@@ -183,7 +183,7 @@ mod tests {
         entries: &[(u64, Bytes)],
         request: &ChangesRequest,
     ) -> Option<OperationResult> {
-        let limit = host.budget.build_result_limit(NodeId(1), false);
+        let limit = host.budget.build_result_limit(NodeId(1), None);
         let snapshot = host.replica.store.take_snapshot();
         let mut index = FeedIndex::default();
         for (raft_term, entry) in entries {

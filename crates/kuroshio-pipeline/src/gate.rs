@@ -35,12 +35,10 @@ pub(crate) enum QueryKind {
     Read {
         request: Arc<ReadRequest>,
         start_time_ms: Option<u64>,
-        is_small_only: bool,
     },
     Changes {
         request: ChangesRequest,
         deadline_us: u64,
-        is_small_only: bool,
     },
     /// It has a reservation once it has waited for the memory of its outcome.
     Lookup(RequestId, Option<Reservation>),

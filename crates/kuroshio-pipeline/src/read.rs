@@ -239,7 +239,7 @@ impl CapturedRead {
         request: &ReadRequest,
         view: StoreView<'_>,
     ) -> Result<ReadOutput, ReadError> {
-        let mut meter = ResultMeter::new(&self.limit, request.get_max_result_bytes());
+        let mut meter = ResultMeter::new(&self.limit, request.compute_result_bound_bytes());
         if let Some(response) = read_request_ids(request, view, self.current_time_ms)? {
             let _ =
                 response.ranges[0].entries.iter().try_for_each(|entry| meter.add_bytes(measure_entry(entry)));

@@ -26,13 +26,13 @@ pub struct ResultLimit {
     pub budget: Arc<ByteBudget>,
     /// The node that waits for the result, whose share of `budget` it uses.
     pub requester: NodeId,
-    /// Whether a result above `SMALL_RESULT_BYTES` is replaced by `Response::ResultTooLarge`.
-    pub is_small_only: bool,
+    /// The size above which the result is replaced by `Response::ResultTooLarge`.
+    pub max_result_bytes: usize,
 }
 
 pub(crate) struct ResultMeter {
     limit: ResultLimit,
-    max_result_bytes: usize,
+    upper_bound_bytes: usize,
     size_bytes: usize,
     /// The `size_bytes` above which the next step is due.
     step_bytes: usize,
@@ -42,12 +42,13 @@ pub(crate) struct ResultMeter {
 }
 
 impl ResultMeter {
-    pub fn new(limit: &ResultLimit, max_result_bytes: usize) -> Self {
-        let step_bytes =
-            UNRESERVED_RESULT_BYTES.min(limit.budget.get_max_bytes() / MIN_UNRESERVED_RESULT_COUNT);
+    pub fn new(limit: &ResultLimit, upper_bound_bytes: usize) -> Self {
+        let step_bytes = UNRESERVED_RESULT_BYTES
+            .min(limit.budget.get_max_bytes() / MIN_UNRESERVED_RESULT_COUNT)
+            .min(limit.max_result_bytes);
         Self {
             limit: limit.clone(),
-            max_result_bytes,
+            upper_bound_bytes,
             size_bytes: 0,
             step_bytes,
             reservation: None,
@@ -88,17 +89,18 @@ impl ResultMeter {
 
     /// Returns the refusal if the reservation cannot take its next step.
     fn grow_reservation(&mut self) -> Option<OperationResult> {
-        let ResultLimit { budget, requester, is_small_only } = &self.limit;
+        let ResultLimit { budget, requester, max_result_bytes } = &self.limit;
+        if self.size_bytes > *max_result_bytes {
+            return Some(Ok(Response::ResultTooLarge));
+        }
         let reservation =
             self.reservation.get_or_insert_with(|| budget.create_reservation(Some(requester.0.into())));
         let result = if self.size_bytes <= SMALL_RESULT_BYTES {
-            self.step_bytes = SMALL_RESULT_BYTES;
-            reservation.resize_to(self.max_result_bytes.min(SMALL_RESULT_BYTES))
-        } else if *is_small_only {
-            return Some(Ok(Response::ResultTooLarge));
+            self.step_bytes = SMALL_RESULT_BYTES.min(*max_result_bytes);
+            reservation.resize_to(self.upper_bound_bytes.min(self.step_bytes))
         } else {
-            self.step_bytes = usize::MAX;
-            reservation.resize_to_bulk(self.max_result_bytes)
+            self.step_bytes = *max_result_bytes;
+            reservation.resize_to_bulk(self.upper_bound_bytes.min(self.step_bytes))
         };
         result.err().map(|refusal| Err(refusal.into()))
     }
@@ -143,7 +145,7 @@ mod tests {
     }
 
     fn build_changes(limit: u32) -> ChangesRequest {
-        ChangesRequest { after: Some(0), limit, wait_ms: 0, prefix: None, min_revision: 0 }
+        ChangesRequest { after: Some(0), limit, wait_ms: 0, prefix: None, ..ChangesRequest::default() }
     }
 
     /// Returns the encoded reply, which holds its reservation.
@@ -220,13 +222,26 @@ mod tests {
     }
 
     #[test]
-    fn small_operation_returns_the_same_result_or_reports_a_larger_one() {
+    fn limited_operation_returns_the_same_result_or_reports_a_larger_one() {
         let mut host = start_loaded_host();
         let too_large = encode_result(&Ok(Response::ResultTooLarge));
-        for (limit, is_small) in [(2, true), (3, false)] {
+        for (limit, max_bytes, is_small) in [
+            (1, 100, false),
+            (2, SMALL_RESULT_BYTES, true),
+            (3, SMALL_RESULT_BYTES, false),
+            (8, 500_000, true),
+            (9, 500_000, false),
+        ] {
+            let max_result_bytes = Some(max_bytes);
             for (operation, small_operation) in [
-                (Operation::Read(build_scan(limit)), Operation::SmallRead(build_scan(limit))),
-                (Operation::Changes(build_changes(limit)), Operation::SmallChanges(build_changes(limit))),
+                (
+                    Operation::Read(build_scan(limit)),
+                    Operation::Read(ReadRequest { max_result_bytes, ..build_scan(limit) }),
+                ),
+                (
+                    Operation::Changes(build_changes(limit)),
+                    Operation::Changes(ChangesRequest { max_result_bytes, ..build_changes(limit) }),
+                ),
             ] {
                 let expected =
                     if is_small { fetch_reply(&mut host, 1, operation) } else { too_large.clone() };

@@ -42,13 +42,9 @@ impl RequestClass {
             _ if database.is_system() => Self::Control,
             Operation::Commit { .. } => Self::Commit,
             Operation::Cancel(_) => Self::Cancel,
-            Operation::Read(read) | Operation::SmallRead(read)
-                if read.consistency == Consistency::Eventual =>
-            {
-                Self::EventualRead
-            }
-            Operation::Read(_) | Operation::SmallRead(_) | Operation::Lookup(_) => Self::Read,
-            Operation::Changes(_) | Operation::SmallChanges(_) => Self::Feed,
+            Operation::Read(read) if read.consistency == Consistency::Eventual => Self::EventualRead,
+            Operation::Read(_) | Operation::Lookup(_) => Self::Read,
+            Operation::Changes(_) => Self::Feed,
             Operation::Describe
             | Operation::DescribeWrites
             | Operation::Configure { .. }

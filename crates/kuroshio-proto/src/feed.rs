@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::DEFAULT_FEED_EVENT_COUNT;
 use crate::{Key, Value, Versionstamp};
 
 /// A request for one page of the change feed.
@@ -18,6 +19,21 @@ pub struct ChangesRequest {
     pub prefix: Option<Key>,
     /// See [`crate::ReadRequest::min_revision`].
     pub min_revision: u64,
+    /// See [`crate::ReadRequest::max_result_bytes`].
+    pub max_result_bytes: Option<usize>,
+}
+
+impl Default for ChangesRequest {
+    fn default() -> Self {
+        Self {
+            after: None,
+            limit: DEFAULT_FEED_EVENT_COUNT,
+            wait_ms: 0,
+            prefix: None,
+            min_revision: 0,
+            max_result_bytes: None,
+        }
+    }
 }
 
 /// One page of the change feed.

@@ -63,11 +63,6 @@ pub enum Operation {
         /// The encoded operation, which is not itself `Forwarded`.
         operation: Bytes,
     },
-    /// A `Read` for which the sender has reserved no memory. A result above `SMALL_RESULT_BYTES` is replaced by
-    /// [`Response::ResultTooLarge`].
-    SmallRead(ReadRequest),
-    /// The same for `Changes`.
-    SmallChanges(ChangesRequest),
     /// Returns the [`WriteProgress`] of the whole shard, after a read barrier.
     DescribeWrites,
 }
@@ -76,6 +71,15 @@ impl Operation {
     /// Builds a commit of `bundle`, which the caller has validated.
     pub fn new_commit(request_id: RequestId, bundle: Bundle) -> Self {
         Self::Commit { request_id, bundle_hash: None, bundle }
+    }
+
+    /// Returns the size above which the result is replaced by [`Response::ResultTooLarge`].
+    pub fn get_max_result_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Read(request) => request.max_result_bytes,
+            Self::Changes(request) => request.max_result_bytes,
+            _ => None,
+        }
     }
 
     /// Decodes the operation of a [`ShardRequest`] for the leader. Its keys and values are slices of `encoding`.
@@ -224,7 +228,7 @@ pub enum Response {
     Shard(ShardStatus),
     /// Answers `Move`.
     Move(Box<MoveStatus>),
-    /// Answers `SmallRead` and `SmallChanges`. The sender reserves memory, and then sends `Read` or `Changes`.
+    /// Replaces a result above the `max_result_bytes` of a `Read` or `Changes`.
     ResultTooLarge,
     /// Answers a request whose [`ShardRequest::max_revision`] is below `revision`. It had no effect on the successor.
     Superseded {
@@ -307,10 +311,8 @@ impl ShardRequest {
     pub fn new(route: impl Into<FencedRoute>, operation: &Operation) -> Self {
         let FencedRoute { route, max_revision } = route.into();
         let (allows_follower, wait_ms) = match operation {
-            Operation::Read(read) | Operation::SmallRead(read) => {
-                (read.consistency == Consistency::Eventual, 0)
-            }
-            Operation::Changes(changes) | Operation::SmallChanges(changes) => (false, changes.wait_ms),
+            Operation::Read(read) => (read.consistency == Consistency::Eventual, 0),
+            Operation::Changes(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };
         let (class, operation) =
@@ -365,7 +367,7 @@ impl ShardRequest {
 fn replace_wait(encoded_operation: &Bytes, wait_ms: u32) -> Bytes {
     let Ok(mut operation) = codec::decode(encoded_operation) else { return encoded_operation.clone() };
     match &mut operation {
-        Operation::Changes(changes) | Operation::SmallChanges(changes) => changes.wait_ms = wait_ms,
+        Operation::Changes(changes) => changes.wait_ms = wait_ms,
         Operation::Forwarded { operation, .. } => *operation = replace_wait(operation, wait_ms),
         _ => {}
     }

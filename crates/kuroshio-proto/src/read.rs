@@ -30,6 +30,9 @@ pub struct ReadRequest {
     /// The catalog revision that a replica must have reached to answer, so that it never answers from a deleted
     /// database of the same name. The gateway sets it; a client's value is ignored.
     pub min_revision: u64,
+    /// The size above which [`crate::Response::ResultTooLarge`] replaces the result, because the sender has reserved no
+    /// more memory. The gateway sets it.
+    pub max_result_bytes: Option<usize>,
 }
 
 impl ReadRequest {
@@ -40,7 +43,7 @@ impl ReadRequest {
     }
 
     /// Returns an upper bound on the size of the entries of the result.
-    pub fn get_max_result_bytes(&self) -> usize {
+    pub fn compute_result_bound_bytes(&self) -> usize {
         const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
         let entry_count = self.count_max_entries();
         let page_bytes = if self.is_unpaged { usize::MAX } else { READ_PAGE_BYTES + MAX_ENTRY_BYTES };

@@ -11,7 +11,8 @@ const LEADER: NodeId = MEMBERS[0];
 fn list_poll_targets(node: NodeId, page_bytes: usize) -> [NodeId; 2] {
     let (mut router, now) = (Router::new(node, RouterConfig::default(), 0), Now::default());
     router.set_local_group(now, SHARD, 1, Some(LEADER), MEMBERS.to_vec());
-    let request = ChangesRequest { after: Some(0), limit: 100, wait_ms: 0, prefix: None, min_revision: 0 };
+    let request =
+        ChangesRequest { after: Some(0), limit: 100, wait_ms: 0, prefix: None, ..ChangesRequest::default() };
     let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
     let request = ShardRequest::new(route, &Operation::Changes(request));
     [0, 1].map(|token| {

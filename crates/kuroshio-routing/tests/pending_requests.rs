@@ -190,7 +190,7 @@ fn redirected_poll_waits_only_for_the_rest_of_its_time() {
             limit: 1,
             wait_ms,
             prefix: None,
-            min_revision: 0,
+            ..ChangesRequest::default()
         })
     };
     submit_request(&mut router, 0, build_route(SILENT_SHARD, 0), &build_poll(60_000));

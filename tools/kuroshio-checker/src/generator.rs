@@ -263,7 +263,7 @@ impl Generator {
         let ranges = (0..range_count).map(|_| generate_range_read(self)).collect();
         let consistency =
             if self.random.random_ratio(1, 4) { Consistency::Eventual } else { Consistency::Strong };
-        ReadRequest { keys, ranges, consistency, is_unpaged: false, min_revision: 0 }
+        ReadRequest { keys, ranges, consistency, is_unpaged: false, ..ReadRequest::default() }
     }
 
     fn generate_changes_request(&mut self) -> ChangesRequest {
@@ -280,7 +280,7 @@ impl Generator {
             limit: self.random.random_range(1..=32),
             wait_ms: if self.random.random() { 100 } else { 0 },
             prefix: self.random.random_ratio(1, 4).then(|| key!["counter"]),
-            min_revision: 0,
+            ..ChangesRequest::default()
         }
     }
 

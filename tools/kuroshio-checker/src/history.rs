@@ -220,7 +220,7 @@ impl History {
                 limit,
                 wait_ms: 1000,
                 prefix: None,
-                min_revision: 0,
+                ..ChangesRequest::default()
             })
         };
         let feed_end = self.find_contiguous_feed_end();

@@ -154,8 +154,13 @@ impl Application<'_> {
                 .receive_reply()
                 .await?
                 .map_err(|exception| anyhow!("watchChanges ended with {exception}"))?;
-            let request =
-                ChangesRequest { after: Some(after), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+            let request = ChangesRequest {
+                after: Some(after),
+                limit: 1,
+                wait_ms: 0,
+                prefix: None,
+                ..ChangesRequest::default()
+            };
             after += 1;
             let page = ChangesResponse { events: vec![parse_event(&event)?], next_after: after };
             self.database

@@ -164,7 +164,7 @@ impl HttpClient {
                     limit: MAX_FEED_EVENT_COUNT,
                     wait_ms: 0,
                     prefix: None,
-                    min_revision: 0,
+                    ..ChangesRequest::default()
                 };
                 after = page.next_after;
                 database.record_call(Operation::Changes(request), start_us, Ok(Response::Changes(page))).ok();

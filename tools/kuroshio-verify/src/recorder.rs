@@ -126,7 +126,7 @@ impl RecordedDatabase {
             limit: MAX_FEED_EVENT_COUNT,
             wait_ms: 1000,
             prefix: None,
-            min_revision: 0,
+            ..ChangesRequest::default()
         };
         for client in clients.iter().cycle() {
             match self.run_operation(client, Operation::Changes(request.clone())).await {

@@ -54,7 +54,8 @@ impl Source {
         let rtt_ms =
             catalog.get_topology().get_rtt_ms(catalog.node.get_region(), ShardId::CATALOG.get_region());
         let wait_ms = catalog.client.compute_aligned_delay_ms(FEED_WAIT_MS, (rtt_ms / 2.0) as u64);
-        let request = ChangesRequest { after: Some(after), limit, wait_ms, prefix: None, min_revision: 0 };
+        let request =
+            ChangesRequest { after: Some(after), limit, wait_ms, prefix: None, ..ChangesRequest::default() };
         let operation = Operation::Changes(request);
         match catalog.client.cluster.call_operation(CATALOG_ROUTE, &operation, LOOKUP_TIMEOUT).await? {
             Response::Changes(page) => {

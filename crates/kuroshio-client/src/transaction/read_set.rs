@@ -250,8 +250,13 @@ impl ReadSet {
             self.find_min_expiry_ms(self.iter_used_pages().flat_map(|page| &page.content.entries));
         while after < last_sequence {
             let limit = (last_sequence - after).min(FEED_PAGE_EVENT_COUNT) as u32;
-            let request =
-                ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, min_revision: 0 };
+            let request = ChangesRequest {
+                after: Some(after),
+                limit,
+                wait_ms: 0,
+                prefix: None,
+                ..ChangesRequest::default()
+            };
             let page = match self.database.get_changes(request).await {
                 Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
                     return Ok(true);

@@ -71,8 +71,13 @@ pub async fn get_changes(
         return Ok((headers, stream_events(first_chunks, subscription)).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
-    let mut request =
-        ChangesRequest { after, limit, wait_ms: parameters.wait_ms.unwrap_or(0), prefix, min_revision: 0 };
+    let mut request = ChangesRequest {
+        after,
+        limit,
+        wait_ms: parameters.wait_ms.unwrap_or(0),
+        prefix,
+        ..ChangesRequest::default()
+    };
     if after.is_none() && request.wait_ms > 0 {
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
     }

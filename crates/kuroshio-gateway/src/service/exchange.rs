@@ -138,8 +138,8 @@ impl ReplyBatch {
 /// The way in which an authorized request gets its result.
 enum Dispatch {
     Routed(ShardRequest),
-    /// Routed as a `SmallRead`.
-    SmallRead(ShardRequest),
+    /// Routed with `max_result_bytes`.
+    LimitedRead(ShardRequest),
     Read(Box<(String, ReadRequest)>),
     /// A commit that may retry a write of KV Connect, and then needs a second submission.
     KvCommit(Box<(FencedRoute, Operation)>),
@@ -160,7 +160,7 @@ impl Dispatch {
 
     fn identify_database(&self, hasher: &impl BuildHasher) -> u64 {
         match self {
-            Self::Routed(request) | Self::SmallRead(request) => request.route.database.get_counter(),
+            Self::Routed(request) | Self::LimitedRead(request) => request.route.database.get_counter(),
             Self::Read(request) => hasher.hash_one(&request.0),
             Self::KvCommit(request) => request.0.route.database.get_counter(),
             Self::Unresolved(request, _) => hasher.hash_one(&request.database),
@@ -271,7 +271,7 @@ impl<C: EncodedCall> Exchange<C> {
             {
                 Ok(dispatch) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
-                        Dispatch::Routed(request) | Dispatch::SmallRead(request) => (
+                        Dispatch::Routed(request) | Dispatch::LimitedRead(request) => (
                             ROUTED_OVERHEAD_BYTES,
                             affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
                         ),
@@ -282,7 +282,7 @@ impl<C: EncodedCall> Exchange<C> {
                         Dispatch::Feed(_) => (MIN_REPLY_BYTES, None),
                     };
                     let size_bytes = encoded_bytes + overhead_bytes + dispatch.measure_excess(encoded_bytes);
-                    let small_read = if let Dispatch::SmallRead(read) = &dispatch {
+                    let limited_read = if let Dispatch::LimitedRead(read) = &dispatch {
                         Some(Box::new(read.clone()))
                     } else {
                         None
@@ -295,7 +295,7 @@ impl<C: EncodedCall> Exchange<C> {
                         is_write,
                         preferred_gateway,
                         credit_count: None,
-                        small_read,
+                        limited_read,
                         write: None,
                         is_repeated: false,
                     });
@@ -358,8 +358,8 @@ impl<C: EncodedCall> Exchange<C> {
                 ShardRequest::new(record.route, &Operation::Read(bind_read(catalog, &record, read))),
             ),
             (Operation::Read(read), Some(record)) if !is_probably_large(&read) => {
-                let operation = Operation::SmallRead(bind_read(catalog, &record, read));
-                Dispatch::SmallRead(ShardRequest::new(record.route, &operation))
+                let operation = build_read_operation(catalog, &record, read);
+                Dispatch::LimitedRead(ShardRequest::new(record.route, &operation))
             }
             (Operation::Read(read), _) => Dispatch::Read(Box::new((database, read))),
             (operation, Some(record)) if has_request_id_check(&operation) => {
@@ -378,7 +378,7 @@ impl<C: EncodedCall> Exchange<C> {
         for (tag, dispatch) in requests {
             match dispatch {
                 Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1, timeout),
-                Dispatch::Routed(request) | Dispatch::SmallRead(request) => {
+                Dispatch::Routed(request) | Dispatch::LimitedRead(request) => {
                     submissions.push(Submission { tag, request })
                 }
                 Dispatch::KvCommit(request) => {

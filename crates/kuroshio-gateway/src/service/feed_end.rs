@@ -34,7 +34,13 @@ impl FeedEnd {
                 return Ok(confirmation.sequence);
             }
             let (start_time, mut reservation) = (Instant::now(), service.budget.create_reservation(None));
-            let request = ChangesRequest { after: None, limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+            let request = ChangesRequest {
+                after: None,
+                limit: 1,
+                wait_ms: 0,
+                prefix: None,
+                ..ChangesRequest::default()
+            };
             let sequence = service.fetch_changes(database, request, &mut reservation).await?.next_after;
             *latest = Some(Confirmation { start_time, sequence });
             Ok(sequence)

@@ -220,7 +220,7 @@ impl Service {
                 limit: STREAM_PAGE_EVENT_COUNT,
                 wait_ms,
                 prefix: None,
-                min_revision: 0,
+                ..ChangesRequest::default()
             };
             let mut reservation = self.budget.create_reservation(None);
             let mut can_continue = false;

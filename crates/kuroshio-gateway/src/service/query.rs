@@ -1,8 +1,8 @@
 //! Reads and feed pages, whose results can be far larger than their requests.
 //!
 //! No result above [`SMALL_RESULT_BYTES`] reaches this node before its memory is reserved. Reserving the upper bound of
-//! every query would waste the budget, because most results are small. So a query is first sent in a form that the
-//! replica answers with `ResultTooLarge` instead of a large result. It then waits for the upper bound, and is sent
+//! every query would waste the budget, because most results are small. So a query is first sent with `max_result_bytes`,
+//! above which the replica answers with `ResultTooLarge`. It then waits for the upper bound, and is sent
 //! again. While the budget is mostly free, a query that is probably large reserves first, and saves that round trip.
 
 use std::sync::Arc;
@@ -78,7 +78,7 @@ pub fn is_probably_large(request: &ReadRequest) -> bool {
 
 /// Returns whether the result of `request` can exceed the size that needs no reservation.
 pub fn can_be_large(request: &ReadRequest) -> bool {
-    request.get_max_result_bytes() > SMALL_RESULT_BYTES
+    request.compute_result_bound_bytes() > SMALL_RESULT_BYTES
 }
 
 /// Returns `request` in a form that no replica answers from a deleted database.
@@ -96,7 +96,19 @@ pub fn build_read_operation(
     request: ReadRequest,
 ) -> Operation {
     let request = bind_read(catalog, database, request);
-    if can_be_large(&request) { Operation::SmallRead(request) } else { Operation::Read(request) }
+    Operation::Read(ReadRequest {
+        max_result_bytes: can_be_large(&request).then_some(SMALL_RESULT_BYTES),
+        ..request
+    })
+}
+
+/// Returns the first attempt of `request`.
+pub(super) fn build_changes_operation(database: &AuthorizedDatabase, request: ChangesRequest) -> Operation {
+    Operation::Changes(ChangesRequest {
+        min_revision: database.min_revision,
+        max_result_bytes: Some(SMALL_RESULT_BYTES),
+        ..request
+    })
 }
 
 impl Service {
@@ -126,9 +138,9 @@ impl Service {
         request: ChangesRequest,
         reservation: &mut Reservation,
     ) -> Result<ChangesResponse, RequestError> {
-        let request = ChangesRequest { min_revision: database.min_revision, ..request };
+        let operation = build_changes_operation(database, request);
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
-        match self.run_query(&mut attempts, Operation::SmallChanges(request), reservation).await? {
+        match self.run_query(&mut attempts, operation, reservation).await? {
             Response::Changes(response) => Ok(response),
             _ => Err(describe_unexpected_response("a page of changes")),
         }
@@ -142,7 +154,7 @@ impl Service {
     ) -> OperationResult {
         let caller_memory = match operation {
             // Feed requests wait by design, and have a budget of their own.
-            Operation::Changes(_) | Operation::SmallChanges(_) => CallerMemory::UNLIMITED,
+            Operation::Changes(_) => CallerMemory::UNLIMITED,
             _ => self.measure_share_memory(
                 reservation.get_share_index(),
                 REQUEST_OVERHEAD_BYTES,
@@ -164,13 +176,13 @@ impl Service {
         reservation: &mut Reservation,
     ) -> OperationResult {
         let should_reserve = match &operation {
-            Operation::SmallRead(request) => is_probably_large(request),
+            Operation::Read(request) => is_probably_large(request),
             // A long poll would hold the memory while it waits.
-            Operation::SmallChanges(request) => request.after.is_some() && request.wait_ms == 0,
+            Operation::Changes(request) => request.after.is_some() && request.wait_ms == 0,
             _ => false,
         };
         if should_reserve
-            && let max_result_bytes = get_max_result_bytes(&operation)
+            && let max_result_bytes = compute_result_bound_bytes(&operation)
             && let budget = reservation.get_budget()
             && budget.get_reserved_bytes() + max_result_bytes <= budget.get_max_bytes() / SPECULATIVE_DIVISOR
             && reservation.resize_to_bulk(max_result_bytes).is_ok()
@@ -190,7 +202,7 @@ impl Service {
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
-        self.reserve_result(reservation, get_max_result_bytes(&operation)).await?;
+        self.reserve_result(reservation, compute_result_bound_bytes(&operation)).await?;
         self.fetch_reserved_result(attempts, operation, reservation).await
     }
 
@@ -215,8 +227,10 @@ impl Service {
         reservation: &mut Reservation,
     ) -> OperationResult {
         let operation = match operation {
-            Operation::SmallRead(request) => Operation::Read(request),
-            Operation::SmallChanges(request) => Operation::Changes(ChangesRequest { wait_ms: 0, ..request }),
+            Operation::Read(request) => Operation::Read(ReadRequest { max_result_bytes: None, ..request }),
+            Operation::Changes(request) => {
+                Operation::Changes(ChangesRequest { wait_ms: 0, max_result_bytes: None, ..request })
+            }
             operation => operation,
         };
         let response = self.send_attempt(attempts, &operation, reservation).await?;
@@ -234,10 +248,10 @@ fn decode_query_result(result: &Bytes) -> OperationResult {
     }
 }
 
-pub(super) fn get_max_result_bytes(operation: &Operation) -> usize {
+pub(super) fn compute_result_bound_bytes(operation: &Operation) -> usize {
     match operation {
-        Operation::SmallRead(request) => request.get_max_result_bytes(),
-        Operation::SmallChanges(request) => {
+        Operation::Read(request) => request.compute_result_bound_bytes(),
+        Operation::Changes(request) => {
             RESERVED_FEED_PAGE_BYTES.min(request.limit as usize * MAX_BUNDLE_BYTES)
         }
         _ => RESERVED_FEED_PAGE_BYTES,

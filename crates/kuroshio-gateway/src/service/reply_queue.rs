@@ -46,8 +46,8 @@ pub struct PendingRequest {
     pub preferred_gateway: Option<NodeId>,
     /// The credits that its result returns.
     pub credit_count: Option<u8>,
-    /// A `SmallRead`, which is repeated if its result is too large.
-    pub small_read: Option<Box<ShardRequest>>,
+    /// A read with `max_result_bytes`, which is repeated if its result is too large.
+    pub limited_read: Option<Box<ShardRequest>>,
     /// A routed write, which is repeated if its outcome does not fit.
     pub write: Option<Box<RoutedWrite>>,
     /// Whether it was repeated for a deferred outcome, which `size_bytes` then covers.
@@ -272,7 +272,7 @@ impl QueueState {
     fn push_result(&mut self, request: PendingRequest, result: QueuedResult, size_bytes: usize) {
         self.result_bytes += size_bytes;
         self.results
-            .push_back((PendingRequest { size_bytes, small_read: None, write: None, ..request }, result));
+            .push_back((PendingRequest { size_bytes, limited_read: None, write: None, ..request }, result));
     }
 
     /// Returns whether the request with `tag` stays pending until its outcome of `size_bytes` fits.
@@ -320,7 +320,7 @@ impl ResultSink for ReplyQueue {
             let mut released_bytes = 0;
             for Delivery { tag, mut result, credit_count } in results {
                 if is_result_too_large(&result)
-                    && let Some(read) = state.pending_requests.get_value_mut(tag).small_read.take()
+                    && let Some(read) = state.pending_requests.get_value_mut(tag).limited_read.take()
                 {
                     state.large_reads.push((tag, read));
                     continue;

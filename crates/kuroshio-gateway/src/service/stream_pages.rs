@@ -9,10 +9,12 @@ use std::sync::Arc;
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{ChangesRequest, Operation, RequestError, Response};
+use kuroshio_proto::{ChangesRequest, RequestError, Response};
 
 use super::feed_tail::SharedEvent;
-use super::query::{QueryAttempts, WaitQueues, fit_reservation, get_max_result_bytes};
+use super::query::{
+    QueryAttempts, WaitQueues, build_changes_operation, compute_result_bound_bytes, fit_reservation,
+};
 use super::{FeedPage, Service, Session, describe_unexpected_response};
 
 /// A page of several events takes at most one part in this many of the memory that its token may still reserve.
@@ -79,21 +81,20 @@ impl StreamPager {
                 self.mean_event_bytes.map_or(usize::MAX, |event_bytes| page_bytes / event_bytes);
             event_count.clamp(1, request.limit as usize) as u32
         };
-        let build_request =
-            |limit| ChangesRequest { limit, min_revision: database.min_revision, ..request.clone() };
+        let build_request = |limit| ChangesRequest { limit, ..request.clone() };
         let max_page_bytes = compute_max_page_bytes(&reservation);
         let mut limit = compute_limit(max_page_bytes);
-        let large_operation = Operation::SmallChanges(build_request(limit));
+        let large_operation = build_changes_operation(database, build_request(limit));
         // A long poll would hold the memory while it waits.
         let is_reserved = request.wait_ms == 0
-            && get_max_result_bytes(&large_operation) <= reservation.get_free_bulk_bytes() / 2
-            && reservation.resize_to_bulk(get_max_result_bytes(&large_operation)).is_ok();
+            && compute_result_bound_bytes(&large_operation) <= reservation.get_free_bulk_bytes() / 2
+            && reservation.resize_to_bulk(compute_result_bound_bytes(&large_operation)).is_ok();
         let response = if is_reserved {
             let mut attempts = QueryAttempts::new(database.route, service.request_timeout);
             service.fetch_reserved_result(&mut attempts, large_operation, &mut reservation).await?
         } else {
             limit = compute_limit(max_page_bytes.min(SMALL_RESULT_BYTES / 4 * 3));
-            let operation = Operation::SmallChanges(build_request(limit));
+            let operation = build_changes_operation(database, build_request(limit));
             let result =
                 service.cluster.call_operation(database.route, &operation, service.request_timeout).await;
             match service.catalog.resolve_fenced_result(result)? {

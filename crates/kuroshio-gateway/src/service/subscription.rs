@@ -132,7 +132,8 @@ impl Service {
         prefix: Option<Key>,
     ) -> Result<(FeedPage, PageStream), RequestError> {
         let limit = STREAM_PAGE_EVENT_COUNT;
-        let request = ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone(), min_revision: 0 };
+        let request =
+            ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone(), ..ChangesRequest::default() };
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
         let Some(after) = after else {
@@ -265,7 +266,7 @@ impl Subscription {
             limit: self.limit,
             wait_ms,
             prefix: None,
-            min_revision: 0,
+            ..ChangesRequest::default()
         };
         let database = self.resolve_feed().await?;
         let Self { service, session, pager, .. } = self;

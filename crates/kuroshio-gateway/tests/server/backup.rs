@@ -26,7 +26,8 @@ async fn trimmed_feed_is_not_reported_as_lost_commits_while_a_follower_lags() {
     gateway.set_key(json!(["key"]), "first").await;
     drop(run_backup().await.unwrap());
     gateway.set_key(json!(["key"]), "second").await;
-    let request = ChangesRequest { after: Some(1), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+    let request =
+        ChangesRequest { after: Some(1), limit: 1, wait_ms: 0, prefix: None, ..ChangesRequest::default() };
     let event = connection.get_changes(&request).await.unwrap().events.remove(0);
     gateway.cluster.state.lock().follower_event = Some(event);
     let definition = json!({"home_region": "home", "feed_retention_ms": 1});

@@ -68,7 +68,13 @@ async fn rest_of_a_frame_is_reserved_while_its_stream_waits_for_the_client() {
 #[tokio::test]
 async fn waiting_grpc_polls_exclude_no_large_read_of_another_token() {
     const POLL_COUNT: usize = 2000;
-    let poll = ChangesRequest { after: Some(1), limit: 1, wait_ms: 60_000, prefix: None, min_revision: 0 };
+    let poll = ChangesRequest {
+        after: Some(1),
+        limit: 1,
+        wait_ms: 60_000,
+        prefix: None,
+        ..ChangesRequest::default()
+    };
     let poll = v1::ChangesRequest::new("game".into(), poll);
     for (path, content, call_count) in [
         ("/kuroshio.v1.Kuroshio/GetChanges", encode_grpc_message(&poll), POLL_COUNT),

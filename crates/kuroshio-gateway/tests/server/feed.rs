@@ -52,9 +52,7 @@ fn request_changes(gateway: &TestGateway, query: &str) -> RequestBuilder {
 }
 
 fn count_polls(gateway: &TestGateway) -> usize {
-    gateway
-        .cluster
-        .count_operations(|operation| matches!(operation, Operation::Changes(_) | Operation::SmallChanges(_)))
+    gateway.cluster.count_operations(|operation| matches!(operation, Operation::Changes(_)))
 }
 
 #[tokio::test]
@@ -222,7 +220,7 @@ async fn start_with_stale_tail(limits: GatewayLimits) -> (TestGateway, EventStre
 
 async fn wait_for_tail(gateway: &TestGateway) {
     let is_long_poll =
-        |operation: &Operation| matches!(operation, Operation::SmallChanges(request) if request.wait_ms > 0);
+        |operation: &Operation| matches!(operation, Operation::Changes(request) if request.wait_ms > 0);
     wait_until("the tail polls", async || gateway.cluster.count_operations(is_long_poll) > 0).await;
 }
 
@@ -271,7 +269,7 @@ async fn long_polls_share_the_confirmation_of_their_empty_pages() {
         assert_eq!(reply, (200, json!({"events": [], "next_after": 0})));
     }
     let confirmation_count = gateway.cluster.count_operations(
-        |operation| matches!(operation, Operation::SmallChanges(request) if request.after.is_none()),
+        |operation| matches!(operation, Operation::Changes(request) if request.after.is_none()),
     );
     let max_count = start_time.elapsed().as_secs() as usize;
     assert!((1..=max_count).contains(&confirmation_count), "confirmation_count is {confirmation_count}");

@@ -194,8 +194,13 @@ async fn transaction_validates_a_range_against_the_real_digest() {
 async fn failed_and_waiting_requests_do_not_affect_their_batch() {
     let mut fixture = Fixture::start(GatewayLimits::default()).await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
-    let long_poll =
-        ChangesRequest { after: Some(1), limit: 1, wait_ms: 60_000, prefix: None, min_revision: 0 };
+    let long_poll = ChangesRequest {
+        after: Some(1),
+        limit: 1,
+        wait_ms: 60_000,
+        prefix: None,
+        ..ChangesRequest::default()
+    };
     stream.send_batch([
         Operation::Changes(v1::ChangesRequest::new("game".into(), long_poll)),
         Operation::Commit(build_commit("missing", build_addition())),
@@ -343,7 +348,7 @@ async fn token_is_scoped_and_its_rotation_ends_an_open_stream() {
 
 #[tokio::test]
 async fn queries_of_every_protocol_carry_the_revision_of_the_database() {
-    use kuroshio_proto::Operation::{Changes, Read, SmallChanges, SmallRead};
+    use kuroshio_proto::Operation::{Changes, Read};
 
     let mut fixture = Fixture::start(GatewayLimits::default()).await;
     fixture.gateway.recreate_database().await;
@@ -363,8 +368,8 @@ async fn queries_of_every_protocol_carry_the_revision_of_the_database() {
     assert_eq!(kv_read.send().await.unwrap().status(), 200);
 
     let get_min_revision = |operation: &kuroshio_proto::Operation| match operation {
-        Read(request) | SmallRead(request) => Some(request.min_revision),
-        Changes(request) | SmallChanges(request) => Some(request.min_revision),
+        Read(request) => Some(request.min_revision),
+        Changes(request) => Some(request.min_revision),
         _ => None,
     };
     let min_revisions: Vec<_> =

@@ -82,7 +82,13 @@ async fn surplus_polls_of_a_stream_leave_memory_to_commits() {
     let mut fixture =
         Fixture::start(GatewayLimits { memory: memory.clone(), ..GatewayLimits::default() }).await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
-    let poll = ChangesRequest { after: Some(0), limit: 1, wait_ms: 60_000, prefix: None, min_revision: 0 };
+    let poll = ChangesRequest {
+        after: Some(0),
+        limit: 1,
+        wait_ms: 60_000,
+        prefix: None,
+        ..ChangesRequest::default()
+    };
     for _ in 0..80 {
         stream
             .send_batch(vec![Operation::Changes(v1::ChangesRequest::new("game".into(), poll.clone())); 100]);

@@ -36,7 +36,6 @@ impl Database {
         self.is_referenced = true;
         let cost_bytes = estimate_cost_bytes(&operation);
         let mut control = None;
-        let is_small_only = matches!(operation, Operation::SmallRead(_) | Operation::SmallChanges(_));
         let kind = match operation {
             Operation::Commit { request_id, bundle_hash, bundle } => {
                 let bundle_hash = bundle_hash.unwrap_or_else(|| bundle.compute_hash());
@@ -47,12 +46,10 @@ impl Database {
                 return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
             }
             Operation::Lookup(request_id) => QueryKind::Lookup(request_id, None),
-            Operation::Read(request) | Operation::SmallRead(request) => {
-                QueryKind::Read { request: Arc::new(request), start_time_ms: None, is_small_only }
-            }
-            Operation::Changes(request) | Operation::SmallChanges(request) => {
+            Operation::Read(request) => QueryKind::Read { request: Arc::new(request), start_time_ms: None },
+            Operation::Changes(request) => {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;
-                QueryKind::Changes { request, deadline_us, is_small_only }
+                QueryKind::Changes { request, deadline_us }
             }
             Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
             Operation::DescribeWrites => {

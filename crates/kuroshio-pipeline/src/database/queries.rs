@@ -196,8 +196,10 @@ impl Database {
         let stored_event_count = applied_sequence.min(last_sequence).saturating_sub(after) as usize;
         let read_count = stored_event_count
             + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
-        let is_small_only = matches!(query.kind, QueryKind::Changes { is_small_only: true, .. });
-        let limit = context.build_result_limit(&query.waiter, is_small_only);
+        let QueryKind::Changes { request, .. } = &query.kind else {
+            unreachable!("the caller found a feed request")
+        };
+        let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
         let read = FeedRead {
             after,
             last_sequence,

@@ -136,7 +136,7 @@ impl Database {
         mut attempt: ReadAttempt,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let QueryKind::Read { request, start_time_ms, is_small_only } = &mut query.kind else {
+        let QueryKind::Read { request, start_time_ms } = &mut query.kind else {
             unreachable!("the caller found a read")
         };
         let (request, header) = (Arc::clone(request), &self.committed.header);
@@ -144,7 +144,7 @@ impl Database {
             Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time.estimate_ms),
             Consistency::Eventual => 0,
         };
-        let limit = context.build_result_limit(&query.waiter, *is_small_only);
+        let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
         // The caller has tested the request against the committed revision only.
         attempt.is_applied_state_current &= self.applied.header.is_active_since(header.revision);
         let mut read = Some(CapturedRead::without_overlay(&request, header, current_time_ms, limit));

@@ -42,7 +42,8 @@ fn start_resumed_host(settings: DatabaseSettings) -> Host {
 #[test]
 fn position_of_the_lost_history_is_trimmed_without_a_commit() {
     let mut host = start_resumed_host(DatabaseSettings::default());
-    let request = ChangesRequest { after: Some(5), limit: 1, wait_ms: 1000, prefix: None, min_revision: 0 };
+    let request =
+        ChangesRequest { after: Some(5), limit: 1, wait_ms: 1000, prefix: None, ..ChangesRequest::default() };
     let result = host.execute_operation(Operation::Changes(request));
     assert_eq!(get_unknown_reason(&result), Some(UnknownReason::FeedTrimmed));
 }

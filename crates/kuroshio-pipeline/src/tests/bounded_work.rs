@@ -150,7 +150,7 @@ fn follower_passes_one_slice_per_read_and_leaves_the_answer_to_the_leader_meanwh
     let host = start_host_with_expired_rows(false);
     let is_answered = [(); 5].map(|()| {
         let (snapshot, limit) =
-            (host.replica.store.take_snapshot(), host.budget.build_result_limit(NodeId(0), false));
+            (host.replica.store.take_snapshot(), host.budget.build_result_limit(NodeId(0), None));
         let result = EventualRead::new(build_head_read()).read_slice(SHARD, &*snapshot, DATABASE, limit);
         matches!(result.unwrap(), std::task::Poll::Ready(Some(_)))
     });
@@ -294,8 +294,13 @@ fn stored_feed_event_is_decoded_in_a_job_only_if_it_is_large() {
     for (after, (change_count, expected_job_count)) in (0..).zip([(1, 0), (1000, 1), (1, 0)]) {
         host.execute_mutations(vec![build_push(key!["queue"], 200, None); change_count]).unwrap();
         let earlier_job_count = host.pipeline.get_metrics().job_count;
-        let request =
-            ChangesRequest { after: Some(after), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+        let request = ChangesRequest {
+            after: Some(after),
+            limit: 1,
+            wait_ms: 0,
+            prefix: None,
+            ..ChangesRequest::default()
+        };
         let Ok(Response::Changes(page)) = host.execute_operation(Operation::Changes(request)) else {
             panic!("expected a page after {after}")
         };

@@ -58,8 +58,13 @@ fn scans_continue_after_their_cached_rows() {
         consistency: Consistency::Eventual,
         ..Default::default()
     };
-    let changes =
-        ChangesRequest { after: Some(0), limit: ROW_COUNT, wait_ms: 0, prefix: None, min_revision: 0 };
+    let changes = ChangesRequest {
+        after: Some(0),
+        limit: ROW_COUNT,
+        wait_ms: 0,
+        prefix: None,
+        ..ChangesRequest::default()
+    };
     host.send_request(DATABASE, Operation::Read(read));
     host.send_request(DATABASE, Operation::Changes(changes));
     host.advance_pipeline();

@@ -174,7 +174,7 @@ impl Generator {
                 Consistency::Eventual,
             ]),
             is_unpaged: false,
-            min_revision: 0,
+            ..ReadRequest::default()
         }
     }
 }

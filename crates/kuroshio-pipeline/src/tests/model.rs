@@ -248,7 +248,7 @@ impl Simulation {
                 limit: generator.choose_value(&[1, 5, 1000]),
                 wait_ms: generator.choose_value(&[0, 300, 60_000]),
                 prefix: generator.generate_optional(0.3, Generator::generate_prefix),
-                min_revision: 0,
+                ..ChangesRequest::default()
             }),
             985..993 => Operation::Describe,
             choice => {
@@ -340,7 +340,7 @@ impl Simulation {
 
     fn read_follower(&mut self) {
         let (database, request) = (self.choose_database(), self.generator.generate_read());
-        let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false);
+        let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
         let result = EventualRead::new(request.clone()).read_slice(
             SHARD,
             &*self.follower.store.take_snapshot(),

@@ -51,7 +51,7 @@ pub fn build_changes(after: u64) -> Operation {
         limit: 10_000,
         wait_ms: 0,
         prefix: None,
-        min_revision: 0,
+        ..ChangesRequest::default()
     })
 }
 

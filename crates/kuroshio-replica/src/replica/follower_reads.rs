@@ -36,18 +36,13 @@ enum FollowerRead {
 }
 
 impl FollowerRead {
-    /// Returns the read in `operation`, with whether its result must be small.
-    fn from_operation(operation: Operation) -> Option<(Self, bool)> {
-        let is_small_only = matches!(operation, Operation::SmallRead(_) | Operation::SmallChanges(_));
+    /// Returns the read in `operation`, if a follower may answer it.
+    fn from_operation(operation: Operation) -> Option<Self> {
         match operation {
-            Operation::Read(read) | Operation::SmallRead(read)
-                if read.consistency == Consistency::Eventual =>
-            {
-                Some((Self::Keys(EventualRead::new(read)), is_small_only))
+            Operation::Read(read) if read.consistency == Consistency::Eventual => {
+                Some(Self::Keys(EventualRead::new(read)))
             }
-            Operation::Changes(changes) | Operation::SmallChanges(changes) => {
-                Some((Self::Changes(changes, None), is_small_only))
-            }
+            Operation::Changes(changes) => Some(Self::Changes(changes, None)),
             _ => None,
         }
     }
@@ -143,11 +138,12 @@ impl Replica {
     pub(super) fn handle_follower_request(&mut self, address: ReplyAddress, request: &ShardRequest) {
         if request.allows_follower
             && self.follower_reads.unanswered_count < MAX_READ_COUNT
-            && let Ok(operation) = codec::decode(&request.operation)
-            && let Some((read, is_small_only)) = FollowerRead::from_operation(operation)
+            && let Ok(operation) = codec::decode::<Operation>(&request.operation)
+            && let max_result_bytes = operation.get_max_result_bytes()
+            && let Some(read) = FollowerRead::from_operation(operation)
         {
             self.follower_reads.unanswered_count += 1;
-            let limit = self.context.budget.build_result_limit(address.node, is_small_only);
+            let limit = self.context.budget.build_result_limit(address.node, max_result_bytes);
             let route = FencedRoute { route: request.route, max_revision: request.max_revision };
             let deadline_us = self.context.clock.now.monotonic_us + u64::from(request.timeout_ms) * 1000;
             self.follower_reads.queued.push(QueuedRead {

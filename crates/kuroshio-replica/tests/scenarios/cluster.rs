@@ -103,7 +103,7 @@ pub fn build_read(consistency: Consistency) -> Operation {
         ranges: Vec::new(),
         consistency,
         is_unpaged: false,
-        min_revision: 0,
+        ..ReadRequest::default()
     })
 }
 

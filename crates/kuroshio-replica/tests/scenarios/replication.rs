@@ -130,7 +130,14 @@ fn build_eventual_read(min_revision: u64) -> Operation {
 /// Asserts that the node, which holds only the deleted database, serves queries for revision 1 and none for revision 3.
 fn assert_revision_is_checked(cluster: &mut Cluster, index: usize) {
     let tokens = [3, 1].map(|min_revision| {
-        let changes = ChangesRequest { after: Some(0), limit: 10, wait_ms: 0, prefix: None, min_revision };
+        let changes = ChangesRequest {
+            after: Some(0),
+            limit: 10,
+            wait_ms: 0,
+            prefix: None,
+            min_revision,
+            max_result_bytes: None,
+        };
         [build_eventual_read(min_revision), Operation::Changes(changes)]
             .map(|operation| cluster.send_request(index, &operation))
     });

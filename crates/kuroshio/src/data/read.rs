@@ -133,7 +133,8 @@ pub async fn run_watch(
 ) -> Result<()> {
     let connection = common.connect_with_failover(&database).await?;
     let wait_ms = FAILOVER_DELAY.as_millis() as u32 / 2;
-    let mut request = ChangesRequest { after, limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, min_revision: 0 };
+    let mut request =
+        ChangesRequest { after, limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, ..ChangesRequest::default() };
     let mut remaining_count = limit.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let page = match connection.get_changes(&request).await {

@@ -100,7 +100,13 @@ async fn each_restore_of_a_backup_starts_above_all_earlier_ones_on_any_cluster()
         assert!((stale_versionstamp.sequence + 1..1 << 53).contains(&sequence), "{sequence} of {name}");
         let after = Some(stale_versionstamp.sequence);
         let page = database
-            .get_changes(ChangesRequest { after, limit: 1, wait_ms: 0, prefix: None, min_revision: 0 })
+            .get_changes(ChangesRequest {
+                after,
+                limit: 1,
+                wait_ms: 0,
+                prefix: None,
+                ..ChangesRequest::default()
+            })
             .await;
         assert!(
             matches!(page, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed)

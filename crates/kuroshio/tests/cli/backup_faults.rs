@@ -82,8 +82,13 @@ async fn extension_adopts_uncounted_objects_and_refuses_a_trimmed_feed_or_anothe
     );
 
     run_json_command(&cluster, "db update game --feed-retention-ms 1").await;
-    let request =
-        ChangesRequest { after: Some(last_sequence), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+    let request = ChangesRequest {
+        after: Some(last_sequence),
+        limit: 1,
+        wait_ms: 0,
+        prefix: None,
+        ..ChangesRequest::default()
+    };
     wait_until("the feed is trimmed", async || {
         push_value().await;
         database.get_changes(request.clone()).await.err()

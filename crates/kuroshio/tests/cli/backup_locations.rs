@@ -20,8 +20,13 @@ pub async fn push_value(database: &Database) -> u64 {
 }
 
 pub async fn is_trimmed(database: &Database, sequence: u64) -> bool {
-    let request =
-        ChangesRequest { after: Some(sequence - 1), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+    let request = ChangesRequest {
+        after: Some(sequence - 1),
+        limit: 1,
+        wait_ms: 0,
+        prefix: None,
+        ..ChangesRequest::default()
+    };
     database.get_changes(request).await.is_err()
 }
 

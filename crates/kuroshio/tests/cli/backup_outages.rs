@@ -190,7 +190,13 @@ async fn followed_backup_outlasts_a_store_outage_that_exceeds_the_feed_retention
     wait_until("the feed is trimmed", async || {
         push_value().await;
         database
-            .get_changes(ChangesRequest { after, limit: 1, wait_ms: 0, prefix: None, min_revision: 0 })
+            .get_changes(ChangesRequest {
+                after,
+                limit: 1,
+                wait_ms: 0,
+                prefix: None,
+                ..ChangesRequest::default()
+            })
             .await
             .err()
     })

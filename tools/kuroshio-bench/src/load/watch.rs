@@ -85,7 +85,7 @@ async fn follow_feed(
             limit: MAX_FEED_EVENT_COUNT,
             wait_ms,
             prefix: None,
-            min_revision: 0,
+            ..ChangesRequest::default()
         };
         match connection.get_changes(name, request).await {
             Ok(page) => {

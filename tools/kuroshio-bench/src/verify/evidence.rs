@@ -139,7 +139,7 @@ impl EvidenceCollector<'_> {
                     limit,
                     wait_ms: 2000,
                     prefix: None,
-                    min_revision: 0,
+                    ..ChangesRequest::default()
                 };
                 let result = self.circuit_breaker.send_request(async {
                     match connection.get_changes(name, request).await {

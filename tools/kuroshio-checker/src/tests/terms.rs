@@ -31,7 +31,8 @@ fn find_violation(mut server: SerialServer, next_term: Option<u16>) -> Option<Vi
         server.commit_bundle("next", vec![], vec![]);
     }
     let oldest_sequence = Some(server.database.get_sequence() + 1);
-    let request = ChangesRequest { after: Some(0), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+    let request =
+        ChangesRequest { after: Some(0), limit: 1, wait_ms: 0, prefix: None, ..ChangesRequest::default() };
     server.history.options.feed_retention_ms = 0;
     server.history.record_call(Call {
         operation: Operation::Changes(request),

@@ -314,8 +314,13 @@ fn refusal_that_excludes_an_effect_explains_no_outcome() {
 fn empty_page_must_not_miss_an_acknowledged_event() {
     let add_empty_page = |after| {
         build_corrupt_history(|history| {
-            let request =
-                ChangesRequest { after: Some(after), limit: 1, wait_ms: 1000, prefix: None, min_revision: 0 };
+            let request = ChangesRequest {
+                after: Some(after),
+                limit: 1,
+                wait_ms: 1000,
+                prefix: None,
+                ..ChangesRequest::default()
+            };
             let result = Ok(Response::Changes(ChangesResponse { events: Vec::new(), next_after: after }));
             history.calls.push(Call { operation: Operation::Changes(request), result, ..history.calls[3] });
         })

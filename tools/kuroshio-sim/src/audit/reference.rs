@@ -78,7 +78,7 @@ impl ReferenceState {
     /// Returns the sequence number of `database`, or `None` unless it is active.
     pub fn read_sequence(&self, database: DatabaseId) -> Option<u64> {
         let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
-        let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false);
+        let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
         let reply =
             EventualRead::new(request).read_slice(self.shard, &*self.store.take_snapshot(), database, limit);
         let std::task::Poll::Ready(Some(ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. })) =

@@ -116,8 +116,13 @@ impl LoadState {
     async fn follow_feed(self: Rc<Self>) {
         let (mut after, mut random) = (0, self.handle.fork_random());
         while !self.is_stopped.get() {
-            let request =
-                ChangesRequest { after: Some(after), limit: 64, wait_ms: 500, prefix: None, min_revision: 0 };
+            let request = ChangesRequest {
+                after: Some(after),
+                limit: 64,
+                wait_ms: 500,
+                prefix: None,
+                ..ChangesRequest::default()
+            };
             match self.client.clone().attempt_operation(Operation::Changes(request), SUBSCRIBER_TIMEOUT).await
             {
                 Ok(Response::Changes(page)) => after = page.next_after,

@@ -68,7 +68,7 @@ fn no_event_at_or_below_a_position_follows_it_under_overload() {
             limit: 1 + after as u32 % 7,
             wait_ms: 5,
             prefix: Some(key!["queue"]),
-            min_revision: 0,
+            ..ChangesRequest::default()
         };
         if let Ok(Response::Changes(page)) = scenario.call_operation(GATEWAY, &Operation::Changes(request)) {
             after = page.next_after;

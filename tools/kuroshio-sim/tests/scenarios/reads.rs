@@ -128,7 +128,7 @@ fn concurrent_transfers_keep_the_total_in_every_read() {
             ranges: vec![range.clone()],
             consistency,
             is_unpaged: false,
-            min_revision: 0,
+            ..ReadRequest::default()
         };
         let gateway = [A, B, C, GATEWAY, SPARE][index % 5];
         transfers.push(scenario.send_operation(gateway, &transfer, SECOND));

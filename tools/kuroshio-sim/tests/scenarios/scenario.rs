@@ -197,7 +197,13 @@ pub fn build_gold_read(consistency: Consistency) -> Operation {
 }
 
 pub fn build_changes(after: u64, limit: u32, wait_ms: u32) -> Operation {
-    Operation::Changes(ChangesRequest { after: Some(after), limit, wait_ms, prefix: None, min_revision: 0 })
+    Operation::Changes(ChangesRequest {
+        after: Some(after),
+        limit,
+        wait_ms,
+        prefix: None,
+        ..ChangesRequest::default()
+    })
 }
 
 pub fn get_request_id(operation: &Operation) -> RequestId {
