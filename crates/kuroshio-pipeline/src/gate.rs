@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{
     ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
-    RequestId, ShardReply, Shortage, Unknown, UnknownReason, WriteProgress, codec,
+    RequestId, ShardReply, Shortage, StateEvidence, Unknown, UnknownReason, WriteProgress, codec,
 };
 
 /// The right to send one reply.
@@ -28,6 +28,14 @@ pub(crate) struct Query {
     pub cost_bytes: usize,
     /// Whether a read barrier was confirmed since the query arrived.
     pub is_confirmed: bool,
+}
+
+impl Query {
+    /// Returns whether this is a read that the committed state may answer now.
+    pub fn is_ready_read(&self) -> bool {
+        let evidence = StateEvidence { is_confirmed: self.is_confirmed };
+        matches!(&self.kind, QueryKind::Read { request, .. } if request.get_freshness().is_satisfied_by(evidence))
+    }
 }
 
 pub(crate) enum QueryKind {

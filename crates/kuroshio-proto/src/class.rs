@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Consistency, DatabaseId, Operation};
+use crate::{DatabaseId, Operation};
 
 /// The kind of work that a request causes. The classes of one database wait, and are refused, separately.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ impl RequestClass {
             _ if database.is_system() => Self::Control,
             Operation::Commit { .. } => Self::Commit,
             Operation::Cancel(_) => Self::Cancel,
-            Operation::Read(read) if read.consistency == Consistency::Eventual => Self::EventualRead,
+            Operation::Read(read) if !read.get_freshness().requires_leader() => Self::EventualRead,
             Operation::Read(_) | Operation::Lookup(_) => Self::Read,
             Operation::Changes(_) => Self::Feed,
             Operation::Describe

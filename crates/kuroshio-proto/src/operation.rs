@@ -4,9 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, Flow, Forwarding,
-    MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId,
-    ShardId, codec,
+    Bundle, BundleHash, ChangesRequest, ChangesResponse, DatabaseId, Flow, Forwarding, MoveStatus, MoveStep,
+    NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId, ShardId, codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -311,7 +310,7 @@ impl ShardRequest {
     pub fn new(route: impl Into<FencedRoute>, operation: &Operation) -> Self {
         let FencedRoute { route, max_revision } = route.into();
         let (allows_follower, wait_ms) = match operation {
-            Operation::Read(read) => (read.consistency == Consistency::Eventual, 0),
+            Operation::Read(read) => (!read.get_freshness().requires_leader(), 0),
             Operation::Changes(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };

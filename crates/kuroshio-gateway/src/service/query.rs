@@ -83,7 +83,7 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
 
 /// Returns `request` in a form that no replica answers from a deleted database.
 pub fn bind_read(catalog: &Catalog, database: &AuthorizedDatabase, mut request: ReadRequest) -> ReadRequest {
-    if request.consistency == Consistency::Eventual && !catalog.has_read_lease(database) {
+    if !request.get_freshness().requires_leader() && !catalog.has_read_lease(database) {
         request.consistency = Consistency::Strong;
     }
     ReadRequest { min_revision: database.min_revision, ..request }

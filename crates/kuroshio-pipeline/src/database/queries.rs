@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{ChangesResponse, Consistency, RequestId, Response, ShardReply, Unknown, UnknownReason};
+use kuroshio_proto::{ChangesResponse, RequestId, Response, ShardReply, Unknown, UnknownReason};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -105,6 +105,7 @@ impl Database {
             QueryKind::Changes { request, .. } => request.min_revision,
             _ => 0,
         });
+        let is_ready_read = query.is_ready_read();
         let reply = match &mut query.kind {
             QueryKind::Read { request, .. }
                 if is_active && !request.is_permitted_during(header.settings.load_id) =>
@@ -116,9 +117,7 @@ impl Database {
             {
                 encode_load_mismatch(true)
             }
-            QueryKind::Read { request, .. }
-                if is_active && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
-            {
+            QueryKind::Read { .. } if is_active && is_ready_read => {
                 return self.start_read(query, attempt, context);
             }
             QueryKind::Changes { request, deadline_us, .. } if is_active => match request.after {

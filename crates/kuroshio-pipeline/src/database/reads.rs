@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kuroshio_proto::{Consistency, UnknownReason};
+use kuroshio_proto::UnknownReason;
 use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
 use kuroshio_storage::StorageError;
 
@@ -87,11 +87,9 @@ impl Database {
         is_turn_over: bool,
         context: &Context,
     ) -> Option<Query> {
-        let is_ready = matches!(&query.kind, QueryKind::Read { request, .. }
-            if query.is_confirmed || request.consistency == Consistency::Eventual);
         let must_wait =
             is_turn_over || self.waiting_reads.has_queued_read() || !self.has_read_capacity(context);
-        if !(is_ready && must_wait) {
+        if !(query.is_ready_read() && must_wait) {
             return Some(query);
         }
         let deadline_us = context.gate.get_deadline_us(&query.waiter);
@@ -140,9 +138,10 @@ impl Database {
             unreachable!("the caller found a read")
         };
         let (request, header) = (Arc::clone(request), &self.committed.header);
-        let current_time_ms = match request.consistency {
-            Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time.estimate_ms),
-            Consistency::Eventual => 0,
+        let current_time_ms = if request.get_freshness().requires_leader() {
+            *start_time_ms.get_or_insert(context.quorum_time.estimate_ms)
+        } else {
+            0
         };
         let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
         // The caller has tested the request against the committed revision only.

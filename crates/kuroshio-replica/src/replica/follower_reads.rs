@@ -11,8 +11,8 @@ use kuroshio_pipeline::{
     serve_follower_changes,
 };
 use kuroshio_proto::{
-    ChangesRequest, Consistency, DatabaseId, FencedRoute, Flow, Key, Operation, ReplyAddress, RequestClass,
-    ShardId, ShardReply, ShardRequest, codec,
+    ChangesRequest, DatabaseId, FencedRoute, Flow, Key, Operation, ReplyAddress, RequestClass, ShardId,
+    ShardReply, ShardRequest, codec,
 };
 use kuroshio_storage::{StorageError, StoreSnapshot};
 
@@ -39,7 +39,7 @@ impl FollowerRead {
     /// Returns the read in `operation`, if a follower may answer it.
     fn from_operation(operation: Operation) -> Option<Self> {
         match operation {
-            Operation::Read(read) if read.consistency == Consistency::Eventual => {
+            Operation::Read(read) if !read.get_freshness().requires_leader() => {
                 Some(Self::Keys(EventualRead::new(read)))
             }
             Operation::Changes(changes) => Some(Self::Changes(changes, None)),
