@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
-use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
+use kuroshio_proto::{Check, KeyRange, MoveStep, NodeId, Operation};
 use kuroshio_scheduler::BulkRate;
 use serde::{Deserialize, Serialize};
 
@@ -323,16 +323,7 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
                 Check::RangeUnchanged(token) => get_range_bytes(&token.range),
                 Check::CountAtMost { range, .. } => get_range_bytes(range),
             });
-            let mutation_sizes = bundle.mutations.iter().map(|mutation| match mutation {
-                Mutation::Set { key, value, .. }
-                | Mutation::Push { prefix: key, value, .. }
-                | Mutation::SetVersionstamped { prefix: key, value, .. } => {
-                    key.len() + value.get_size_bytes()
-                }
-                Mutation::Delete { key } | Mutation::Counter { key, .. } => key.len(),
-                Mutation::DeleteRange { range } => get_range_bytes(range),
-                Mutation::Pop { prefix, into, .. } => prefix.len() + into.as_ref().map_or(0, |key| key.len()),
-            });
+            let mutation_sizes = bundle.iter_footprints().map(|footprint| footprint.request_bytes);
             check_sizes.chain(mutation_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
         }
         Operation::Read(read) => {

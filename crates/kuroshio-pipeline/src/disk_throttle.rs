@@ -5,8 +5,7 @@
 //! upper bound until its batch is evaluated, and its actual expansion counts against a rate.
 
 use indexmap::IndexSet;
-use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
-use kuroshio_proto::{Bundle, DatabaseId, Mutation};
+use kuroshio_proto::{Bundle, DatabaseId};
 
 use crate::record_limit::compute_max_record_bytes;
 
@@ -79,13 +78,8 @@ impl DiskThrottle {
 
 /// Returns an upper bound of the stored keys and values that `bundle` copies to its record and its feed event.
 pub(crate) fn compute_max_expansion_bytes(bundle: &Bundle) -> u64 {
-    let (mut returns_entries, mut range_bytes) = (!bundle.checks.is_empty(), 0);
-    for mutation in &bundle.mutations {
-        match mutation {
-            Mutation::Pop { .. } => returns_entries = true,
-            Mutation::DeleteRange { .. } => range_bytes = MAX_RANGE_KEY_COUNT as usize * MAX_KEY_BYTES,
-            _ => {}
-        }
-    }
-    range_bytes as u64 + if returns_entries { compute_max_record_bytes(Some(bundle)) } else { 0 }
+    let returns_entries =
+        !bundle.checks.is_empty() || bundle.iter_footprints().any(|footprint| footprint.returns_entries());
+    bundle.compute_max_feed_bytes() as u64
+        + if returns_entries { compute_max_record_bytes(Some(bundle)) } else { 0 }
 }

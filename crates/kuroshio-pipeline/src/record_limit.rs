@@ -7,14 +7,14 @@
 //! is never exceeded: a request is refused unless its record fits with one entry, and a larger one that does not fit becomes
 //! `QuotaExceeded`.
 
-use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RESULT_BYTES, MAX_VALUE_BYTES};
-use kuroshio_proto::{Bundle, DatabaseSettings, Mutation, RequestId, codec};
+use kuroshio_proto::limits::MAX_ENTRY_BYTES;
+use kuroshio_proto::{Bundle, DatabaseSettings, MAX_ELEMENT_BYTES, RequestId, SpaceEffect, codec};
 
 use crate::evaluator::Evaluation;
 use crate::format::descriptor::Contents;
 use crate::format::request_record::get_charged_bytes;
 use crate::requests::Request;
-use crate::sequencer::{Refusal, has_only_removals};
+use crate::sequencer::Refusal;
 
 /// Request records may exceed the size quota by this fraction of it, and at least by `MIN_RECORD_MARGIN_BYTES`, so that
 /// a bundle at the quota gets a final rejection. Removals and cancellations have a second such margin to themselves.
@@ -24,9 +24,6 @@ const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
 const MAX_EMPTY_RECORD_BYTES: usize = 256;
 /// The variant indexes of `Ok` and `Response::Outcome`, which precede a recorded outcome.
 const REPLY_TAG_BYTES: usize = 2;
-/// An upper bound of a result or an entry without its key and value.
-const MAX_ELEMENT_BYTES: usize = 48;
-const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
 /// The size up to which the record of a stamped request always fits in the margin. It covers one result with one entry.
 const GUARANTEED_RECORD_BYTES: u64 =
     (MAX_EMPTY_RECORD_BYTES + MAX_ENTRY_BYTES + 2 * MAX_ELEMENT_BYTES) as u64;
@@ -81,7 +78,8 @@ fn check_size_margin(
     let free_bytes = max_size_bytes.saturating_sub(contents.size_bytes);
     let growth_bytes = contents.get_excess_growth_bytes(max_size_bytes);
     let margin_bytes = (max_size_bytes / RECORD_MARGIN_DIVISOR).max(MIN_RECORD_MARGIN_BYTES);
-    let margin_count = if bundle.is_none_or(has_only_removals) { 2 } else { 1 };
+    let margin_count =
+        if bundle.is_none_or(|bundle| bundle.get_space_effect() <= SpaceEffect::Consumes) { 2 } else { 1 };
     if growth_bytes + added_bytes.saturating_sub(free_bytes) > margin_count * margin_bytes {
         return Err(Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes });
     }
@@ -105,11 +103,11 @@ pub(crate) fn exceeds_size_margin(
 /// Returns the number of margins beyond a limit that a request may use. Removals have one. Their outcomes can hold values
 /// too, so cancellations and unconditional deletions have a second margin to themselves.
 fn count_margins(bundle: Option<&Bundle>) -> u64 {
-    let is_pop = |mutation: &Mutation| matches!(mutation, Mutation::Pop { .. });
-    match bundle {
-        Some(bundle) if !has_only_removals(bundle) => 0,
-        Some(bundle) if !bundle.checks.is_empty() || bundle.mutations.iter().any(is_pop) => 1,
-        _ => 2,
+    let Some(bundle) = bundle else { return 2 };
+    match bundle.get_space_effect() {
+        SpaceEffect::Deletes if bundle.checks.is_empty() => 2,
+        SpaceEffect::Deletes | SpaceEffect::Consumes => 1,
+        SpaceEffect::Relocates | SpaceEffect::Grows => 0,
     }
 }
 
@@ -131,26 +129,15 @@ fn check_timed_limit(
 
 /// Returns an upper bound of the record of `bundle`, or of a cancellation.
 pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>) -> u64 {
-    let measure_result = |mutation: &Mutation| match *mutation {
-        Mutation::Pop { count, .. } => {
-            (count as usize * MAX_ENTRY_BYTES).min(MAX_RESULT_BYTES)
-                + (count as usize + 1) * MAX_ELEMENT_BYTES
-        }
-        Mutation::Push { .. } | Mutation::SetVersionstamped { .. } => MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
-        _ => MAX_ELEMENT_BYTES,
-    };
-    let content_bytes = bundle.map_or(0, |Bundle { checks, mutations }| {
-        (checks.len() * (MAX_ENTRY_BYTES + MAX_ELEMENT_BYTES)).max(mutations.iter().map(measure_result).sum())
+    let content_bytes = bundle.map_or(0, |bundle| {
+        let result_bytes = bundle.iter_footprints().map(|footprint| footprint.max_result_bytes).sum();
+        (bundle.checks.len() * (MAX_ENTRY_BYTES + MAX_ELEMENT_BYTES)).max(result_bytes)
     });
     (MAX_EMPTY_RECORD_BYTES + content_bytes) as u64
 }
 
 /// Returns an upper bound of the size by which the rows of `request` grow its database.
 pub(crate) fn compute_max_row_bytes(request: &Request) -> u64 {
-    let mutations = request.get_bundle().into_iter().flat_map(|bundle| &bundle.mutations);
-    let prefix_sizes = mutations.map(|mutation| match mutation {
-        Mutation::Pop { count, into: Some(into), .. } => *count as usize * into.len(),
-        _ => 0,
-    });
-    (request.cost_bytes + prefix_sizes.sum::<usize>()) as u64
+    let footprints = request.get_bundle().into_iter().flat_map(Bundle::iter_footprints);
+    (request.cost_bytes + footprints.map(|footprint| footprint.max_growth_bytes).sum::<usize>()) as u64
 }

@@ -19,7 +19,6 @@ use std::collections::VecDeque;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Versionstamp};
 
-pub(crate) use self::disk_admission::has_only_removals;
 use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};

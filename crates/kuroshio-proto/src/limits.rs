@@ -7,6 +7,8 @@ pub const MAX_KEY_BYTES: usize = 2048;
 pub const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 1;
 /// The size of a value.
 pub const MAX_VALUE_BYTES: usize = 64 * 1024;
+/// The size of a key with its value.
+pub const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
 /// The nesting depth of a JSON value.
 pub const MAX_JSON_DEPTH: usize = 64;
 /// The checks in a bundle.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES, READ_PAGE_BYTES};
+use crate::limits::{MAX_ENTRY_BYTES, READ_PAGE_BYTES};
 use crate::{Entry, Key, KeyRange};
 
 /// The freshness that a read requires.
@@ -44,7 +44,6 @@ impl ReadRequest {
 
     /// Returns an upper bound on the size of the entries of the result.
     pub fn compute_result_bound_bytes(&self) -> usize {
-        const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
         let entry_count = self.count_max_entries();
         let page_bytes = if self.is_unpaged { usize::MAX } else { READ_PAGE_BYTES + MAX_ENTRY_BYTES };
         let range_bytes = ((entry_count - self.keys.len()) * MAX_ENTRY_BYTES).min(page_bytes);

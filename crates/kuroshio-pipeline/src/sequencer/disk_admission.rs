@@ -1,6 +1,6 @@
 //! Which bundles the sequencer admits while a disk of the shard is short of space.
 
-use kuroshio_proto::{Bundle, DatabaseId, Mutation};
+use kuroshio_proto::{Bundle, DatabaseId, SpaceEffect};
 
 use super::Refusal;
 use crate::DiskState;
@@ -38,23 +38,12 @@ pub(super) fn admit_system_bundle(database: DatabaseId, context: &mut Context) -
 
 /// Returns the fullest state in which `bundle`, or a cancellation, is accepted.
 fn get_max_disk_state(bundle: Option<&Bundle>) -> DiskState {
-    let Some(Bundle { checks, mutations }) = bundle else { return DiskState::Low };
-    let states = mutations.iter().map(|mutation| match mutation {
-        Mutation::Delete { .. } | Mutation::DeleteRange { .. } if checks.is_empty() => DiskState::Low,
-        Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => {
+    let Some(bundle) = bundle else { return DiskState::Low };
+    match bundle.get_space_effect() {
+        SpaceEffect::Deletes if bundle.checks.is_empty() => DiskState::Low,
+        SpaceEffect::Deletes | SpaceEffect::Consumes | SpaceEffect::Relocates => {
             DiskState::WithoutCompactionSpace
         }
-        _ => DiskState::Available,
-    });
-    states.min().unwrap_or(DiskState::Available)
-}
-
-pub(crate) fn has_only_removals(bundle: &Bundle) -> bool {
-    let is_removal = |mutation: &Mutation| {
-        matches!(
-            mutation,
-            Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { into: None, .. }
-        )
-    };
-    !bundle.mutations.is_empty() && bundle.mutations.iter().all(is_removal)
+        SpaceEffect::Grows => DiskState::Available,
+    }
 }

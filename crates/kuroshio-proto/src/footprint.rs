@@ -1,0 +1,118 @@
+//! The upper bounds of what a mutation holds, returns and writes, which are known before its evaluation.
+//!
+//! Memory, quota and disk admission derive from [`Mutation::get_footprint`] alone. It has no wildcard arm, so a new
+//! mutation does not compile without its bounds.
+
+use crate::limits::*;
+use crate::{Bundle, Mutation};
+
+/// An upper bound of an encoded result, entry or change without its key and value.
+pub const MAX_ELEMENT_BYTES: usize = 48;
+
+/// The effect of a mutation on the size of its database, from the least to the most demanding.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SpaceEffect {
+    /// It removes rows, and returns none.
+    Deletes,
+    /// It removes rows, and returns them.
+    Consumes,
+    /// It returns rows, and stores them under other keys.
+    Relocates,
+    /// It may add or enlarge rows.
+    Grows,
+}
+
+/// The bounds of one mutation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Footprint {
+    /// The size of the keys and values in the mutation itself.
+    pub request_bytes: usize,
+    /// An upper bound of its result in the request record.
+    pub max_result_bytes: usize,
+    /// An upper bound of the size by which it grows the rows of its database, beyond `request_bytes`.
+    pub max_growth_bytes: usize,
+    /// An upper bound of the keys and values in its feed event that are in neither its request nor its result.
+    pub max_feed_bytes: usize,
+    /// Its effect on the size of the database.
+    pub effect: SpaceEffect,
+}
+
+impl Footprint {
+    /// Returns whether the result holds stored entries.
+    pub fn returns_entries(&self) -> bool {
+        matches!(self.effect, SpaceEffect::Consumes | SpaceEffect::Relocates)
+    }
+
+    /// Describes a mutation that writes only what its request holds, and returns at most a number.
+    fn from_request(request_bytes: usize, effect: SpaceEffect) -> Self {
+        Self {
+            request_bytes,
+            max_result_bytes: MAX_ELEMENT_BYTES,
+            max_growth_bytes: 0,
+            max_feed_bytes: 0,
+            effect,
+        }
+    }
+}
+
+impl Mutation {
+    /// Returns the bounds of this mutation in any state.
+    #[inline]
+    pub fn get_footprint(&self) -> Footprint {
+        use SpaceEffect::*;
+        match self {
+            Self::Set { key, value, .. } => {
+                Footprint::from_request(key.len() + value.get_size_bytes(), Grows)
+            }
+            Self::Delete { key } => Footprint::from_request(key.len(), Deletes),
+            Self::DeleteRange { range } => Footprint {
+                max_feed_bytes: MAX_RANGE_KEY_BYTES,
+                ..Footprint::from_request(range.start.len() + range.end.len(), Deletes)
+            },
+            Self::Counter { key, .. } => Footprint::from_request(key.len(), Grows),
+            Self::Push { prefix, value, .. } | Self::SetVersionstamped { prefix, value, .. } => Footprint {
+                max_result_bytes: MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
+                ..Footprint::from_request(prefix.len() + value.get_size_bytes(), Grows)
+            },
+            Self::Pop { prefix, count, into, .. } => {
+                let (count, into_bytes) = (*count as usize, into.as_ref().map_or(0, |into| into.len()));
+                Footprint {
+                    request_bytes: prefix.len() + into_bytes,
+                    max_result_bytes: compute_max_entry_list_bytes(count),
+                    max_growth_bytes: count * into_bytes,
+                    max_feed_bytes: count * into_bytes,
+                    effect: if into.is_some() { Relocates } else { Consumes },
+                }
+            }
+        }
+    }
+}
+
+/// The size of the keys that the range operations of one bundle visit.
+const MAX_RANGE_KEY_BYTES: usize = MAX_RANGE_KEY_COUNT as usize * MAX_KEY_BYTES;
+
+fn compute_max_entry_list_bytes(entry_count: usize) -> usize {
+    (entry_count * MAX_ENTRY_BYTES).min(MAX_RESULT_BYTES) + (entry_count + 1) * MAX_ELEMENT_BYTES
+}
+
+impl Bundle {
+    /// Iterates over the footprints of the mutations.
+    pub fn iter_footprints(&self) -> impl Iterator<Item = Footprint> {
+        self.mutations.iter().map(Mutation::get_footprint)
+    }
+
+    /// Returns the most demanding effect of the mutations. A bundle without any only adds a record.
+    pub fn get_space_effect(&self) -> SpaceEffect {
+        self.iter_footprints().map(|footprint| footprint.effect).max().unwrap_or(SpaceEffect::Grows)
+    }
+
+    /// Returns an upper bound of the keys and values in the feed event that are in neither the request nor the outcome.
+    pub fn compute_max_feed_bytes(&self) -> usize {
+        let (mut deleted_bytes, mut written_bytes) = (0, 0);
+        for Footprint { effect, max_feed_bytes, .. } in self.iter_footprints() {
+            *if effect == SpaceEffect::Deletes { &mut deleted_bytes } else { &mut written_bytes } +=
+                max_feed_bytes;
+        }
+        deleted_bytes.min(MAX_RANGE_KEY_BYTES) + written_bytes
+    }
+}
