@@ -28,6 +28,7 @@ const FIXTURE_DIRECTORY: &str = "crates/kuroshio/tests/fixtures";
 const FIXTURE_MANIFEST_NAME: &str = "MANIFEST-000005";
 const NODE_NAME: &str = "us-east-1";
 const GAME: &str = "/v1/databases/game";
+const RECREATED: &str = "/v1/databases/recreated";
 
 #[derive(Serialize, Deserialize)]
 struct Exchange {
@@ -98,16 +99,27 @@ fn list_writes(label: &str) -> Vec<(&'static str, Json)> {
 #[tokio::test]
 #[ignore = "scripts/update-format-fixture.sh runs it"]
 async fn write_fixture() {
+    let release = std::env::var("KUROSHIO_RELEASE").expect("KUROSHIO_RELEASE names the fixture");
     let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1", "--set=memory_mib=512"]).await;
     let call_node =
         async |method, path: &str, body| cluster.send_request(NODE_NAME, method, path, body).await.1;
     let settings = json!({"home_region": "us-east", "request_retention_ms": MAX_TTL_MS, "feed_retention_ms": MAX_TTL_MS});
-    for path in [GAME, "/v1/databases/deleted"] {
+    for path in [GAME, "/v1/databases/deleted", RECREATED] {
         call_node("PUT", path, Some(settings.clone())).await;
     }
+    let create_token = async |name: &str| {
+        call_node("POST", "/v1/tokens", Some(json!({"databases": [name], "access": "write"}))).await
+    };
+    let (predecessor, revoked) = (create_token("recreated").await, create_token("game").await);
+    call_node("DELETE", &format!("/v1/tokens/{}", revoked["id"].as_str().unwrap()), None).await;
+    call_node("DELETE", &format!("{RECREATED}?revision=1"), None).await;
+    wait_until("the name is created again", async || {
+        call_node("PUT", RECREATED, Some(settings.clone())).await["message"].is_null()
+    })
+    .await;
+    let successor = create_token("recreated").await;
     call_node("DELETE", "/v1/databases/deleted?revision=1", None).await;
-    let issued =
-        call_node("POST", "/v1/tokens", Some(json!({"databases": ["game"], "access": "write"}))).await;
+    let issued = create_token("game").await;
     let (admin_token, tenant_token) = (cluster.file.admin_token.as_str(), issued["token"].as_str().unwrap());
 
     let mut exchanges = Vec::new();
@@ -116,7 +128,8 @@ async fn write_fixture() {
             Exchange { token: token.into(), method: method.into(), path, body, reply: Json::Null };
         exchange.reply = exchange.send_request(&cluster.get_node(NODE_NAME).url).await;
         let fields = exchange.reply.as_object_mut().unwrap();
-        assert!(!fields.contains_key("message"), "{fields:?}");
+        let expects_refusal = predecessor["token"] == token || revoked["token"] == token;
+        assert_eq!(fields.remove("message").is_some(), expects_refusal, "{fields:?}");
         // The time of a read is the current time.
         fields.retain(|name, _| name != "time_ms" || !exchange.path.ends_with("/read"));
         exchanges.push(exchange);
@@ -131,6 +144,17 @@ async fn write_fixture() {
     let ranges = json!({"keys": [["gold"]], "ranges": [{"prefix": ["stored"]}, {"prefix": ["logged"]}]});
     record_exchange(tenant_token, "POST", format!("{GAME}/read"), ranges).await;
     record_exchange(tenant_token, "GET", format!("{GAME}/changes?after=0"), Json::Null).await;
+    let deposit =
+        json!({"request_id": "deposit", "mutations": [{"op": "add", "key": ["gold"], "amount": 1}]});
+    for issued in [&predecessor, &revoked, &successor] {
+        record_exchange(
+            issued["token"].as_str().unwrap(),
+            "POST",
+            format!("{RECREATED}/commit"),
+            deposit.clone(),
+        )
+        .await;
+    }
     for path in ["/v1/databases", "/v1/tokens"] {
         record_exchange(admin_token, "GET", path.into(), Json::Null).await;
     }
@@ -141,7 +165,7 @@ async fn write_fixture() {
     let fixture_directory = resolve_repository_path(FIXTURE_DIRECTORY);
     fs::create_dir_all(&fixture_directory).unwrap();
     let mut tar = Command::new("tar");
-    tar.arg("-czf").arg(fixture_directory.join(concat!("node-", env!("CARGO_PKG_VERSION"), ".tar.gz")));
+    tar.arg("-czf").arg(fixture_directory.join(format!("node-{release}.tar.gz")));
     tar.args([
         "--owner=0",
         "--group=0",
