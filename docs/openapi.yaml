@@ -645,6 +645,7 @@ components:
         request_id: {$ref: "#/components/schemas/RequestId"}
         checks: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Check"}}
         mutations: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Mutation"}}
+        read: {$ref: "#/components/schemas/ReadRequest", description: A strong read that follows the outcome.}
 
     Check:
       type: object
@@ -738,6 +739,8 @@ components:
         sequence: {$ref: "#/components/schemas/Int64"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
         time_ms: {type: integer}
+        read: {$ref: "#/components/schemas/ReadReply"}
+        read_error: {$ref: "#/components/schemas/Error"}
         results:
           type: array
           items:
@@ -761,6 +764,8 @@ components:
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
                  result_too_large, key_exists]
         mutation_index: {type: integer}
+        read: {$ref: "#/components/schemas/ReadReply"}
+        read_error: {$ref: "#/components/schemas/Error"}
         failed_checks:
           type: array
           items:

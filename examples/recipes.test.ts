@@ -153,7 +153,10 @@ test("session lock", async () => {
 
   const sessions = await Promise.all(createRange(20).map(() => acquireLock(connectLossy(), "ann", HOUR_MS)));
   const holders = sessions.filter((session) => session !== null);
-  assert.equal(holders.length, 1);
+  assert.deepEqual(
+    holders.map(({ profile }) => profile),
+    ["first"],
+  );
   assert.equal(await saveProfile(game, holders[0]!, "second"), true);
   assert.equal(await saveProfile(game, first, "late"), false);
   assert.equal(await renewLock(game, first, HOUR_MS), false);

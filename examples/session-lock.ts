@@ -1,6 +1,7 @@
 /**
- * Session lock: 1 round trip each to acquire, renew, write and release. The lock expires if its holder crashes. Every
- * write checks the holder in the same bundle, so a server that was paused past the expiry cannot overwrite the next.
+ * Session lock: 1 round trip to acquire it and load the profile, and 1 each to renew, write and release. The lock expires
+ * if its holder crashes. Every write checks the holder in the same bundle, so a server that was paused past the expiry
+ * cannot overwrite the next.
  */
 
 import { BundleBuilder, requireCommitted, type Database, type MutationResult, type Value } from "@kuroshio/client";
@@ -8,6 +9,8 @@ import { BundleBuilder, requireCommitted, type Database, type MutationResult, ty
 export interface Session {
   player: string;
   id: string;
+  /** The stored profile when the lock was acquired. */
+  profile: Value | null;
 }
 
 async function commitIfChecksHold(game: Database, bundle: BundleBuilder<MutationResult[]>): Promise<boolean> {
@@ -25,7 +28,11 @@ function checkHolder({ player, id }: Session) {
 export async function acquireLock(game: Database, player: string, ttlMs: number): Promise<Session | null> {
   const id = crypto.randomUUID();
   const bundle = new BundleBuilder().checkAbsent(["lock", player]).setValue(["lock", player], id, { ttlMs });
-  return (await commitIfChecksHold(game, bundle)) ? { player, id } : null;
+  const outcome = await game.commitAndRead(bundle, { keys: [["profile", player]] });
+  if (outcome.status === "not_committed" && outcome.reason === "check_failed") return null;
+  requireCommitted(outcome);
+  if (outcome.readError) throw outcome.readError;
+  return { player, id, profile: outcome.read!.entries[0]?.value ?? null };
 }
 
 /** Like the next two functions, it returns false if the session has lost the lock. */

@@ -26,8 +26,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 "{name} has several oneofs, expected at most 1"
             );
             let is_in_oneof = oneof_index.is_some();
-            fields +=
-                &format!("Field {{ number: {number}, schema: {nested}, is_in_oneof: {is_in_oneof} }}, ");
+            let is_repeated = field.label().as_str_name() == "LABEL_REPEATED";
+            fields += &format!(
+                "Field {{ number: {number}, schema: {nested}, is_in_oneof: {is_in_oneof}, is_repeated: {is_repeated} }}, "
+            );
         }
         schemas += &format!(
             "impl HasSchema for v1::{name} {{ const SCHEMA: Schema = Schema {{ name: {name:?}, fields: &[{fields}] }}; }}\n"
@@ -37,6 +39,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let builder = tonic_prost_build::configure()
         .emit_rerun_if_changed(false)
+        .boxed(".kuroshio.v1.Outcome.read")
+        .boxed(".kuroshio.v1.Outcome.read_error")
         .skip_debug([".kuroshio.v1.IssuedToken"])
         .extern_path(".kuroshio.v1.RequestBatch", "crate::RequestBatch");
     builder.clone().build_server(false).bytes(".").compile_fds(descriptors.clone())?;

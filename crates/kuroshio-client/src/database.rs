@@ -48,23 +48,62 @@ impl Database {
 
     /// Commits `bundle`, or returns the recorded outcome of `request_id`.
     pub async fn commit_with_id(&self, request_id: RequestId, bundle: impl Into<Bundle>) -> CommitOutcome {
-        let result = match self.start_commit(&request_id, bundle.into()) {
+        let result = match self.start_commit(&request_id, bundle.into(), None) {
             Ok(call) => call.await.and_then(extract_outcome),
             Err(error) => Err(error),
         };
         CommitOutcome::from_result(request_id, result)
     }
 
+    /// Commits `bundle` under a new request id, and performs the strong `read` after its outcome, in one round trip.
+    pub async fn commit_and_read(
+        &self,
+        bundle: impl Into<Bundle>,
+        read: ReadRequest,
+    ) -> (CommitOutcome, Result<ReadResponse, RequestError>) {
+        self.commit_and_read_with_id(generate_request_id(), bundle, read).await
+    }
+
+    /// Like [`Self::commit_and_read`]. The read follows a rejection too. It is no part of the bundle, so a retry reads again.
+    /// Without a recorded outcome, its error is that of the commit.
+    pub async fn commit_and_read_with_id(
+        &self,
+        request_id: RequestId,
+        bundle: impl Into<Bundle>,
+        read: ReadRequest,
+    ) -> (CommitOutcome, Result<ReadResponse, RequestError>) {
+        let call = async {
+            read.validate_in_commit()?;
+            require_client_fields(&read).map_err(InvalidRequest::mark_outside_bundle)?;
+            let response = self.start_commit(&request_id, bundle.into(), Some(read.clone().into()))?.await?;
+            response.into_outcome_reply().ok_or_else(describe_mismatched_reply)
+        };
+        let reply = match call.await {
+            Ok(reply) => reply,
+            Err(error) => return (CommitOutcome::from_result(request_id, Err(error.clone())), Err(error)),
+        };
+        let result = match reply.read {
+            Some(Ok(response)) => Ok(response),
+            Some(Err(error)) if !error.reason.is_retryable() => Err(error.into()),
+            _ => self.read(read).await,
+        };
+        (CommitOutcome::from_result(request_id, Ok(reply.outcome)), result)
+    }
+
     fn start_commit(
         &self,
         request_id: &RequestId,
         bundle: Bundle,
+        read: Option<v1::CommitRead>,
     ) -> Result<impl Future<Output = Result<Response, RequestError>> + use<>, RequestError> {
         bundle.validate_limits()?;
         validate_text_values(&bundle)?;
         self.client.start_call(
             &self.name,
-            Operation::Commit(v1::CommitRequest::new(self.name.to_string(), request_id, bundle)),
+            Operation::Commit(v1::CommitRequest {
+                read,
+                ..v1::CommitRequest::new(self.name.to_string(), request_id, bundle)
+            }),
             true,
         )
     }
@@ -102,8 +141,7 @@ impl Database {
     /// Reads keys and one page of each range, from one snapshot.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
-        require_default("is_unpaged", request.is_unpaged)?;
-        require_default("min_revision", request.min_revision)?;
+        require_client_fields(&request)?;
         let expected_lengths = (request.keys.len(), request.ranges.len());
         let call = self.client.start_call(
             &self.name,
@@ -214,6 +252,12 @@ fn extract_outcome(response: Response) -> Result<Outcome, RequestError> {
 
 fn describe_mismatched_reply() -> RequestError {
     Unknown::new(UnknownReason::Unavailable, "the gateway's reply does not match the request").into()
+}
+
+fn require_client_fields(request: &ReadRequest) -> Result<(), InvalidRequest> {
+    require_default("is_unpaged", request.is_unpaged)?;
+    require_default("max_result_bytes", request.max_result_bytes.unwrap_or(0))?;
+    require_default("min_revision", request.min_revision)
 }
 
 /// Refuses a value in a field that only gateways set, and that the gRPC request therefore lacks.

@@ -59,8 +59,8 @@ impl CommitStatus {
     /// Reads only the variant indexes of an encoded `OperationResult`, `Response` and `Outcome`.
     pub(crate) fn from_result(encoded_result: &[u8]) -> Self {
         match kuroshio_proto::codec::decode_prefix::<Result<(u32, u32), ()>>(encoded_result) {
-            Ok((Ok((0, 0)), _)) => Self::Committed,
-            Ok((Ok((0, _)), _)) => Self::Rejected,
+            Ok((Ok((0 | 1, 0)), _)) => Self::Committed,
+            Ok((Ok((0 | 1, _)), _)) => Self::Rejected,
             _ => Self::Unknown,
         }
     }

@@ -1,8 +1,8 @@
 //! Conversions of bundles.
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, Operation, RequestId,
-    Value, Versionstamp,
+    Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, Operation, ReadRequest,
+    RequestId, Value, Versionstamp,
 };
 
 use crate::v1::{self, check, counter_update, expiry, mutation};
@@ -17,6 +17,7 @@ impl v1::CommitRequest {
             request_id: request_id.to_string(),
             checks: convert_list(bundle.checks),
             mutations: convert_list(bundle.mutations),
+            read: None,
         }
     }
 }
@@ -31,7 +32,11 @@ impl TryFrom<v1::CommitRequest> for DatabaseOperation {
             mutations: parse_list(request.mutations, "mutations", Mutation::try_from)?,
         };
         bundle.validate_limits()?;
-        Ok(Self { database: request.database, operation: Operation::new_commit(request_id, bundle) })
+        let read = request.read.map(ReadRequest::try_from).transpose()?;
+        Ok(Self {
+            database: request.database,
+            operation: Operation::new_commit_with_read(request_id, bundle, read),
+        })
     }
 }
 

@@ -1,8 +1,8 @@
 //! Decoding of client messages in bounded memory.
 //!
 //! An empty element of a repeated field takes 2 bytes on the wire and up to 200 in memory, so a limit on the
-//! message size is not enough. The decoder first counts the top-level fields without allocating. That
-//! suffices because no request has a repeated field below its top level, and the elements of a
+//! message size is not enough. The decoder first counts the top-level fields without allocating. The
+//! validation against the schema counts the nested ones, and the elements of a
 //! [`RequestBatch`](crate::RequestBatch) are decoded one at a time.
 
 use std::any::TypeId;
@@ -53,9 +53,8 @@ pub(crate) fn decode_request<M: Message + Default + HasSchema + 'static>(
     } else {
         MAX_FIELD_COUNT
     };
-    let message = decode_with_limit(encoded_message.clone(), max_field_count)?;
     M::SCHEMA.validate_fields(&encoded_message)?;
-    Ok(message)
+    decode_with_limit(encoded_message, max_field_count)
 }
 
 fn count_fields(mut input: &[u8]) -> Result<usize, DecodeError> {

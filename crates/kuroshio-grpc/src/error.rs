@@ -15,6 +15,7 @@ const ERROR_METADATA_KEY: &str = "kuroshio-error-bin";
 const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
 
 convert_enumeration!(UnknownReason {
+    InvalidRequest,
     Overloaded,
     RateLimited,
     DiskFull,
@@ -34,7 +35,7 @@ convert_enumeration!(UnknownReason {
 impl From<RequestError> for v1::Error {
     fn from(error: RequestError) -> Self {
         match error {
-            RequestError::Invalid(InvalidRequest { message, is_too_large }) => {
+            RequestError::Invalid(InvalidRequest { message, is_too_large, .. }) => {
                 Self { message, kind: Some(Kind::Invalid(v1::InvalidRequest { is_too_large })) }
             }
             RequestError::Unknown(Unknown { reason, message, oldest_sequence, .. }) => {
@@ -54,7 +55,7 @@ impl From<v1::Error> for RequestError {
     fn from(v1::Error { message, kind }: v1::Error) -> Self {
         match kind {
             Some(Kind::Invalid(invalid)) => {
-                InvalidRequest { message, is_too_large: invalid.is_too_large }.into()
+                InvalidRequest { is_too_large: invalid.is_too_large, ..InvalidRequest::new(message) }.into()
             }
             Some(Kind::Unknown(unknown)) => {
                 let reason = unknown.reason().convert_to_model().unwrap_or(UnknownReason::Unavailable);
@@ -73,6 +74,7 @@ pub fn convert_to_status(error: impl Into<RequestError>) -> Status {
         RequestError::Invalid(_) => Code::InvalidArgument,
         RequestError::Unknown(unknown) => match unknown.reason {
             Overloaded | RateLimited | DiskFull => Code::ResourceExhausted,
+            UnknownReason::InvalidRequest => Code::InvalidArgument,
             Unavailable => Code::Unavailable,
             Timeout => Code::DeadlineExceeded,
             NotSeen | DatabaseNotFound => Code::NotFound,

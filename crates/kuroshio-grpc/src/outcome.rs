@@ -1,8 +1,8 @@
 //! Conversions of outcomes.
 
 use kuroshio_proto::{
-    Commit, Entry, FailedCheck, InvalidRequest, Key, MutationResult, Outcome, Rejection, RejectionReason,
-    Versionstamp,
+    Commit, Entry, FailedCheck, InvalidRequest, Key, MutationResult, Outcome, OutcomeReply, Rejection,
+    RejectionReason, RequestError, Versionstamp,
 };
 
 use crate::v1::{self, mutation_result::Kind, outcome::Status};
@@ -35,7 +35,31 @@ impl From<Outcome> for v1::Outcome {
                 failed_checks: convert_list(rejection.failed_checks),
             }),
         };
-        Self { sequence, time_ms, status: Some(status) }
+        Self { sequence, time_ms, status: Some(status), read: None, read_error: None }
+    }
+}
+
+impl From<OutcomeReply> for v1::Outcome {
+    fn from(OutcomeReply { outcome, read }: OutcomeReply) -> Self {
+        match read {
+            None => outcome.into(),
+            Some(Ok(response)) => Self { read: Some(Box::new(response.into())), ..outcome.into() },
+            Some(Err(error)) => {
+                Self { read_error: Some(Box::new(RequestError::from(error).into())), ..outcome.into() }
+            }
+        }
+    }
+}
+
+impl TryFrom<v1::Outcome> for OutcomeReply {
+    type Error = InvalidRequest;
+
+    fn try_from(mut outcome: v1::Outcome) -> Result<Self, InvalidRequest> {
+        let read = match outcome.read_error.take() {
+            Some(error) => Some(Err(RequestError::from(*error).into_unknown())),
+            None => outcome.read.take().map(|response| (*response).try_into()).transpose()?.map(Ok),
+        };
+        Ok(Self { outcome: outcome.try_into()?, read })
     }
 }
 

@@ -28,19 +28,40 @@ impl v1::ReadRequest {
             v1::Consistency::Strong => Consistency::Strong,
             v1::Consistency::Eventual => Consistency::Eventual,
         };
-        let read = ReadRequest {
-            keys: parse_list(self.keys, "keys", parse_key)?,
-            ranges: parse_list(self.ranges, "ranges", |read| {
-                let v1::RangeRead { range, limit, reverse, count_only } = read;
-                Ok(RangeRead { range: parse_range(range)?, limit, reverse, count_only })
-            })?,
-            consistency,
-            is_unpaged: false,
-            min_revision: 0,
-            max_result_bytes: None,
-        };
+        let selection = v1::CommitRead { keys: self.keys, ranges: self.ranges };
+        let read = ReadRequest { consistency, ..parse_selection(selection)? };
         read.validate_limits()?;
         Ok((self.database, read))
+    }
+}
+
+/// Converts the fields that a read has both alone and in a commit.
+fn parse_selection(selection: v1::CommitRead) -> Result<ReadRequest, InvalidRequest> {
+    Ok(ReadRequest {
+        keys: parse_list(selection.keys, "keys", parse_key)?,
+        ranges: parse_list(selection.ranges, "ranges", |read| {
+            let v1::RangeRead { range, limit, reverse, count_only } = read;
+            Ok(RangeRead { range: parse_range(range)?, limit, reverse, count_only })
+        })?,
+        ..ReadRequest::default()
+    })
+}
+
+impl From<ReadRequest> for v1::CommitRead {
+    fn from(request: ReadRequest) -> Self {
+        let v1::ReadRequest { keys, ranges, .. } = v1::ReadRequest::new(String::new(), request);
+        Self { keys, ranges }
+    }
+}
+
+impl TryFrom<v1::CommitRead> for ReadRequest {
+    type Error = InvalidRequest;
+
+    fn try_from(selection: v1::CommitRead) -> Result<Self, InvalidRequest> {
+        let read =
+            parse_selection(selection).map_err(|error| error.prepend_path("read").mark_outside_bundle())?;
+        read.validate_in_commit()?;
+        Ok(read)
     }
 }
 

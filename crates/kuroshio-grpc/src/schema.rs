@@ -5,7 +5,7 @@ use kuroshio_proto::InvalidRequest;
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 
-use crate::{RequestBatch, v1};
+use crate::{MAX_FIELD_COUNT, RequestBatch, v1};
 
 /// The fields of a message.
 pub(crate) struct Schema {
@@ -18,6 +18,7 @@ struct Field {
     /// The schema of its type, if that is a message.
     schema: Option<&'static Schema>,
     is_in_oneof: bool,
+    is_repeated: bool,
 }
 
 pub(crate) trait HasSchema {
@@ -31,8 +32,8 @@ impl HasSchema for RequestBatch {
     const SCHEMA: Schema = Schema {
         name: "RequestBatch",
         fields: &[
-            Field { number: 1, schema: None, is_in_oneof: false },
-            Field { number: 2, schema: None, is_in_oneof: false },
+            Field { number: 1, schema: None, is_in_oneof: false, is_repeated: true },
+            Field { number: 2, schema: None, is_in_oneof: false, is_repeated: false },
         ],
     };
 }
@@ -42,8 +43,18 @@ pub(crate) fn convert_decode_error(error: DecodeError) -> InvalidRequest {
 }
 
 impl Schema {
-    /// Refuses an encoded message with an unknown field, or two members of a oneof, at any depth.
-    pub fn validate_fields(&self, mut input: &[u8]) -> Result<(), InvalidRequest> {
+    /// Refuses an encoded message with an unknown field, or two members of a oneof, at any depth, or with more than
+    /// [`MAX_FIELD_COUNT`] elements in nested lists.
+    pub fn validate_fields(&self, input: &[u8]) -> Result<(), InvalidRequest> {
+        self.validate_level(input, false, &mut 0)
+    }
+
+    fn validate_level(
+        &self,
+        mut input: &[u8],
+        is_nested: bool,
+        element_count: &mut usize,
+    ) -> Result<(), InvalidRequest> {
         let mut oneof_number = None;
         while !input.is_empty() {
             let (field_number, wire_type) = decode_key(&mut input).map_err(convert_decode_error)?;
@@ -61,13 +72,26 @@ impl Schema {
                     self.name
                 )));
             }
+            *element_count += usize::from(is_nested && field.is_repeated);
+            if *element_count > MAX_FIELD_COUNT {
+                return Err(InvalidRequest::new_too_large(format!(
+                    "the nested lists up to a {} have more than {MAX_FIELD_COUNT} elements",
+                    self.name
+                )));
+            }
             let field_start = input;
             skip_field(wire_type, field_number, &mut input, DecodeContext::default())
                 .map_err(convert_decode_error)?;
             if let (Some(nested_schema), WireType::LengthDelimited) = (field.schema, wire_type) {
                 let mut content = &field_start[..field_start.len() - input.len()];
                 decode_varint(&mut content).map_err(convert_decode_error)?;
-                nested_schema.validate_fields(content)?;
+                if nested_schema.name == v1::CommitRead::SCHEMA.name {
+                    nested_schema
+                        .validate_level(content, true, &mut 0)
+                        .map_err(InvalidRequest::mark_outside_bundle)?;
+                } else {
+                    nested_schema.validate_level(content, true, element_count)?;
+                }
             }
         }
         Ok(())

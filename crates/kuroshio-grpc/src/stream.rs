@@ -5,7 +5,9 @@
 //! request at a time, so that an invalid one fails alone.
 
 use bytes::Bytes;
-use kuroshio_proto::{InvalidRequest, Operation, OperationResult, Response, Unknown, UnknownReason};
+use kuroshio_proto::{
+    InvalidRequest, Operation, OperationResult, OutcomeReply, Response, Unknown, UnknownReason,
+};
 
 use crate::decode::{decode_bounded, decode_request};
 use crate::require_field;
@@ -108,6 +110,9 @@ impl From<OperationResult> for stream_reply::Result {
     fn from(result: OperationResult) -> Self {
         match result {
             Ok(Response::Outcome(outcome)) => Self::Outcome(outcome.into()),
+            Ok(Response::OutcomeWithRead(outcome, read)) => {
+                Self::Outcome(OutcomeReply { outcome, read: Some(*read) }.into())
+            }
             Ok(Response::Read(response)) => Self::Read(response.into()),
             Ok(Response::Changes(response)) => Self::Changes(response.into()),
             Ok(_) => {
@@ -128,7 +133,7 @@ impl v1::StreamReply {
     /// Returns the result. A malformed reply says nothing about the request, so it leaves the outcome unknown.
     pub fn parse_result(self) -> OperationResult {
         let response = match require_field(self.result, "result") {
-            Ok(stream_reply::Result::Outcome(outcome)) => outcome.try_into().map(Response::Outcome),
+            Ok(stream_reply::Result::Outcome(outcome)) => OutcomeReply::try_from(outcome).map(Response::from),
             Ok(stream_reply::Result::Read(response)) => response.try_into().map(Response::Read),
             Ok(stream_reply::Result::Changes(response)) => response.try_into().map(Response::Changes),
             Ok(stream_reply::Result::Error(error)) => return Err(error.into()),

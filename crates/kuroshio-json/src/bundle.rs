@@ -1,7 +1,9 @@
 //! Bundles: the request id, checks and mutations of a commit.
 
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
-use kuroshio_proto::{Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Mutation, RequestId};
+use kuroshio_proto::{
+    Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Mutation, ReadRequest, RequestId,
+};
 
 use crate::read::parse_opaque;
 use crate::reader::parse_list;
@@ -14,19 +16,28 @@ pub struct CommitRequest {
     pub request_id: Option<RequestId>,
     /// The transaction.
     pub bundle: Bundle,
+    /// The validated read that follows the outcome.
+    pub read: Option<ReadRequest>,
 }
 
 impl FromJson for CommitRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        let object = element.parse_object(&["request_id", "checks", "mutations"])?;
+        let object = element.parse_object(&["request_id", "checks", "mutations", "read"])?;
         Ok(Self {
             request_id: object.parse_optional("request_id")?,
             bundle: Bundle {
                 checks: parse_list(object.find_field("checks"), MAX_CHECK_COUNT)?,
                 mutations: parse_list(object.find_field("mutations"), MAX_MUTATION_COUNT)?,
             },
+            read: object.find_field("read").map(parse_commit_read).transpose()?,
         })
     }
+}
+
+fn parse_commit_read(element: Element) -> Result<ReadRequest, InvalidRequest> {
+    let read = ReadRequest::from_json(element).map_err(InvalidRequest::mark_outside_bundle)?;
+    read.validate_in_commit()?;
+    Ok(read)
 }
 
 impl FromJson for RequestId {

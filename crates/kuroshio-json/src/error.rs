@@ -45,6 +45,7 @@ impl ErrorReply {
             Self::Invalid(_) => 400,
             Self::Misdirected { status_code, .. } => *status_code,
             Self::Unknown(unknown) => match unknown.reason {
+                UnknownReason::InvalidRequest => 400,
                 Unauthenticated => 401,
                 PermissionDenied | RequestIdQuotaExceeded => 403,
                 DatabaseNotFound | NotSeen => 404,

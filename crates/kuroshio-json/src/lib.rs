@@ -20,6 +20,7 @@ pub use bundle::CommitRequest;
 pub use error::ErrorReply;
 pub use feed::write_event_part;
 pub use masked_json::MaskedJson;
+pub use outcome::CommitReply;
 pub use read::{DEFAULT_RANGE_LIMIT, ReadReply};
 pub use reader::{Element, FromJson, Object, parse_json};
 pub use writer::{ObjectWriter, ToJson, convert_to_exact_json, format_json, write_array, write_object};

@@ -1,28 +1,55 @@
 //! The recorded outcome of a bundle.
 
-use kuroshio_proto::{FailedCheck, MutationResult, Outcome};
+use kuroshio_proto::{CommitReadResult, FailedCheck, MutationResult, Outcome, RangeRead};
 
-use crate::{ToJson, write_object};
+use crate::{ErrorReply, ObjectWriter, ReadReply, ToJson, write_object};
+
+/// An outcome with the result of its commit's read.
+pub struct CommitReply<'a> {
+    /// The `ranges` of the read.
+    pub ranges: &'a [RangeRead],
+    /// The outcome.
+    pub outcome: &'a Outcome,
+    /// `None` if the request had no read.
+    pub read: Option<&'a CommitReadResult>,
+}
+
+impl ToJson for CommitReply<'_> {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        write_object(output, |object| {
+            write_outcome_fields(self.outcome, object);
+            match self.read {
+                Some(Ok(response)) => object.add_field("read", &ReadReply { ranges: self.ranges, response }),
+                Some(Err(error)) => object.add_field("read_error", &ErrorReply::Unknown(error.clone())),
+                None => {}
+            }
+        });
+    }
+}
 
 impl ToJson for Outcome {
     fn write_json(&self, output: &mut Vec<u8>) {
-        write_object(output, |object| match self {
-            Self::Committed(commit) => {
-                object.add_field("status", "committed");
-                object.add_field("sequence", &commit.versionstamp.sequence);
-                object.add_field("versionstamp", &commit.versionstamp);
-                object.add_field("time_ms", &commit.time_ms);
-                object.add_field("results", &commit.results);
-            }
-            Self::NotCommitted(rejection) => {
-                object.add_field("status", "not_committed");
-                object.add_field("sequence", &rejection.sequence);
-                object.add_field("time_ms", &rejection.time_ms);
-                object.add_serialized_field("reason", &rejection.reason);
-                object.add_optional_field("mutation_index", &rejection.mutation_index);
-                object.add_field("failed_checks", &rejection.failed_checks);
-            }
-        });
+        write_object(output, |object| write_outcome_fields(self, object));
+    }
+}
+
+fn write_outcome_fields(outcome: &Outcome, object: &mut ObjectWriter) {
+    match outcome {
+        Outcome::Committed(commit) => {
+            object.add_field("status", "committed");
+            object.add_field("sequence", &commit.versionstamp.sequence);
+            object.add_field("versionstamp", &commit.versionstamp);
+            object.add_field("time_ms", &commit.time_ms);
+            object.add_field("results", &commit.results);
+        }
+        Outcome::NotCommitted(rejection) => {
+            object.add_field("status", "not_committed");
+            object.add_field("sequence", &rejection.sequence);
+            object.add_field("time_ms", &rejection.time_ms);
+            object.add_serialized_field("reason", &rejection.reason);
+            object.add_optional_field("mutation_index", &rejection.mutation_index);
+            object.add_field("failed_checks", &rejection.failed_checks);
+        }
     }
 }
 

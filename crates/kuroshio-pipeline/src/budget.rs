@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
-use kuroshio_proto::{Check, KeyRange, MoveStep, NodeId, Operation};
+use kuroshio_proto::{Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
 use kuroshio_scheduler::BulkRate;
 use serde::{Deserialize, Serialize};
 
@@ -311,10 +311,22 @@ pub(crate) fn release_bytes(charged_bytes: &mut usize, size_bytes: usize) {
     *charged_bytes -= size_bytes;
 }
 
+fn get_range_bytes(range: &KeyRange) -> usize {
+    range.start.len() + range.end.len()
+}
+
+fn add_operation(total_bytes: usize, payload_bytes: usize) -> usize {
+    total_bytes + OPERATION_OVERHEAD_BYTES + payload_bytes
+}
+
+/// Estimates the memory that `read` occupies until it is answered.
+pub(crate) fn estimate_read_cost_bytes(read: &ReadRequest) -> usize {
+    let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
+    read.keys.iter().map(|key| key.len()).chain(range_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
+}
+
 /// Estimates the memory that `operation` occupies until it is answered and applied.
 pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
-    let get_range_bytes = |range: &KeyRange| range.start.len() + range.end.len();
-    let add_operation = |total: usize, payload_bytes: usize| total + OPERATION_OVERHEAD_BYTES + payload_bytes;
     match operation {
         Operation::Commit { bundle, .. } => {
             let check_sizes = bundle.checks.iter().map(|check| match check {
@@ -326,14 +338,7 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
             let mutation_sizes = bundle.iter_footprints().map(|footprint| footprint.request_bytes);
             check_sizes.chain(mutation_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
         }
-        Operation::Read(read) => {
-            let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
-            read.keys
-                .iter()
-                .map(|key| key.len())
-                .chain(range_sizes)
-                .fold(REQUEST_OVERHEAD_BYTES, add_operation)
-        }
+        Operation::Read(read) => estimate_read_cost_bytes(read),
         Operation::Changes(changes) => {
             add_operation(REQUEST_OVERHEAD_BYTES, changes.prefix.as_ref().map_or(0, |key| key.len()))
         }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use crate::commit_read::{CommitRead, PendingRead, combine_results, extract_outcome};
 use crate::format::descriptor::Header;
 
 use bytes::Bytes;
@@ -66,6 +67,7 @@ struct WaiterState {
     max_revision: u64,
     deadline_us: u64,
     is_write: bool,
+    commit_read: Option<Box<CommitRead>>,
 }
 
 #[derive(Default)]
@@ -76,6 +78,8 @@ pub(crate) struct Gate {
     /// In barrier order.
     held_queries: VecDeque<(u64, DatabaseId, Query)>,
     polled_barrier: u64,
+    /// The reads of answered commits. One without a waiter follows a refusal, and only releases its memory.
+    due_reads: Vec<(PendingRead, Option<Waiter>)>,
 }
 
 impl Gate {
@@ -87,6 +91,7 @@ impl Gate {
             max_revision,
             deadline_us,
             is_write: false,
+            commit_read: None,
         }))
     }
 
@@ -134,11 +139,32 @@ impl Gate {
     }
 
     pub fn send_shard_reply(&mut self, waiter: Waiter, reply: ShardReply) {
+        let reply = match self.waiters[waiter.0].commit_read.take().map(|state| *state) {
+            None => reply,
+            Some(CommitRead::AwaitingResult(outcome)) => combine_results(outcome, reply),
+            Some(CommitRead::AwaitingOutcome(read)) => {
+                if let Some(outcome) = extract_outcome(&reply) {
+                    self.waiters[waiter.0].commit_read = Some(Box::new(CommitRead::AwaitingResult(outcome)));
+                    return self.due_reads.push((read, Some(waiter)));
+                }
+                self.due_reads.push((read, None));
+                reply
+            }
+        };
         self.replies.push((self.waiters.remove(waiter.0).address, reply));
     }
 
+    /// Makes `read` due once the commit of `waiter` is answered.
+    pub fn attach_read(&mut self, waiter: &Waiter, read: PendingRead) {
+        self.waiters[waiter.0].commit_read = Some(Box::new(CommitRead::AwaitingOutcome(read)));
+    }
+
+    pub fn take_due_reads(&mut self) -> Vec<(PendingRead, Option<Waiter>)> {
+        std::mem::take(&mut self.due_reads)
+    }
+
     pub fn forward_request(&mut self, waiter: Waiter, forwarding: Forwarding) {
-        self.replies.push((self.waiters.remove(waiter.0).address, ShardReply::Moved(forwarding)));
+        self.send_shard_reply(waiter, ShardReply::Moved(forwarding));
     }
 
     pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {

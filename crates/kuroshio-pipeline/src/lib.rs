@@ -16,6 +16,7 @@
 mod applier;
 mod budget;
 mod bundle_writes;
+mod commit_read;
 mod config;
 mod context;
 mod coverage;

@@ -190,6 +190,7 @@ impl Pipeline {
             .disk_throttle
             .set_free_bytes(self.context.budget.find_low_free_bytes(), now.monotonic_us);
         self.run_timers();
+        self.queue_commit_reads();
         for _ in 0..self.ready_databases.len() {
             let id = self.ready_databases.pop_front().expect("the loop is bounded by the length");
             let database = &mut self.databases[&id];
@@ -198,6 +199,7 @@ impl Pipeline {
                 self.ready_databases.push_back(id);
             }
         }
+        self.queue_commit_reads();
         self.start_parallel_jobs();
         self.context.snapshot = None;
         self.shrink_cache();
@@ -378,6 +380,13 @@ impl Pipeline {
             self.ready_databases.push_back(id);
         }
         (database, &mut self.context)
+    }
+
+    fn queue_commit_reads(&mut self) {
+        for (read, waiter) in self.context.gate.take_due_reads() {
+            let (database, context) = self.wake_database(read.database);
+            database.queue_commit_read(read, waiter, context);
+        }
     }
 
     fn update_database(&mut self, id: DatabaseId, update: impl FnOnce(&mut Database, &mut Context)) {

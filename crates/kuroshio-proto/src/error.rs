@@ -10,17 +10,24 @@ pub struct InvalidRequest {
     pub message: String,
     /// Whether the request exceeds a size limit (HTTP 413) and is not otherwise malformed (HTTP 400).
     pub is_too_large: bool,
+    /// Whether only the read of a commit is invalid. Another copy may commit, so the [`RequestError`] is `Unknown`.
+    pub is_outside_bundle: bool,
 }
 
 impl InvalidRequest {
     /// Describes a malformed request.
     pub fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into(), is_too_large: false }
+        Self { message: message.into(), is_too_large: false, is_outside_bundle: false }
     }
 
     /// Describes a request that exceeds a size limit.
     pub fn new_too_large(message: impl Into<String>) -> Self {
-        Self { message: message.into(), is_too_large: true }
+        Self { is_too_large: true, ..Self::new(message) }
+    }
+
+    /// Attributes this error to the read of a commit.
+    pub fn mark_outside_bundle(self) -> Self {
+        Self { is_outside_bundle: true, ..self }
     }
 }
 
@@ -56,6 +63,8 @@ pub enum UnknownReason {
     Conflict,
     /// The database's request records have reached a limit that its size quota sets.
     RequestIdQuotaExceeded,
+    /// The read of a commit is invalid, or its result is too large.
+    InvalidRequest,
 }
 
 impl UnknownReason {
@@ -122,8 +131,27 @@ impl Unknown {
 pub enum RequestError {
     /// The request is invalid. For a bundle this is a final `not_committed`.
     #[error(transparent)]
-    Invalid(#[from] InvalidRequest),
+    Invalid(InvalidRequest),
     /// The request has no final answer.
     #[error(transparent)]
     Unknown(#[from] Unknown),
+}
+
+impl From<InvalidRequest> for RequestError {
+    fn from(error: InvalidRequest) -> Self {
+        match error.is_outside_bundle {
+            true => Unknown::new(UnknownReason::InvalidRequest, error.message).into(),
+            false => Self::Invalid(error),
+        }
+    }
+}
+
+impl RequestError {
+    /// Returns this error in a form that states nothing about a bundle.
+    pub fn into_unknown(self) -> Unknown {
+        match self {
+            Self::Invalid(error) => Unknown::new(UnknownReason::InvalidRequest, error.message),
+            Self::Unknown(error) => error,
+        }
+    }
 }

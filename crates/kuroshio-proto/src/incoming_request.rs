@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::codec::DecodeError;
 use crate::{
-    Bundle, BundleHash, Operation, RequestClass, RequestId, ShardRequest, prefetch_later_element,
-    prefetch_memory,
+    Bundle, BundleHash, Operation, ReadRequest, RequestClass, RequestId, ShardRequest,
+    prefetch_later_element, prefetch_memory,
 };
 
 /// The commits that share a buffer, and the size of each. They bound the memory that one of them retains.
@@ -21,7 +21,7 @@ const PREFETCHED_KEY_BYTES: usize = 96;
 pub struct IncomingRequest {
     request: ShardRequest,
     /// An `Operation` is much larger, and the leader's loop moves a request several times.
-    decoded_commit: Option<(RequestId, BundleHash, Bundle)>,
+    decoded_commit: Option<(RequestId, BundleHash, Option<Box<ReadRequest>>, Bundle)>,
 }
 
 impl From<ShardRequest> for IncomingRequest {
@@ -65,10 +65,10 @@ impl IncomingRequest {
             }
         }
         for (_, request) in requests.iter_mut().filter(|(_, request)| request.class == RequestClass::Commit) {
-            if let Ok(Operation::Commit { request_id, bundle_hash: Some(bundle_hash), bundle }) =
+            if let Ok(Operation::Commit { request_id, bundle_hash: Some(bundle_hash), read, bundle }) =
                 Operation::decode_request(&request.operation)
             {
-                request.decoded_commit = Some((request_id, bundle_hash, bundle));
+                request.decoded_commit = Some((request_id, bundle_hash, read, bundle));
             }
         }
     }
@@ -96,14 +96,14 @@ impl IncomingRequest {
     #[inline]
     pub fn into_operation(self) -> Result<Operation, DecodeError> {
         match self.decoded_commit {
-            Some((request_id, hash, bundle)) => {
-                Ok(Operation::Commit { request_id, bundle_hash: Some(hash), bundle })
+            Some((request_id, hash, read, bundle)) => {
+                Ok(Operation::Commit { request_id, bundle_hash: Some(hash), read, bundle })
             }
             None => Operation::decode_request(&self.request.operation),
         }
     }
 
     fn get_decoded_bundle(&self) -> Option<&Bundle> {
-        self.decoded_commit.as_ref().map(|(_, _, bundle)| bundle)
+        self.decoded_commit.as_ref().map(|(.., bundle)| bundle)
     }
 }

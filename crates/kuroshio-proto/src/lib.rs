@@ -7,6 +7,7 @@
 mod bundle;
 mod class;
 pub mod codec;
+mod commit_read;
 mod counter;
 mod error;
 mod feed;
@@ -33,6 +34,7 @@ mod value;
 
 pub use bundle::*;
 pub use class::{Flow, RequestClass};
+pub use commit_read::*;
 pub use error::*;
 pub use feed::*;
 pub use footprint::*;

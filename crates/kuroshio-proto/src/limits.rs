@@ -36,6 +36,8 @@ pub const MAX_READ_RANGE_COUNT: usize = 100;
 pub const MAX_READ_ENTRY_COUNT: u32 = 10_000;
 /// The size after which the ranges of a read end early and return a continuation.
 pub const READ_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The size of the result of a commit's read. It holds a whole page of ranges.
+pub const MAX_COMMIT_READ_BYTES: usize = READ_PAGE_BYTES + 1024 * 1024;
 /// The size of the largest result for which a gateway reserves no memory in advance.
 pub const SMALL_RESULT_BYTES: usize = 128 * 1024;
 /// The events in one page of the change feed.

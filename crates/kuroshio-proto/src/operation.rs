@@ -4,8 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, ChangesRequest, ChangesResponse, DatabaseId, Flow, Forwarding, MoveStatus, MoveStep,
-    NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId, ShardId, codec,
+    Bundle, BundleHash, ChangesRequest, ChangesResponse, CommitReadResult, DatabaseId, Flow, Forwarding,
+    MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId,
+    ShardId, codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -18,6 +19,8 @@ pub enum Operation {
         /// The hash that a retry must match. `None` stands for `bundle.compute_hash()`, which
         /// [`Operation::decode_request`] takes from the encoding.
         bundle_hash: Option<BundleHash>,
+        /// A strong read that follows the outcome.
+        read: Option<Box<ReadRequest>>,
         /// The transaction.
         bundle: Bundle,
     },
@@ -69,7 +72,7 @@ pub enum Operation {
 impl Operation {
     /// Builds a commit of `bundle`, which the caller has validated.
     pub fn new_commit(request_id: RequestId, bundle: Bundle) -> Self {
-        Self::Commit { request_id, bundle_hash: None, bundle }
+        Self::new_commit_with_read(request_id, bundle, None)
     }
 
     /// Returns the size above which the result is replaced by [`Response::ResultTooLarge`].
@@ -84,10 +87,11 @@ impl Operation {
     /// Decodes the operation of a [`ShardRequest`] for the leader. Its keys and values are slices of `encoding`.
     pub fn decode_request(encoding: &Bytes) -> Result<Self, codec::DecodeError> {
         let mut operation = codec::decode_shared(encoding)?;
-        if let Self::Commit { request_id, bundle_hash: bundle_hash @ None, .. } = &mut operation {
-            // The bundle follows the variant's index, the id and the tag of `None`.
-            *bundle_hash =
-                Some(BundleHash::from_encoding(&encoding[2 + codec::measure_encoding(request_id)..]));
+        if let Self::Commit { request_id, bundle_hash: bundle_hash @ None, read, .. } = &mut operation {
+            // The bundle follows the variant's index, the id, the tag of `None` and the read.
+            *bundle_hash = Some(BundleHash::from_encoding(
+                &encoding[2 + codec::measure_encoding(&(request_id, read))..],
+            ));
         }
         Ok(operation)
     }
@@ -217,6 +221,8 @@ pub struct ShardStatus {
 pub enum Response {
     /// Answers `Commit`, `Cancel` and `Lookup`.
     Outcome(Outcome),
+    /// Answers a `Commit` that has a read.
+    OutcomeWithRead(Outcome, Box<CommitReadResult>),
     /// Answers `Read`.
     Read(ReadResponse),
     /// Answers `Changes`.

@@ -80,6 +80,13 @@ pub struct ReadResponse {
     pub ranges: Vec<RangeResult>,
 }
 
+impl ReadResponse {
+    /// Returns the number of elements in all its lists.
+    pub fn count_entries(&self) -> usize {
+        self.entries.len() + self.ranges.iter().map(|range| range.entries.len()).sum::<usize>()
+    }
+}
+
 /// The result for one range of a read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeResult {

@@ -60,7 +60,8 @@ fn hash_of_an_encoded_request_equals_that_of_its_bundle() {
     for request_id in [RequestId::from_time(1, &[2; 10]), "order-1".parse().unwrap()] {
         let bundle = build_bundle(300, 2);
         let encoding = codec::encode(&Operation::new_commit(request_id.clone(), bundle.clone()));
-        let expected = Operation::Commit { request_id, bundle_hash: Some(bundle.compute_hash()), bundle };
+        let expected =
+            Operation::Commit { request_id, bundle_hash: Some(bundle.compute_hash()), bundle, read: None };
         assert_eq!(Operation::decode_request(&encoding), Ok(expected));
     }
 }

@@ -23,6 +23,21 @@ struct ValidatingClient {
 }
 
 impl ValidatingClient {
+    async fn start_cluster() -> Self {
+        Self {
+            cluster: TestCluster::start(&["--regions=1"]).await,
+            specification: serde_norway::from_str(OPENAPI_TEXT).unwrap(),
+            request_count: Cell::default(),
+            succeeded_operations: RefCell::default(),
+        }
+    }
+
+    async fn start_with_database() -> Self {
+        let client = Self::start_cluster().await;
+        client.expect_reply("PUT", GAME, json!({"home_region": "us-east"}), 201).await;
+        client
+    }
+
     fn list_operations(&self) -> impl Iterator<Item = (&str, &str, &Json)> {
         self.specification["paths"].as_object().unwrap().iter().flat_map(|(template, item)| {
             let operations = item.as_object().unwrap().iter().filter(|(method, _)| *method != "parameters");
@@ -123,12 +138,7 @@ fn openapi_file_has_no_properties_beside_a_reference() {
 
 #[tokio::test]
 async fn server_agrees_with_the_openapi_file() {
-    let client = ValidatingClient {
-        cluster: TestCluster::start(&["--regions=1"]).await,
-        specification: serde_norway::from_str(OPENAPI_TEXT).unwrap(),
-        request_count: Cell::default(),
-        succeeded_operations: RefCell::default(),
-    };
+    let client = ValidatingClient::start_cluster().await;
     client.cluster.wait_until_ready().await;
     for path in ["/healthz", "/readyz", "/metrics"] {
         assert_eq!(client.send_with_token("", "GET", path, Json::Null).await.0, 200);
@@ -464,4 +474,35 @@ async fn event_stream_is_gapless_across_a_failover() {
     }
     let ids = text.lines().filter_map(|line| line.strip_prefix("id: ")?.parse().ok());
     assert_eq!(ids.collect::<Vec<u32>>(), Vec::from_iter(1..=20));
+}
+
+#[tokio::test]
+async fn read_in_a_commit_is_no_part_of_the_bundle() {
+    let client = ValidatingClient::start_with_database().await;
+    let send_commit = async |read: Json, expected_status| {
+        let mutations = json!([{"op": "set", "key": ["profile"], "value": {"string": "x".repeat(60_000)}}]);
+        let body = json!({"request_id": "login", "mutations": mutations, "read": read});
+        client.expect_reply("POST", &format!("{GAME}/commit"), body, expected_status).await
+    };
+    for read in [
+        json!({"kyes": []}),
+        json!({"consistency": "eventual"}),
+        json!({"keys": vec![["profile"]; 1001]}),
+        json!({"ranges": [{"prefix": [], "limit": 0}]}),
+    ] {
+        let reply = send_commit(read, 400).await;
+        assert_eq!([&reply["status"], &reply["reason"]], ["unknown", "invalid_request"]);
+        assert!(reply["message"].as_str().unwrap().starts_with("read"), "{reply}");
+    }
+    let first = send_commit(json!({"keys": [["profile"]]}), 200).await;
+    assert_eq!(first["read"]["entries"][0]["versionstamp"], first["versionstamp"]);
+    let too_large = send_commit(json!({"keys": vec![["profile"]; 100]}), 200).await;
+    assert_eq!([&too_large["status"], &too_large["read_error"]["reason"]], ["committed", "invalid_request"]);
+
+    client.commit_bundle(json!([]), json!([{"op": "add", "key": ["gold"], "amount": 1}])).await;
+    let retry = send_commit(json!({"ranges": [{"prefix": [], "count": true}]}), 200).await;
+    assert_eq!(
+        [&retry["sequence"], &retry["read"]["sequence"], &retry["read"]["ranges"][0]["count"]],
+        [1, 2, 2]
+    );
 }

@@ -9,11 +9,13 @@ import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
   decodeOutcome,
+  type CommitAndReadOutcome,
   type CommitOutcome,
   type MutationResult,
   type WireOutcome,
 } from "./outcome.js";
 import {
+  addCommitRead,
   decodeFeedPage,
   decodeReadResult,
   formatReadRequest,
@@ -23,6 +25,7 @@ import {
   type FeedPage,
   type ReadRequest,
   type ReadResult,
+  type WireCommitRead,
 } from "./read.js";
 import { generateRequestId } from "./request-id.js";
 import type { ValueCache } from "./transaction/cache.js";
@@ -109,6 +112,31 @@ export class Database {
     return this.#requestOutcome(requestId, request, true) as Promise<CommitOutcome<Results>>;
   }
 
+  /**
+   * Like `commit`, and performs the strong read `request` after the outcome, in the same round trip. The read follows a
+   * rejection too. It is no part of the bundle, so a retry reads again.
+   */
+  async commitAndRead<Results extends MutationResult[]>(
+    bundle: BundleBuilder<Results>,
+    request: Omit<ReadRequest, "consistency">,
+    requestId: string = generateRequestId(),
+  ): Promise<CommitAndReadOutcome<Results>> {
+    checkArgumentCount("commitAndRead", arguments.length, 3);
+    if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
+    const read = formatReadRequest(request);
+    if (read.consistency !== "strong") throw describeMismatch("request.consistency", read.consistency, "strong");
+    const body = `${bundle.formatRequest(requestId).slice(0, -1)},"read":${read.body}}`;
+    const callRequest = this.#buildRequest("commit", "commit", body, read.maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
+    const outcome = (await this.#requestOutcome(requestId, callRequest, true)) as CommitAndReadOutcome<Results>;
+    if (!outcome.readError?.retryable) return outcome;
+    try {
+      return { ...outcome, read: await this.#sendRead(read), readError: undefined };
+    } catch (readError) {
+      if (!(readError instanceof RequestError)) throw readError;
+      return { ...outcome, readError };
+    }
+  }
+
   /** Returns the recorded outcome of `requestId`. If there is none, no copy of that request can commit from now on. */
   async cancel(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("cancel", arguments.length, 1);
@@ -153,7 +181,7 @@ export class Database {
   }
 
   #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {
-    const decodeReply = (reply: WireOutcome) => decodeOutcome(requestId, reply);
+    const decodeReply = (reply: WireOutcome & WireCommitRead) => addCommitRead(decodeOutcome(requestId, reply), reply);
     return this.#dispatcher.sendRequest(request, decodeReply).catch((error: unknown): CommitOutcome => {
       if (!(error instanceof RequestError)) throw error;
       // An invalid cancellation or lookup proves nothing about the commit that it asks about.
@@ -165,7 +193,10 @@ export class Database {
   /** Reads keys and one page of each range, from one snapshot. */
   async read(request: ReadRequest): Promise<ReadResult> {
     checkArgumentCount("read", arguments.length, 1);
-    const { body, maxEntryCount, consistency } = formatReadRequest(request);
+    return await this.#sendRead(formatReadRequest(request));
+  }
+
+  async #sendRead({ body, maxEntryCount, consistency }: ReturnType<typeof formatReadRequest>): Promise<ReadResult> {
     const callRequest = this.#buildRequest("read", consistency, body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
     return await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
   }

@@ -20,7 +20,15 @@ export type { WatchOptions } from "./feed.js";
 export type { JsonValue } from "./json.js";
 export { compareKeys, type Key, type KeyPart, type KeyRange } from "./key.js";
 export { CommitError, requireCommitted } from "./outcome.js";
-export type { CommitOutcome, Committed, Invalid, MutationResult, Rejected, Unknown } from "./outcome.js";
+export type {
+  CommitAndReadOutcome,
+  CommitOutcome,
+  Committed,
+  Invalid,
+  MutationResult,
+  Rejected,
+  Unknown,
+} from "./outcome.js";
 export type {
   Change,
   Consistency,

@@ -2,6 +2,7 @@
 
 import type { ErrorReason, RequestError } from "./errors.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
+import type { ReadResult } from "./read.js";
 import { createEnumParser } from "./validation.js";
 import { decodeEntry, decodeValue, type Entry, type WireEntry, type WireInteger, type WireValue } from "./value.js";
 
@@ -63,6 +64,13 @@ export interface Unknown {
 
 /** `not_committed` is final: no copy of the request can ever commit. */
 export type CommitOutcome<Results = MutationResult[]> = Committed<Results> | Rejected | Invalid | Unknown;
+
+/** A recorded outcome with the result of the read that followed it, or with the error if only the read failed. */
+export type ReadingOutcome<Outcome> = Outcome &
+  ({ read: ReadResult; readError?: undefined } | { read?: undefined; readError: RequestError });
+
+export type CommitAndReadOutcome<Results = MutationResult[]> =
+  ReadingOutcome<Committed<Results> | Rejected> | ((Invalid | Unknown) & { read?: undefined; readError?: undefined });
 
 export type WireOutcome = { sequence: WireInteger; time_ms: number } & (
   | {

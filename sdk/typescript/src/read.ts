@@ -1,5 +1,6 @@
 /** Reads and feed pages, and their JSON forms. */
 
+import { RequestError, type ErrorReason } from "./errors.js";
 import { checkRangeBounds, decodeKey, encodeKeys, RANGE_FIELDS, type Key, type KeyRange, type WireKey } from "./key.js";
 import {
   allowUndefined,
@@ -81,11 +82,16 @@ export interface FeedPage {
   nextAfter: bigint;
 }
 
-interface WireReadResult {
+export interface WireReadResult {
   sequence: WireInteger;
   time_ms: number;
   entries: (WireEntry | null)[];
   ranges: { entries?: WireEntry[]; count?: number; cursor?: string | null; range_token: string }[];
+}
+
+export interface WireCommitRead {
+  read?: WireReadResult;
+  read_error?: { reason: ErrorReason; message: string; retryable: boolean };
 }
 
 interface WireFeedPage {
@@ -139,6 +145,14 @@ export function decodeReadResult(reply: WireReadResult): ReadResult {
       rangeToken: range_token,
     })),
   };
+}
+
+/** Adds `read` or `readError` to `outcome`, if its `reply` has one. */
+export function addCommitRead<Outcome>(outcome: Outcome, { read, read_error }: WireCommitRead): Outcome {
+  if (read) return { ...outcome, read: decodeReadResult(read) };
+  if (!read_error) return outcome;
+  const { reason, message, retryable } = read_error;
+  return { ...outcome, readError: new RequestError(reason, message, { retryable }) };
 }
 
 export function decodeFeedPage(reply: WireFeedPage): FeedPage {

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use kuroshio_proto::limits::MAX_VALUE_BYTES;
 use kuroshio_proto::{
     Bounds, Bundle, ChangesRequest, Check, Consistency, CounterOperation, Entry, Expiry, Key, KeyRange,
-    Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId, Response,
-    Value, Versionstamp, key,
+    Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId, Value,
+    Versionstamp, key,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -87,34 +87,39 @@ impl Generator {
             }
             _ => {
                 let (request_id, bundle) = self.generate_request();
-                Operation::new_commit(request_id, bundle)
+                self.generate_commit(request_id, bundle)
             }
         }
     }
 
+    /// Each copy of a commit has its own read, or none.
+    fn generate_commit(&mut self, request_id: RequestId, bundle: Bundle) -> Operation {
+        let has_read = self.random.random_ratio(1, 6);
+        let read = has_read.then(|| ReadRequest { consistency: Consistency::Strong, ..self.generate_read() });
+        Operation::new_commit_with_read(request_id, bundle, read)
+    }
+
     /// Learns from the answer to a call that is recorded in the same history.
     pub fn observe_result(&mut self, result: &OperationResult) {
-        match result {
-            Ok(Response::Read(response)) => {
-                for entry in response.entries.iter().flatten() {
+        let Ok(response) = result else { return };
+        if let Some(response) = response.get_read() {
+            for entry in response.entries.iter().flatten() {
+                push_recent(&mut self.recent_entries, entry.clone());
+            }
+            for range in &response.ranges {
+                push_recent(&mut self.recent_tokens, range.token.clone());
+            }
+        }
+        if let Some(outcome) = response.get_outcome() {
+            self.last_sequence = self.last_sequence.max(outcome.get_sequence());
+            if let Outcome::Committed(commit) = outcome {
+                self.last_term = commit.versionstamp.term;
+            }
+            if let Outcome::NotCommitted(rejection) = outcome {
+                for entry in rejection.failed_checks.iter().filter_map(|check| check.entry.as_ref()) {
                     push_recent(&mut self.recent_entries, entry.clone());
                 }
-                for range in &response.ranges {
-                    push_recent(&mut self.recent_tokens, range.token.clone());
-                }
             }
-            Ok(Response::Outcome(outcome)) => {
-                self.last_sequence = self.last_sequence.max(outcome.get_sequence());
-                if let Outcome::Committed(commit) = outcome {
-                    self.last_term = commit.versionstamp.term;
-                }
-                if let Outcome::NotCommitted(rejection) = outcome {
-                    for entry in rejection.failed_checks.iter().filter_map(|check| check.entry.as_ref()) {
-                        push_recent(&mut self.recent_entries, entry.clone());
-                    }
-                }
-            }
-            _ => {}
         }
     }
 
@@ -143,7 +148,7 @@ impl Generator {
             false => self.old_requests[self.random.random_range(0..self.old_requests.len())].clone(),
         };
         match self.random.random_range(0..10) {
-            0..6 => Operation::new_commit(request_id, bundle),
+            0..6 => self.generate_commit(request_id, bundle),
             6..8 => Operation::Lookup(request_id),
             8 => Operation::Cancel(request_id),
             _ => Operation::new_commit(request_id, self.generate_bundle()),

@@ -43,7 +43,9 @@ impl Call {
     /// Returns the highest sequence number that the answer shows to be durable.
     pub fn get_observed_sequence(&self) -> Option<u64> {
         match self.result.as_ref().ok()? {
-            Response::Outcome(outcome) => Some(outcome.get_sequence()),
+            Response::Outcome(outcome) | Response::OutcomeWithRead(outcome, _) => {
+                Some(outcome.get_sequence())
+            }
             Response::Read(response) => Some(response.sequence),
             Response::Changes(page) => match &self.operation {
                 Operation::Changes(ChangesRequest { after: None, .. }) => Some(page.next_after),
@@ -146,6 +148,8 @@ impl Default for HistoryOptions {
 pub struct History {
     pub(crate) options: HistoryOptions,
     pub(crate) calls: Vec<Call>,
+    /// The request id of each commit with a read, the sequence number of its outcome and that of its read.
+    pub(crate) commit_reads: Vec<(RequestId, u64, u64)>,
     pub(crate) application_calls: Vec<ApplicationCall>,
     /// The committed writes among `application_calls`, for the timeline. Their outcomes hold only a versionstamp.
     pub(crate) acknowledgments: Vec<Call>,
@@ -159,8 +163,19 @@ impl History {
         Self { options, ..Self::default() }
     }
 
-    /// Adds a call that has ended or was abandoned.
-    pub fn record_call(&mut self, call: Call) {
+    /// Adds a call that has ended or was abandoned. The read of a commit becomes a strong read with the same interval.
+    pub fn record_call(&mut self, mut call: Call) {
+        if let Operation::Commit { request_id, read, .. } = &mut call.operation
+            && let Some(request) = read.take()
+            && let Ok(Response::OutcomeWithRead(outcome, result)) = call.result
+        {
+            if let Ok(response) = *result {
+                self.commit_reads.push((request_id.clone(), outcome.get_sequence(), response.sequence));
+                let (operation, result) = (Operation::Read(*request), Ok(Response::Read(response)));
+                self.calls.push(Call { operation, start_us: call.start_us, end_us: call.end_us, result });
+            }
+            call.result = Ok(Response::Outcome(outcome));
+        }
         self.calls.push(call);
     }
 

@@ -35,6 +35,13 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
     check_feed_retention(history, &requests)?;
     let events = merge_feed_pages(history, &mut summary)?;
     check_empty_pages(history, &timeline)?;
+    for (request_id, outcome_sequence, read_sequence) in &history.commit_reads {
+        require!(
+            read_sequence >= outcome_sequence,
+            WrongRead,
+            "the read of request {request_id} has sequence {read_sequence}, expected at least {outcome_sequence}"
+        );
+    }
     let mut reads = BTreeMap::<_, Vec<_>>::new();
     for call in &history.calls {
         summary.unknown_call_count += u64::from(call.get_unknown_reason().is_some());

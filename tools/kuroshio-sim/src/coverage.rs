@@ -60,6 +60,7 @@ pub enum RarePath {
     RetryStorm,
     LinkCongested,
     BundleCommitted,
+    CommitWithRead,
     CheckFailed,
     BundleCancelled,
     MutationRejected,
@@ -118,9 +119,12 @@ impl Coverage {
     }
 
     pub(crate) fn record_result(&mut self, result: &OperationResult) {
-        self.record_path(match result {
-            Ok(Response::Outcome(Outcome::Committed(_))) => RarePath::BundleCommitted,
-            Ok(Response::Outcome(Outcome::NotCommitted(rejection))) => match rejection.reason {
+        if matches!(result, Ok(Response::OutcomeWithRead(_, read)) if read.is_ok()) {
+            self.record_path(RarePath::CommitWithRead);
+        }
+        self.record_path(match result.as_ref().map(Response::get_outcome) {
+            Ok(Some(Outcome::Committed(_))) => RarePath::BundleCommitted,
+            Ok(Some(Outcome::NotCommitted(rejection))) => match rejection.reason {
                 RejectionReason::CheckFailed => RarePath::CheckFailed,
                 RejectionReason::Cancelled => RarePath::BundleCancelled,
                 RejectionReason::QuotaExceeded => RarePath::QuotaExceeded,

@@ -40,6 +40,7 @@ function formatValue(value) {
 function formatResult(result) {
   if (typeof result === "bigint") return String(result);
   if (typeof result !== "object" || result === null) return result;
+  if (result instanceof RequestError) return formatError(result);
   if (Array.isArray(result)) return result.map(formatResult);
   const formatField = ([name, field]) => [
     name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),
@@ -77,10 +78,11 @@ function appendMutation(target, mutation) {
 }
 
 await serveCommands({
-  commit({ database, request_id, checks, mutations }) {
+  commit({ database, request_id, checks, mutations, read }) {
     const bundle = new BundleBuilder();
     for (const check of checks) appendCheck(bundle, check);
     for (const mutation of mutations) appendMutation(bundle, mutation);
+    if (read) return getDatabase(database).commitAndRead(bundle, read, request_id).then(formatResult);
     return getDatabase(database).commit(bundle, request_id).then(formatResult);
   },
   cancel: ({ database, request_id }) => getDatabase(database).cancel(request_id).then(formatResult),

@@ -183,7 +183,7 @@ impl Application<'_> {
                     Operation::Read(_) => (Ok(Response::Read(parse_read(&reply)?)), "reads"),
                     _ => {
                         let label = if reply["status"] == "committed" { "committed" } else { "rejected" };
-                        (Ok(Response::Outcome(parse_outcome(&reply)?)), label)
+                        (Ok(parse_outcome_reply(&operation, &reply)?), label)
                     }
                 };
                 self.count_call(label);
@@ -244,7 +244,7 @@ fn format_sdk_command(operation: &Operation) -> Option<(&'static str, Json)> {
         Operation::Commit { request_id, bundle, .. }
             if !bundle.checks.iter().any(has_two_bounds) && bundle.mutations.iter().all(is_sdk_mutation) =>
         {
-            ("commit", format_commit(request_id, bundle)?)
+            ("commit", format_commit(request_id, bundle, operation.get_read())?)
         }
         Operation::Cancel(request_id) => ("cancel", json!({"request_id": request_id.to_string()})),
         Operation::Lookup(request_id) => ("lookup", json!({"request_id": request_id.to_string()})),

@@ -92,7 +92,7 @@ impl HttpClient {
         let build_post = |path, body: Json| self.build_request(Method::POST, database, path).json(&body);
         let request = match operation {
             Operation::Commit { request_id, bundle, .. } => {
-                build_post("commit", format_commit(request_id, bundle)?)
+                build_post("commit", format_commit(request_id, bundle, operation.get_read())?)
             }
             Operation::Cancel(request_id) => {
                 build_post("cancel", json!({"request_id": request_id.to_string()}))
@@ -118,7 +118,7 @@ impl HttpClient {
         commit: &Operation,
     ) -> Option<DelayedRequest> {
         let Operation::Commit { request_id, bundle, .. } = commit else { return None };
-        let content = format_commit(request_id, bundle)?.to_string();
+        let content = format_commit(request_id, bundle, None)?.to_string();
         let ((head_sender, head_receiver), (release_sender, release_receiver)) =
             (oneshot::channel(), oneshot::channel());
         let body = reqwest::Body::wrap_stream(futures::stream::once(async {
@@ -189,7 +189,7 @@ impl HttpCall<'_> {
                 _ if status != StatusCode::OK => Err(parse_error(&reply)?),
                 Operation::Read(_) => Ok(Response::Read(parse_read(&reply)?)),
                 Operation::Changes(_) => Ok(Response::Changes(parse_page(&reply)?)),
-                _ => Ok(Response::Outcome(parse_outcome(&reply)?)),
+                _ => Ok(parse_outcome_reply(operation, &reply)?),
             })
         };
         let result = serde_json::from_slice(&body).map_err(anyhow::Error::from).and_then(parse_reply);

@@ -5,8 +5,8 @@ use anyhow::{Context, Result, bail};
 use kuroshio_json::{FromJson, ToJson, format_json, parse_json};
 use kuroshio_proto::{
     Bounds, Bundle, Change, ChangesResponse, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck,
-    FeedEvent, InvalidRequest, Key, KeyRange, Mutation, MutationResult, Outcome, ReadRequest, ReadResponse,
-    Rejection, RequestError, RequestId, Unknown,
+    FeedEvent, InvalidRequest, Key, KeyRange, Mutation, MutationResult, Operation, Outcome, OutcomeReply,
+    ReadRequest, ReadResponse, Rejection, RequestError, RequestId, Response, Unknown,
 };
 use serde_json::{Value as Json, json};
 
@@ -19,10 +19,18 @@ fn build_object<const N: usize>(fields: [(&str, Option<Json>); N]) -> Json {
     Json::Object(fields.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect())
 }
 
-pub(crate) fn format_commit(request_id: &RequestId, bundle: &Bundle) -> Option<Json> {
+pub(crate) fn format_commit(
+    request_id: &RequestId,
+    bundle: &Bundle,
+    read: Option<&ReadRequest>,
+) -> Option<Json> {
     let checks: Vec<_> = bundle.checks.iter().map(format_check).collect::<Option<_>>()?;
     let mutations: Vec<_> = bundle.mutations.iter().map(format_mutation).collect::<Option<_>>()?;
-    Some(json!({"request_id": request_id.to_string(), "checks": checks, "mutations": mutations}))
+    let mut body = json!({"request_id": request_id.to_string(), "checks": checks, "mutations": mutations});
+    if let Some(read) = read {
+        body["read"] = format_read(read)?;
+    }
+    Some(body)
 }
 
 pub(crate) fn format_read(request: &ReadRequest) -> Option<Json> {
@@ -145,7 +153,17 @@ fn parse_mutation_result(result: &Json) -> Result<MutationResult> {
     })
 }
 
-pub(crate) fn parse_outcome(reply: &Json) -> Result<Outcome> {
+/// Parses the reply to `operation`, which is a commit, a cancellation or a lookup.
+pub(crate) fn parse_outcome_reply(operation: &Operation, reply: &Json) -> Result<Response> {
+    let read = match operation.get_read() {
+        None => None,
+        Some(_) if reply["read"].is_null() => Some(Err(parse_error(&reply["read_error"])?.into_unknown())),
+        Some(_) => Some(Ok(parse_read(&reply["read"])?)),
+    };
+    Ok(OutcomeReply { outcome: parse_outcome(reply)?, read }.into())
+}
+
+fn parse_outcome(reply: &Json) -> Result<Outcome> {
     let time_ms = parse_field(reply, "time_ms")?;
     Ok(match reply["status"].as_str() {
         Some("committed") => Outcome::Committed(Commit {

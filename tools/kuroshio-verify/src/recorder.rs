@@ -10,7 +10,9 @@ use futures::stream::{self, StreamExt};
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, Violation, check_history};
 use kuroshio_client::{Client, CommitOutcome, Database, NotCommitted};
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
-use kuroshio_proto::{ChangesRequest, Operation, OperationResult, Outcome, RequestError, Response, Unknown};
+use kuroshio_proto::{
+    ChangesRequest, Operation, OperationResult, Outcome, OutcomeReply, RequestError, Response, Unknown,
+};
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::IteratorRandom;
 
@@ -180,7 +182,13 @@ impl RecordedDatabase {
 }
 
 pub(crate) async fn send_operation(database: Database, operation: Operation) -> OperationResult {
+    let mut read_result = None;
     let outcome = match operation {
+        Operation::Commit { request_id, bundle, read: Some(read), .. } => {
+            let (outcome, result) = database.commit_and_read_with_id(request_id, bundle, *read).await;
+            read_result = Some(result.map_err(RequestError::into_unknown));
+            outcome
+        }
         Operation::Commit { request_id, bundle, .. } => database.commit_with_id(request_id, bundle).await,
         Operation::Cancel(request_id) => database.cancel(request_id).await,
         Operation::Lookup(request_id) => database.lookup(request_id).await,
@@ -188,10 +196,11 @@ pub(crate) async fn send_operation(database: Database, operation: Operation) -> 
         Operation::Changes(request) => return database.get_changes(request).await.map(Response::Changes),
         _ => panic!("operation is {operation:?}, expected one that a history can hold"),
     };
+    let build_response = |outcome| Ok(OutcomeReply { outcome, read: read_result }.into());
     match outcome {
-        CommitOutcome::Committed(commit) => Ok(Response::Outcome(Outcome::Committed(commit))),
+        CommitOutcome::Committed(commit) => build_response(Outcome::Committed(commit)),
         CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection)) => {
-            Ok(Response::Outcome(Outcome::NotCommitted(rejection)))
+            build_response(Outcome::NotCommitted(rejection))
         }
         CommitOutcome::NotCommitted(NotCommitted::Invalid(error)) => Err(error.into()),
         CommitOutcome::Unknown { cause, .. } => Err(cause.into()),

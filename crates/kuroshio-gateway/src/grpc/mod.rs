@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::Access;
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
-use kuroshio_proto::{InvalidRequest, Outcome, RequestError, Unknown};
+use kuroshio_proto::{InvalidRequest, OutcomeReply, RequestError, Unknown};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -96,7 +96,7 @@ fn split_request<M>(request: Request<M>) -> (Session, M) {
 }
 
 fn reply_with_outcome(
-    outcome: Outcome,
+    outcome: OutcomeReply,
     reservation: Option<Reservation>,
 ) -> Result<Response<v1::Outcome>, Unknown> {
     let message = v1::Outcome::from(outcome);

@@ -15,7 +15,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use kuroshio_grpc::DatabaseOperation;
 use kuroshio_json::{
-    CommitRequest, Element, ErrorReply, FromJson, ReadReply, ToJson, parse_json, write_object,
+    CommitReply, CommitRequest, Element, ErrorReply, FromJson, ReadReply, ToJson, parse_json, write_object,
 };
 use kuroshio_proto::{
     InvalidRequest, Operation, RangeRead, ReadRequest, RequestError, Response, Unknown, UnknownReason, codec,
@@ -132,9 +132,9 @@ impl FromJson for RequestLine {
 }
 
 fn parse_commit(body: Element) -> Result<Operation, InvalidRequest> {
-    let CommitRequest { request_id, bundle } = CommitRequest::from_json(body)?;
+    let CommitRequest { request_id, bundle, read } = CommitRequest::from_json(body)?;
     bundle.validate_limits()?;
-    Ok(Operation::new_commit(require_request_id(request_id)?, bundle))
+    Ok(Operation::new_commit_with_read(require_request_id(request_id)?, bundle, read))
 }
 
 fn parse_read(body: Element) -> Result<Operation, InvalidRequest> {
@@ -157,10 +157,8 @@ fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidReques
         }
         let RequestLine(request) = parse_json(line.as_bytes())
             .map_err(|error| InvalidRequest::new(format!("line {line_number}: {}", error.message)))?;
-        let ranges = match &request {
-            Ok(DatabaseOperation { operation: Operation::Read(read), .. }) => read.ranges.clone(),
-            _ => Vec::new(),
-        };
+        let read = request.as_ref().ok().and_then(|request| request.operation.get_read());
+        let ranges = read.map(|read| read.ranges.clone()).unwrap_or_default();
         let encoded_bytes = line.len() + size_of_val(&*ranges) + codec::measure_encoding(&ranges);
         calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request, elapsed_ms: 0 });
         unanswered_ranges.push(Some(ranges));
@@ -244,6 +242,9 @@ fn write_reply(reply: &Reply, ranges: &[RangeRead], output: &mut Vec<u8>) {
     };
     let error = match &reply.result {
         Ok(Response::Outcome(outcome)) => return write_line(200, outcome),
+        Ok(Response::OutcomeWithRead(outcome, read)) => {
+            return write_line(200, &CommitReply { ranges, outcome, read: Some(read) });
+        }
         Ok(Response::Read(response)) => return write_line(200, &ReadReply { ranges, response }),
         Ok(_) => ErrorReply::Unknown(Unknown::new(
             UnknownReason::Unavailable,

@@ -8,8 +8,8 @@ use axum::extract::State;
 use axum::response::Response;
 use futures::StreamExt;
 use kuroshio_catalog::Access;
-use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
-use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, ReadRequest, RequestId};
+use kuroshio_json::{CommitReply, CommitRequest, Element, FromJson, ReadReply, format_json};
+use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, OutcomeReply, ReadRequest, RequestId};
 
 use super::extract::{ElapsedTimes, PathParameters, read_json};
 use super::read_text::insert_entries;
@@ -18,7 +18,7 @@ use super::reply::{
     reply_with_json, reply_within_budget,
 };
 use crate::service::{
-    Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_bundle_excess,
+    Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
     reserve_escapes, take_large_entries,
 };
 
@@ -44,13 +44,14 @@ pub async fn commit_bundle(
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let (route, elapsed_ms) = (database.route, elapsed_times.get_elapsed_ms(0));
-    let (CommitRequest { request_id, bundle }, reservation) = read_json(&service, &session, body).await?;
+    let (CommitRequest { request_id, bundle, read }, reservation) =
+        read_json(&service, &session, body).await?;
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
-    let excess_bytes = measure_bundle_excess(&bundle, get_body_bytes(&reservation));
+    let operation = Operation::new_commit_with_read(request_id, bundle, read);
+    let excess_bytes = measure_commit_excess(&operation, get_body_bytes(&reservation));
     let _decoded_charge = service.charge_decoded_commit(&session, route, excess_bytes)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
-    let operation = Operation::new_commit(request_id, bundle);
     service.catalog.require_start_after_deletion(&database, &operation, session.received_us, elapsed_ms)?;
     let response = reply_with_outcome(&service, &session, route, operation).await?;
     Ok(add_gateway_hint(&service, route, response))
@@ -62,11 +63,20 @@ async fn reply_with_outcome(
     route: FencedRoute,
     operation: Operation,
 ) -> HttpResult {
+    let ranges = operation.get_read().map(|read| read.ranges.clone()).unwrap_or_default();
     Ok(service
-        .fetch_converted_outcome(session, route, &operation, |outcome, reservation| match reservation {
-            Some(reservation) => reply_within_budget(format_json(&outcome), reservation),
-            None => Ok(reply_with_json(&outcome)),
-        })
+        .fetch_converted_outcome(
+            session,
+            route,
+            &operation,
+            move |OutcomeReply { outcome, read }, reservation| {
+                let reply = CommitReply { ranges: &ranges, outcome: &outcome, read: read.as_ref() };
+                match reservation {
+                    Some(reservation) => reply_within_budget(format_json(&reply), reservation),
+                    None => Ok(reply_with_json(&reply)),
+                }
+            },
+        )
         .await?)
 }
 

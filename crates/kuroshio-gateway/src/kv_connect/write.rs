@@ -202,7 +202,7 @@ impl Writer<'_> {
         bundle: Bundle,
     ) -> Result<Outcome, RequestError> {
         let bundle_hash = Some(compute_retry_hash(bundle.clone()));
-        self.fetch_outcome(Operation::Commit { request_id, bundle_hash, bundle }).await
+        self.fetch_outcome(Operation::Commit { request_id, bundle_hash, bundle, read: None }).await
     }
 
     async fn commit_under_new_id(&self, bundle: Bundle) -> Result<Outcome, RequestError> {

@@ -19,6 +19,10 @@ fn measure_list<T>(elements: &[T]) -> usize {
     size_of_val(elements) + elements.len() * ELEMENT_OVERHEAD_BYTES
 }
 
+fn measure_read_lists(request: &ReadRequest) -> usize {
+    measure_list(&request.keys) + measure_list(&request.ranges)
+}
+
 /// Returns the memory of `bundle` beyond its request of `encoded_bytes`. Canonical JSON can be longer than its source.
 pub fn measure_bundle_excess(bundle: &Bundle, encoded_bytes: usize) -> usize {
     measure_list(&bundle.checks)
@@ -28,8 +32,8 @@ pub fn measure_bundle_excess(bundle: &Bundle, encoded_bytes: usize) -> usize {
 
 /// Like [`measure_bundle_excess`], and 0 unless `operation` is a commit.
 pub fn measure_commit_excess(operation: &Operation, encoded_bytes: usize) -> usize {
-    if let Operation::Commit { bundle, .. } = operation {
-        measure_bundle_excess(bundle, encoded_bytes)
+    if let Operation::Commit { bundle, read, .. } = operation {
+        measure_bundle_excess(bundle, encoded_bytes) + read.as_deref().map_or(0, measure_read_lists)
     } else {
         0
     }
@@ -53,7 +57,7 @@ impl Service {
         route: FencedRoute,
         request: &ReadRequest,
     ) -> Result<DecodedCharge, Unknown> {
-        let size_bytes = measure_list(&request.keys) + measure_list(&request.ranges);
+        let size_bytes = measure_read_lists(request);
         charge_bytes(|| self.create_request_reservation(session), route, size_bytes)
     }
 }

@@ -22,7 +22,7 @@ use kuroshio_catalog::{Access, AuthorizedDatabase, DatabaseRecord};
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
-    RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
+    ReadResponse, RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
 use kuroshio_routing::{Delivery, ResultSink, Submission};
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
@@ -124,11 +124,9 @@ impl ReplyBatch {
     pub fn get_conversion_bytes(&self) -> usize {
         const MIN_ENTRY_COUNT: usize = 1000;
         let count_entries = |reply: &Reply| match &reply.result {
-            Ok(Response::Read(read)) => {
-                read.entries.len() + read.ranges.iter().map(|range| range.entries.len()).sum::<usize>()
-            }
             Ok(Response::Changes(page)) => page.events.iter().map(|event| event.changes.len().max(1)).sum(),
-            _ => 0,
+            Ok(response) => response.get_read().map_or(0, ReadResponse::count_entries),
+            Err(_) => 0,
         };
         let has_large_reply = self.replies.iter().any(|reply| count_entries(reply) >= MIN_ENTRY_COUNT);
         if has_large_reply { self.reservation.get_size_bytes() } else { 0 }

@@ -5,7 +5,7 @@
 
 use kuroshio_catalog::Access;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{FencedRoute, Operation, Outcome, RequestError, Response, Unknown};
+use kuroshio_proto::{FencedRoute, Operation, Outcome, OutcomeReply, RequestError, Response, Unknown};
 use kuroshio_routing::decode_result;
 use tokio::time::Instant;
 
@@ -22,7 +22,7 @@ impl Service {
         route: FencedRoute,
         operation: &Operation,
     ) -> Result<Outcome, RequestError> {
-        self.fetch_converted_outcome(session, route, operation, |outcome, _| Ok(outcome)).await
+        self.fetch_converted_outcome(session, route, operation, |reply, _| Ok(reply.outcome)).await
     }
 
     /// Like [`Self::fetch_outcome`], and applies `convert`. A large outcome is converted outside the event loops, and has
@@ -32,7 +32,7 @@ impl Service {
         session: &Session,
         route: FencedRoute,
         operation: &Operation,
-        convert: fn(Outcome, Option<Reservation>) -> Result<T, Unknown>,
+        convert: impl FnOnce(OutcomeReply, Option<Reservation>) -> Result<T, Unknown> + Send + 'static,
     ) -> Result<T, RequestError> {
         let deadline = Instant::now() + self.request_timeout;
         let is_write = get_required_access(operation) > Access::Read;
@@ -64,11 +64,13 @@ impl Service {
             (result, is_repeated) = (repetition.await.map_err(describe_refusal)?, true);
         }
         let catalog = self.catalog.clone();
-        convert_result(result.len(), move || match catalog.resolve_fenced_result(decode_result(&result)) {
-            Ok(Response::Outcome(outcome)) => Ok(convert(outcome, reservation).map_err(describe_refusal)?),
-            Ok(_) => Err(describe_unexpected_response("an outcome")),
-            Err(RequestError::Unknown(refusal)) if is_repeated => Err(describe_refusal(refusal).into()),
-            Err(error) => Err(error),
+        convert_result(result.len(), move || {
+            match catalog.resolve_fenced_result(decode_result(&result)).map(Response::into_outcome_reply) {
+                Ok(Some(reply)) => Ok(convert(reply, reservation).map_err(describe_refusal)?),
+                Ok(None) => Err(describe_unexpected_response("an outcome")),
+                Err(RequestError::Unknown(refusal)) if is_repeated => Err(describe_refusal(refusal).into()),
+                Err(error) => Err(error),
+            }
         })
         .await
     }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use kuroshio_proto::{
-    BundleHash, DatabaseSettings, InvalidRequest, Operation, RequestId, Response, UnknownReason,
+    BundleHash, DatabaseSettings, InvalidRequest, Operation, ReadRequest, RequestId, Response, UnknownReason,
+    codec,
 };
 use kuroshio_storage::StorageError;
 use smallvec::smallvec;
@@ -17,7 +18,8 @@ use smallvec::smallvec;
 use super::Database;
 use super::deferred_lookups::DeferredLookup;
 use crate::DiskState;
-use crate::budget::estimate_cost_bytes;
+use crate::budget::{estimate_cost_bytes, estimate_read_cost_bytes};
+use crate::commit_read::PendingRead;
 use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::request_record::{RecordLookup, share_bucket};
@@ -37,7 +39,8 @@ impl Database {
         let cost_bytes = estimate_cost_bytes(&operation);
         let mut control = None;
         let kind = match operation {
-            Operation::Commit { request_id, bundle_hash, bundle } => {
+            Operation::Commit { request_id, bundle_hash, read, bundle } => {
+                let Some(waiter) = self.admit_commit_read(waiter, read, context) else { return };
                 let bundle_hash = bundle_hash.unwrap_or_else(|| bundle.compute_hash());
                 let work = Work::Bundle(bundle);
                 return self.admit_work(waiter, request_id, Some(bundle_hash), work, cost_bytes, context);
@@ -91,6 +94,23 @@ impl Database {
             }
             None => self.queue_query(query),
         }
+    }
+
+    /// Attaches `read` to `waiter` and returns the waiter, or refuses the request.
+    fn admit_commit_read(
+        &mut self,
+        waiter: Waiter,
+        read: Option<Box<ReadRequest>>,
+        context: &mut Context,
+    ) -> Option<Waiter> {
+        let Some(request) = read else { return Some(waiter) };
+        // The keys of `request` would retain the bundle of a retry, for which nothing is charged.
+        let request: ReadRequest =
+            codec::decode(&codec::encode(&request)).expect("the read was just encoded");
+        let cost_bytes = estimate_read_cost_bytes(&request);
+        let waiter = self.reserve_memory(waiter, cost_bytes, context)?;
+        context.gate.attach_read(&waiter, PendingRead { database: self.id, request, cost_bytes });
+        Some(waiter)
     }
 
     fn admit_work(

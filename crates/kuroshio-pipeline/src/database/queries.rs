@@ -9,11 +9,12 @@ use kuroshio_proto::{ChangesResponse, RequestId, Response, ShardReply, Unknown, 
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use crate::commit_read::PendingRead;
 use crate::context::{Context, PollKey};
 use crate::feed::{FeedRead, Selection};
 use crate::format::descriptor::DatabaseState;
 use crate::gate::{
-    Query, QueryKind, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
+    Query, QueryKind, Waiter, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
     encode_result, encode_unknown,
 };
 use crate::job::Task;
@@ -27,6 +28,20 @@ const FEED_BYTES_PER_READ: usize = 1024;
 impl Database {
     pub fn queue_query(&mut self, query: Query) {
         self.ready_queries.push_back(query);
+    }
+
+    /// Starts the `read` of an answered commit. Without a `waiter`, the commit was refused.
+    pub fn queue_commit_read(&mut self, read: PendingRead, waiter: Option<Waiter>, context: &mut Context) {
+        let cost_bytes = read.cost_bytes;
+        match waiter {
+            Some(waiter) => self.queue_query(Query {
+                waiter,
+                kind: read.into_query_kind(),
+                cost_bytes,
+                is_confirmed: true,
+            }),
+            None => self.release_memory(cost_bytes, context),
+        }
     }
 
     pub fn expire_long_poll(&mut self, key: PollKey) {

@@ -5,6 +5,7 @@ mod backlog;
 mod bounded_memory;
 mod bounded_work;
 mod cold_reads;
+mod commit_reads;
 mod configuration;
 mod decoders;
 mod descriptions;

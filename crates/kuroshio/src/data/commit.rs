@@ -6,10 +6,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::{
-    CommitOutcome, InvalidRequest, NotCommitted, Outcome, RequestId, Unknown, UnknownReason,
-    generate_request_id,
+    CommitOutcome, CommitReadResult, InvalidRequest, NotCommitted, Outcome, RangeRead, RequestError,
+    RequestId, Unknown, UnknownReason, generate_request_id,
 };
-use kuroshio_json::{CommitRequest, ErrorReply, MaskedJson, parse_json};
+use kuroshio_json::{CommitReply, CommitRequest, ErrorReply, MaskedJson, parse_json};
 use kuroshio_progress::print_notice;
 use serde_json::value::RawValue;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,7 +22,7 @@ const UNKNOWN_EXIT_CODE: u8 = 4;
 /// The limit of the HTTP API on a request body.
 const MAX_INPUT_BYTES: usize = 8 << 20;
 /// The fields of an outcome, in the order of their display.
-const OUTCOME_FIELDS: [&str; 9] = [
+const OUTCOME_FIELDS: [&str; 11] = [
     "status",
     "reason",
     "message",
@@ -32,6 +32,8 @@ const OUTCOME_FIELDS: [&str; 9] = [
     "mutation_index",
     "failed_checks",
     "results",
+    "read",
+    "read_error",
 ];
 
 #[derive(clap::Args)]
@@ -88,11 +90,19 @@ fn print_outcome(outcome_json: &str, request_id: Option<&RequestId>, is_json: bo
     }))
 }
 
-fn report_outcome(outcome: CommitOutcome, request_id: Option<&RequestId>, is_json: bool) -> ExitCode {
+fn report_outcome(
+    outcome: CommitOutcome,
+    read: Option<(Vec<RangeRead>, CommitReadResult)>,
+    request_id: Option<&RequestId>,
+    is_json: bool,
+) -> ExitCode {
+    let (ranges, read) = read.unzip();
+    let ranges = &ranges.unwrap_or_default();
+    let format_reply = |outcome| format_text(&CommitReply { ranges, outcome: &outcome, read: read.as_ref() });
     let (outcome_json, exit_code) = match outcome {
-        CommitOutcome::Committed(commit) => (format_text(&Outcome::Committed(commit)), 0),
+        CommitOutcome::Committed(commit) => (format_reply(Outcome::Committed(commit)), 0),
         CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection)) => {
-            (format_text(&Outcome::NotCommitted(rejection)), NOT_COMMITTED_EXIT_CODE)
+            (format_reply(Outcome::NotCommitted(rejection)), NOT_COMMITTED_EXIT_CODE)
         }
         CommitOutcome::NotCommitted(NotCommitted::Invalid(error)) => {
             (format_text(&ErrorReply::Invalid(error)), NOT_COMMITTED_EXIT_CODE)
@@ -111,9 +121,10 @@ pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
     let parse_result: Result<CommitRequest, InvalidRequest> = parse_json(&read_input(bundle)?);
     let request = match parse_result {
         Ok(request) => request,
+        Err(error) if error.is_outside_bundle => return Err(error.into()),
         Err(error) => {
             let outcome = CommitOutcome::NotCommitted(NotCommitted::Invalid(error));
-            return Ok(report_outcome(outcome, None, common.json));
+            return Ok(report_outcome(outcome, None, None, common.json));
         }
     };
     if let (Some(flag_id), Some(bundle_id)) = (&request_id, &request.request_id) {
@@ -132,10 +143,19 @@ pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
         request_id: request_id.clone(),
         cause: Unknown::new(UnknownReason::Timeout, format!("{name} arrived before the reply")),
     };
-    let outcome = tokio::select! {
-        outcome = database.commit_with_id(request_id.clone(), request.bundle) => outcome,
-        _ = interrupt.recv() => describe_signal("SIGINT"),
-        _ = terminate.recv() => describe_signal("SIGTERM"),
+    let call = async {
+        let Some(read) = request.read else {
+            return (database.commit_with_id(request_id.clone(), request.bundle).await, None);
+        };
+        let ranges = read.ranges.clone();
+        let (outcome, result) =
+            database.commit_and_read_with_id(request_id.clone(), request.bundle, read).await;
+        (outcome, Some((ranges, result.map_err(RequestError::into_unknown))))
     };
-    Ok(report_outcome(outcome, Some(&request_id), common.json))
+    let (outcome, read) = tokio::select! {
+        results = call => results,
+        _ = interrupt.recv() => (describe_signal("SIGINT"), None),
+        _ = terminate.recv() => (describe_signal("SIGTERM"), None),
+    };
+    Ok(report_outcome(outcome, read, Some(&request_id), common.json))
 }

@@ -15,6 +15,7 @@ mod backup_points;
 mod clock_offset;
 mod daily;
 mod deletion;
+mod game_actions;
 mod import;
 mod import_sources;
 mod model;

@@ -196,6 +196,9 @@ impl ShardAudit {
     pub fn check_visibility(&mut self, database: DatabaseId, result: &OperationResult) {
         let sequence = match result {
             Ok(Response::Outcome(outcome)) => outcome.get_sequence(),
+            Ok(Response::OutcomeWithRead(outcome, read)) => {
+                outcome.get_sequence().max((**read).as_ref().map_or(0, |read| read.sequence))
+            }
             Ok(Response::Read(read)) => read.sequence,
             Ok(Response::Changes(page)) => page.events.last().map_or(0, |event| event.versionstamp.sequence),
             Ok(Response::Database(status)) => status.sequence,

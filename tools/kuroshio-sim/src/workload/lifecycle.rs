@@ -129,7 +129,7 @@ impl Lifecycle {
     }
 
     fn check_outcome(&self, request_id: &RequestId, result: &OperationResult, creation_sequence: u64) {
-        let Ok(Response::Outcome(outcome)) = result else { return };
+        let Some(outcome) = result.as_ref().ok().and_then(Response::get_outcome) else { return };
         self.last_sequence.update(|sequence| sequence.max(outcome.get_sequence()));
         assert!(
             outcome.get_sequence() > creation_sequence,
