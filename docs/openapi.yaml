@@ -947,6 +947,7 @@ components:
           items: {type: string}
         access: {enum: [monitor, read, write, admin]}
         description: {type: string, maxLength: 256}
+        expires_at_ms: {type: integer, description: "The Unix time from which the token is invalid, at most 100 years ahead."}
 
     TokenRecord:
       allOf: [$ref: "#/components/schemas/TokenDefinition"]

@@ -17,7 +17,6 @@ use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
-use crate::succession::DRAIN_DURATION;
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
 use crate::{Catalog, ClusterSpec, Credential, Grant, IssuedToken, TokenDefinition, TokenRecord};
 
@@ -50,9 +49,22 @@ impl Catalog {
         } else if self.is_binding_undecided(&record) {
             "the token is from before the upgrade, and the catalog has not migrated it yet"
         } else {
-            return Ok(Grant::Scoped(record));
+            let grant = Grant::Scoped(record);
+            return self.require_unexpired_grant(&grant).map(|()| grant);
         };
         Err(Unknown::new(UnknownReason::Unavailable, message))
+    }
+
+    /// Refuses if this node's time has reached the `expires_at_ms` of `grant`. Without one, it reads no clock.
+    pub fn require_unexpired_grant(&self, grant: &Grant) -> Result<(), Unknown> {
+        if let Grant::Scoped(record) = grant
+            && let Some(expires_at_ms) = record.definition.expires_at_ms
+            && self.estimate_time_ms() >= expires_at_ms
+        {
+            let message = format!("the bearer token has passed its expires_at_ms {expires_at_ms}");
+            return Err(Unknown::new(UnknownReason::Unauthenticated, message));
+        }
+        Ok(())
     }
 
     /// Refuses if this node was removed from the cluster, or this process was replaced.
@@ -117,6 +129,10 @@ impl Catalog {
             result => return result,
         }
         let id = parse_token_id(token).ok_or_else(build_invalid_token_error)?;
+        // The refusal of a secret that the copy has is final, also without the catalog.
+        if self.cache.get_token(id).is_some_and(|record| record.hash == credential.hash) {
+            return self.authenticate_credential(&credential);
+        }
         let stored = self.token_reader.read_record(Table::Token.build_key(id)).await?;
         let Stored { record, versionstamp } = stored.ok_or_else(build_invalid_token_error)?;
         let stored_hash = record.into_token().map(|record| record.hash);
@@ -180,12 +196,12 @@ impl Catalog {
         mut definition: TokenDefinition,
     ) -> Result<IssuedToken, RequestError> {
         requested_id.map(validate_token_id).transpose()?;
-        definition.validate_definition()?;
+        definition.validate_definition(self.estimate_time_ms())?;
         self.bind_scopes(&mut definition.scopes).await?;
         for _ in 0..MAX_ROUND_COUNT {
             let generate_id = || hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());
             let id = requested_id.map_or_else(generate_id, String::from);
-            let issued = self.generate_token(&id, definition.clone(), 0);
+            let issued = self.generate_token(&id, definition.clone(), None);
             if self.swap_token(&id, None, Record::Token(issued.record.clone())).await? {
                 return Ok(issued);
             }
@@ -217,12 +233,11 @@ impl Catalog {
     /// Replaces the token with the given id by one with the same id and permissions. Returns it with the names of the
     /// nodes that may still accept an earlier secret, or `None` if there is no such token.
     /// Every rotation raises `issued_at_ms`, so at most one copy of a request with `expected_issued_at_ms` applies.
-    /// Without it, a request that was received at `received_us` is refused if it may precede the latest rotation.
+    /// Only a token's first rotation may omit it.
     pub async fn rotate_token(
         &self,
         id: &str,
         expected_issued_at_ms: Option<u64>,
-        received_us: u64,
     ) -> Result<Option<(IssuedToken, Vec<String>)>, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
             let Some(current) = self.read_token(id).await? else { return Ok(None) };
@@ -232,17 +247,21 @@ impl Catalog {
                     "token {id} has issued_at_ms {issued_at_ms}, expected {expected}"
                 )));
             }
-            if expected_issued_at_ms.is_none() {
-                self.wait_for_copy(current.versionstamp.sequence).await?;
-                self.cache.successions.require_receipt_after_rotation(id, received_us)?;
+            if expected_issued_at_ms.is_none() && current.record.is_rotated {
+                return Err(build_conflict(format!(
+                    "issued_at_ms is missing, expected {issued_at_ms}: token {id} was rotated before, so this \
+                     request may be a delayed copy of that rotation"
+                )));
             }
-            let issued = self.generate_token(id, current.record.definition.clone(), issued_at_ms + 1);
+            if self.require_unexpired_grant(&Grant::Scoped(current.record.clone())).is_err() {
+                return Err(build_conflict(format!("token {id} has expired; create a new token")));
+            }
+            let issued = self.generate_token(id, current.record.definition.clone(), Some(issued_at_ms));
             if self.swap_token(id, Some(current.versionstamp), Record::Token(issued.record.clone())).await? {
                 // An error would lose the only copy of the new secret.
                 let unconfirmed_nodes = self.confirm_replication().await.unwrap_or_else(|_| {
                     self.get_topology().nodes.values().map(|node| node.spec.name.clone()).collect()
                 });
-                self.client.cluster.sleep_for(DRAIN_DURATION).await;
                 return Ok(Some((issued, unconfirmed_nodes)));
             }
         }
@@ -274,9 +293,16 @@ impl Catalog {
         Err(build_contention_error().into())
     }
 
-    fn generate_token(&self, id: &str, definition: TokenDefinition, min_issued_at_ms: u64) -> IssuedToken {
-        let issued_at_ms = self.estimate_time_ms().max(min_issued_at_ms);
-        IssuedToken::new(id, &self.client.generate_random_bytes(), definition, issued_at_ms)
+    /// In a rotation, `previous_time_ms` is the `issued_at_ms` of the replaced secret.
+    fn generate_token(
+        &self,
+        id: &str,
+        definition: TokenDefinition,
+        previous_time_ms: Option<u64>,
+    ) -> IssuedToken {
+        let issued_at_ms = self.estimate_time_ms().max(previous_time_ms.map_or(0, |time_ms| time_ms + 1));
+        let secret = self.client.generate_random_bytes();
+        IssuedToken::new(id, &secret, definition, issued_at_ms, previous_time_ms.is_some())
     }
 
     pub(crate) async fn read_token(

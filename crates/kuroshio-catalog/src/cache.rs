@@ -29,7 +29,7 @@ pub(crate) struct CatalogCache {
     scan_lock: Mutex<()>,
     token_revision: AtomicU64,
     topology_subscribers: Mutex<Vec<mpsc::Sender<()>>>,
-    /// Has each deletion and rotation before the copy does.
+    /// Has each deletion before the copy does.
     pub(crate) successions: SuccessionLog,
 }
 
@@ -291,21 +291,9 @@ impl CatalogCache {
 
     pub(crate) fn apply_update(&self, update: CatalogUpdate) {
         // Databases are merged before the lock is taken, so that a large update does not delay authentication.
-        let mut token_hashes = BTreeMap::new();
         for change in &update.changes {
-            match change {
-                RecordChange::Put(Record::Database(record)) => self.merge_database(record, 0),
-                RecordChange::Put(Record::Token(token)) => {
-                    let known_hash = token_hashes
-                        .insert(&token.id, token.hash)
-                        .or_else(|| self.find_token_hash(&token.id));
-                    // A snapshot does not show whether a token that is new to the copy has been rotated.
-                    if known_hash.map_or(update.is_snapshot, |hash| hash != token.hash) {
-                        self.successions.record_rotation(&token.id);
-                    }
-                }
-                RecordChange::Put(Record::RevokedToken(id)) => self.successions.remove_token(id),
-                _ => {}
+            if let RecordChange::Put(Record::Database(record)) = change {
+                self.merge_database(record, 0);
             }
         }
         if update.is_snapshot {

@@ -604,7 +604,7 @@ mod tests {
         require_send(catalog.resolve_token(""));
         require_send(catalog.create_token(None, definition));
         require_send(catalog.list_tokens());
-        require_send(catalog.rotate_token("", None, 0));
+        require_send(catalog.rotate_token("", None));
         require_send(catalog.revoke_token(""));
     };
 

@@ -38,6 +38,7 @@ mod shard_probe;
 mod spec;
 mod stall_detector;
 mod storage;
+mod stored_token;
 mod succession;
 mod token;
 mod token_binding;

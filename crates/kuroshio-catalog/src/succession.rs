@@ -1,10 +1,10 @@
-//! Keeps a request for a deleted database, or for a replaced secret, from reaching the successor.
+//! Keeps a request for a deleted database from reaching the successor.
 //!
 //! A request can be delayed after or before its gateway reads it:
 //! - The gateway binds each request to one incarnation, and the shard refuses it in any later one. The gateway then
 //!   answers `Unavailable`, and binds later requests to the incarnation that the shard has reported.
 //! - A paused gateway reads its sockets and the catalog's feed in any order when it resumes. So for [`DRAIN_DURATION`]
-//!   after a node has learned of a succession, it refuses changes to the successor. A deletion or rotation returns only
+//!   after a node has learned of a succession, it refuses changes to the successor. A deletion returns only
 //!   after that time, so the next call of its caller is not refused.
 //!
 //! A gateway never binds a refused request again, because only the client knows whether it still waits for it.
@@ -41,11 +41,10 @@ struct Succession {
     learned_us: u64,
 }
 
-/// The latest deletion of each name and rotation of each token of which this process has learned.
+/// The latest deletion of each name of which this process has learned.
 pub(crate) struct SuccessionLog {
     read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
     databases: DashMap<DatabaseId, Succession, RandomState>,
-    token_drain_ends_us: DashMap<String, u64, RandomState>,
     lease_end_us: AtomicU64,
     stalls: Mutex<StallDetector>,
     /// The time at which this process loaded its stored copy.
@@ -54,12 +53,12 @@ pub(crate) struct SuccessionLog {
 
 impl SuccessionLog {
     pub(crate) fn new(read_monotonic_us: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        let (databases, token_drain_ends_us, lease_end_us) = Default::default();
+        let (databases, lease_end_us) = Default::default();
         let start_us = read_monotonic_us();
         Self {
             read_monotonic_us: Box::new(read_monotonic_us),
             databases,
-            token_drain_ends_us,
+
             lease_end_us,
             stalls: Mutex::default(),
             start_us,
@@ -104,26 +103,6 @@ impl SuccessionLog {
         if let Some(mut current) = self.databases.get_mut(&database) {
             current.incarnation = current.incarnation.min(incarnation);
         }
-    }
-
-    pub(crate) fn record_rotation(&self, token_id: &str) {
-        self.token_drain_ends_us.insert(token_id.into(), self.compute_drain_end_us());
-    }
-
-    pub(crate) fn remove_token(&self, token_id: &str) {
-        self.token_drain_ends_us.remove(token_id);
-    }
-
-    /// Refuses a rotation that was received at `received_us`, if it may have been sent before the latest one.
-    pub(crate) fn require_receipt_after_rotation(
-        &self,
-        token_id: &str,
-        received_us: u64,
-    ) -> Result<(), Unknown> {
-        if self.token_drain_ends_us.get(token_id).is_some_and(|end_us| received_us < *end_us) {
-            return Err(build_succession_error(&format!("rotation of token {token_id}")));
-        }
-        Ok(())
     }
 
     fn find_succession(&self, database: DatabaseId) -> Option<Succession> {

@@ -7,9 +7,11 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use kuroshio_proto::limits::MAX_TTL_MS;
 use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::{Deserialize, Serialize};
 
+use crate::stored_token::StoredToken;
 use crate::{Incarnation, TokenHash, validate_database_name};
 
 /// The scopes of one token.
@@ -107,7 +109,7 @@ impl fmt::Display for DatabaseScope {
 }
 
 /// What a token permits.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TokenDefinition {
     /// Free text for operators.
     pub description: String,
@@ -115,10 +117,23 @@ pub struct TokenDefinition {
     pub scopes: Vec<DatabaseScope>,
     /// The highest level of access to them.
     pub access: Access,
+    /// The Unix time from which the token is invalid.
+    pub expires_at_ms: Option<u64>,
 }
 
 impl TokenDefinition {
-    pub(crate) fn validate_definition(&self) -> Result<(), InvalidRequest> {
+    /// Returns a definition without a description or an expiry.
+    pub fn new(scopes: Vec<DatabaseScope>, access: Access) -> Self {
+        Self { description: String::new(), scopes, access, expires_at_ms: None }
+    }
+
+    pub(crate) fn validate_definition(&self, now_ms: u64) -> Result<(), InvalidRequest> {
+        let valid_times_ms = now_ms + 1..=now_ms + MAX_TTL_MS;
+        if let Some(time_ms) = self.expires_at_ms.filter(|time_ms| !valid_times_ms.contains(time_ms)) {
+            return Err(InvalidRequest::new(format!(
+                "expires_at_ms is {time_ms}, expected a future Unix time in milliseconds, {valid_times_ms:?}"
+            )));
+        }
         if self.description.len() > MAX_TOKEN_DESCRIPTION_BYTES {
             return Err(InvalidRequest::new(format!(
                 "description has {} bytes, expected at most {MAX_TOKEN_DESCRIPTION_BYTES}",
@@ -137,6 +152,7 @@ impl TokenDefinition {
 
 /// What the catalog stores about one token.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredToken", into = "StoredToken")]
 pub struct TokenRecord {
     /// The public id, by which the token is rotated and revoked.
     pub id: String,
@@ -144,6 +160,8 @@ pub struct TokenRecord {
     pub definition: TokenDefinition,
     /// The Unix time of the creation or the latest rotation.
     pub issued_at_ms: u64,
+    /// Whether the token has had another secret. Releases up to `08ba9a9b` did not record that.
+    pub(crate) is_rotated: bool,
     pub(crate) hash: TokenHash,
 }
 
@@ -162,10 +180,16 @@ impl IssuedToken {
         secret: &[u8; TOKEN_SECRET_BYTES],
         definition: TokenDefinition,
         issued_at_ms: u64,
+        is_rotated: bool,
     ) -> Self {
         let token = format!("{TOKEN_PREFIX}{id}_{}", hex::encode(secret));
-        let record =
-            TokenRecord { id: id.into(), definition, issued_at_ms, hash: TokenHash::from_token(&token) };
+        let record = TokenRecord {
+            id: id.into(),
+            definition,
+            issued_at_ms,
+            is_rotated,
+            hash: TokenHash::from_token(&token),
+        };
         Self { token, record: Arc::new(record) }
     }
 }
@@ -275,8 +299,8 @@ pub(crate) mod tests {
 
     pub(crate) fn issue_token(secret_byte: u8) -> IssuedToken {
         let scopes = vec!["game".parse().unwrap(), "studio-*".parse().unwrap()];
-        let definition = TokenDefinition { description: String::new(), scopes, access: Access::Write };
-        IssuedToken::new(TOKEN_ID, &[secret_byte; TOKEN_SECRET_BYTES], definition, 0)
+        let definition = TokenDefinition::new(scopes, Access::Write);
+        IssuedToken::new(TOKEN_ID, &[secret_byte; TOKEN_SECRET_BYTES], definition, 0, false)
     }
 
     #[test]

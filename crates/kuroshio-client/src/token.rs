@@ -30,6 +30,8 @@ pub struct TokenRecord {
     pub definition: TokenDefinition,
     /// The Unix time of the creation or the latest rotation.
     pub issued_at_ms: u64,
+    /// The Unix time from which the token is invalid.
+    pub expires_at_ms: Option<u64>,
 }
 
 /// A token that was just created or rotated.
@@ -46,8 +48,14 @@ pub struct IssuedToken {
 impl From<v1::TokenRecord> for TokenRecord {
     fn from(v1::TokenRecord { id, definition, issued_at_ms }: v1::TokenRecord) -> Self {
         let definition = definition.unwrap_or_default();
-        let (access, v1::TokenDefinition { databases, description, .. }) = (definition.access(), definition);
-        Self { id, definition: TokenDefinition { databases, access, description }, issued_at_ms }
+        let (access, v1::TokenDefinition { databases, description, expires_at_ms, .. }) =
+            (definition.access(), definition);
+        Self {
+            id,
+            definition: TokenDefinition { databases, access, description },
+            issued_at_ms,
+            expires_at_ms,
+        }
     }
 }
 
@@ -64,8 +72,18 @@ impl From<v1::IssuedToken> for IssuedToken {
 impl Client {
     /// Issues a token. It is not retried, because each attempt would issue another token.
     pub async fn create_token(&self, definition: TokenDefinition) -> Result<IssuedToken, RequestError> {
-        let TokenDefinition { databases, access, description } = definition;
-        let request = v1::TokenDefinition { databases, access: access.into(), description };
+        self.create_expiring_token(definition, None).await
+    }
+
+    /// Like [`Client::create_token`], for a token that is invalid from the Unix time `expires_at_ms`, if there is one.
+    pub async fn create_expiring_token(
+        &self,
+        definition: TokenDefinition,
+        expires_at_ms: impl Into<Option<u64>>,
+    ) -> Result<IssuedToken, RequestError> {
+        let (TokenDefinition { databases, access, description }, expires_at_ms) =
+            (definition, expires_at_ms.into());
+        let request = v1::TokenDefinition { databases, access: access.into(), description, expires_at_ms };
         Ok(self.call_unary_once(|mut stub| async move { stub.create_token(request).await }).await?.into())
     }
 

@@ -62,10 +62,13 @@ export interface TokenDefinition {
   databases: readonly string[];
   access: "monitor" | "read" | "write" | "admin";
   description?: string;
+  /** The Unix time from which the token is invalid. Without it, the token does not expire. */
+  expiresAtMs?: number;
 }
 
-export interface TokenRecord extends Required<TokenDefinition> {
+export interface TokenRecord extends TokenDefinition {
   id: string;
+  description: string;
   issuedAtMs: number;
 }
 
@@ -104,7 +107,10 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   effective_feed_retention_ms: WireInteger | null;
 }
 
-export type WireToken = Omit<TokenRecord, "issuedAtMs"> & { issued_at_ms: number };
+export type WireToken = Omit<TokenRecord, "issuedAtMs" | "expiresAtMs"> & {
+  issued_at_ms: number;
+  expires_at_ms?: number;
+};
 
 export const parseSurvive = allowUndefined(createEnumParser("zone", "region"));
 
@@ -152,8 +158,11 @@ export function generateTokenId(): string {
 }
 
 export function formatTokenDefinition(id: string, definition: TokenDefinition): string {
-  const fields = parseFields("definition", definition, TOKEN_FIELDS, { description: allowUndefined(parseString) });
-  return JSON.stringify({ id, ...fields });
+  const { expiresAtMs, ...fields } = parseFields("definition", definition, TOKEN_FIELDS, {
+    description: allowUndefined(parseString),
+    expiresAtMs: allowUndefined(parseUnsigned),
+  });
+  return JSON.stringify({ id, ...fields, expires_at_ms: expiresAtMs === undefined ? undefined : Number(expiresAtMs) });
 }
 
 export function decodeDatabaseRecord(reply: WireDatabaseRecord): DatabaseRecord {
@@ -187,8 +196,10 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
   };
 }
 
-export function decodeTokenRecord({ id, databases, access, description, issued_at_ms }: WireToken): TokenRecord {
-  return { id, databases: [...databases], access, description, issuedAtMs: issued_at_ms };
+export function decodeTokenRecord(reply: WireToken): TokenRecord {
+  const { id, databases, access, description, issued_at_ms: issuedAtMs, expires_at_ms: expiresAtMs } = reply;
+  const record = { id, databases: [...databases], access, description, issuedAtMs };
+  return expiresAtMs === undefined ? record : { ...record, expiresAtMs };
 }
 
 export function decodeIssuedToken(reply: WireToken & { token: string }): IssuedToken {

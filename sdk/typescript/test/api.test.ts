@@ -311,6 +311,15 @@ test("tokens are issued, listed, rotated and revoked", async () => {
   await waitUntil("the new token is invalid", async () => (await commitWith(rotated.token)) === "unauthenticated");
 });
 
+test("a token keeps its expiry in a rotation, and a time in seconds is refused", async () => {
+  const [client, expiresAtMs] = [cluster.connectClient(), Date.now() + 3_600_000];
+  const definition = { databases: ["expiring"], access: "read", expiresAtMs } as const;
+  const { id } = await client.createToken(definition);
+  assert.equal((await client.rotateToken(id)).expiresAtMs, expiresAtMs);
+  await assert.rejects(client.createToken({ ...definition, expiresAtMs: Math.floor(expiresAtMs / 1000) }), /future/);
+  await client.revokeToken(id);
+});
+
 test("a re-sent copy of a token's creation issues no second token", async () => {
   const client = cluster.connectClient({
     fetch: async (url, init) => {

@@ -109,6 +109,7 @@ pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -
 pub fn parse_token_definition(definition: v1::TokenDefinition) -> Result<TokenDefinition, InvalidRequest> {
     Ok(TokenDefinition {
         description: definition.description,
+        expires_at_ms: definition.expires_at_ms,
         scopes: definition.databases.iter().map(|scope| scope.parse()).collect::<Result<_, _>>()?,
         access: match parse_enumeration("access", definition.access)? {
             v1::Access::Monitor => Access::Monitor,
@@ -130,6 +131,7 @@ pub fn convert_token(record: &TokenRecord) -> v1::TokenRecord {
         databases: record.definition.scopes.iter().map(ToString::to_string).collect(),
         access: access.into(),
         description: record.definition.description.clone(),
+        expires_at_ms: record.definition.expires_at_ms,
     };
     v1::TokenRecord { id: record.id.clone(), definition: Some(definition), issued_at_ms: record.issued_at_ms }
 }

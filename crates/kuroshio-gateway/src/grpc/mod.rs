@@ -331,8 +331,7 @@ impl Kuroshio for GrpcApi {
     async fn rotate_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RotateTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let rotation =
-                self.0.catalog.rotate_token(&message.id, message.issued_at_ms, session.received_us);
+            let rotation = self.0.catalog.rotate_token(&message.id, message.issued_at_ms);
             let (issued, unconfirmed_nodes) = self.0.perform_change(&session, rotation).await?.unzip();
             Ok(v1::RotateTokenResponse {
                 issued: issued.map(admin::convert_issued_token),

@@ -21,7 +21,7 @@ struct TokenRequest {
 
 impl FromJson for TokenRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        let object = element.parse_object(&["id", "databases", "access", "description"])?;
+        let object = element.parse_object(&["id", "databases", "access", "description", "expires_at_ms"])?;
         let scopes: Vec<String> = object.get_field("databases")?.parse_array(MAX_TOKEN_SCOPE_COUNT)?;
         let access = object.get_field("access")?;
         let definition = TokenDefinition {
@@ -34,6 +34,7 @@ impl FromJson for TokenRequest {
                 "admin" => Access::Admin,
                 _ => return Err(access.describe_mismatch("monitor, read, write or admin")),
             },
+            expires_at_ms: object.parse_nullable("expires_at_ms")?,
         };
         Ok(Self { id: object.parse_optional("id")?, definition })
     }
@@ -60,6 +61,7 @@ fn add_token_fields(object: &mut ObjectWriter, record: &TokenRecord) {
     object.add_serialized_field("access", &record.definition.access);
     object.add_field("description", &record.definition.description);
     object.add_field("issued_at_ms", &record.issued_at_ms);
+    object.add_optional_field("expires_at_ms", &record.definition.expires_at_ms);
 }
 
 fn add_issued_token_fields(object: &mut ObjectWriter, issued: &IssuedToken) {
@@ -115,7 +117,7 @@ pub async fn rotate_token(
         b"" | b"null" => RotationRequest::default(),
         _ => parse_json(&content)?,
     };
-    let rotation = service.catalog.rotate_token(&id, issued_at_ms, session.received_us);
+    let rotation = service.catalog.rotate_token(&id, issued_at_ms);
     let (issued, unconfirmed_nodes) =
         service.perform_change(&session, rotation).await?.ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| add_issued_token_fields(object, &issued)))

@@ -67,7 +67,7 @@ impl Service {
             *session =
                 Session { received_us: session.received_us, ..self.authenticate_token(&session.token)? };
         }
-        Ok(())
+        self.catalog.require_unexpired_grant(&session.grant)
     }
 
     /// Refuses if the token of a request has become invalid while the request waited.
@@ -75,7 +75,7 @@ impl Service {
         if self.catalog.get_token_revision() != session.token_revision {
             self.catalog.authenticate_credential(&session.credential)?;
         }
-        Ok(())
+        self.catalog.require_unexpired_grant(&session.grant)
     }
 
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {

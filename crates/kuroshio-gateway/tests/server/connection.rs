@@ -227,8 +227,7 @@ async fn replaced_secret_protects_no_connection() {
         streams
     };
     let mut old_streams = open_connections(&old_token, 24).await;
-    let (issued, _) =
-        gateway.catalog.rotate_token(get_token_id(&old_token), None, u64::MAX).await.unwrap().unwrap();
+    let (issued, _) = gateway.catalog.rotate_token(get_token_id(&old_token), None).await.unwrap().unwrap();
     let mut reused_stream = old_streams.remove(0);
     describe_game(&mut reused_stream, &issued.token).await;
     let mut new_streams = open_connections(&issued.token, 4).await;

@@ -156,6 +156,34 @@ async fn stream_of_a_silent_shard_has_keep_alives_and_ends_after_the_revocation(
 }
 
 #[tokio::test]
+async fn expiry_ends_requests_and_streams_without_the_catalog() {
+    let gateway = TestGateway::start().await;
+    let create_token = async |expires_at_ms: u64| {
+        let definition = json!({"databases": ["game"], "access": "read", "expires_at_ms": expires_at_ms});
+        gateway.post_json("/v1/tokens", definition).await
+    };
+    gateway.cluster.set_clock_frozen(true);
+    let now_ms = gateway.catalog.estimate_time_ms();
+    for invalid_time_ms in [now_ms / 1000, now_ms, now_ms * 1000] {
+        assert_eq!(create_token(invalid_time_ms).await.0, 400, "expires_at_ms {invalid_time_ms}");
+    }
+    let (_, issued) = create_token(now_ms + 1).await;
+    assert_eq!(issued["expires_at_ms"], now_ms + 1);
+    let token = issued["token"].as_str().unwrap();
+    let read_status =
+        async || fetch_json(build_post(&gateway, token, "/v1/databases/game/read").json(&json!({}))).await.0;
+    assert_eq!(read_status().await, 200);
+    let events = open_event_stream(&gateway, token).await;
+
+    gateway.cluster.set_clock_frozen(false);
+    assert!(events.text().await.unwrap().contains("has passed its expires_at_ms"));
+    let rotation_path = format!("/v1/tokens/{}/rotate", get_token_id(token));
+    assert_eq!(gateway.post_json(&rotation_path, json!({})).await.0, 409);
+    gateway.cluster.state.lock().is_catalog_unavailable = true;
+    assert_eq!(read_status().await, 401);
+}
+
+#[tokio::test]
 async fn removed_node_ends_its_streams_and_refuses_every_token_retryably() {
     let gateway = TestGateway::start().await;
     let token = gateway.create_token("game", "read").await;

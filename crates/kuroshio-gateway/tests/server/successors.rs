@@ -138,15 +138,10 @@ async fn delayed_rotation_keeps_the_secret_of_its_retry() {
     let gateway = TestGateway::start().await;
     let (_, issued) = gateway.post_json("/v1/tokens", json!({"databases": ["*"], "access": "read"})).await;
     let path = format!("/v1/tokens/{}/rotate", issued["id"].as_str().unwrap());
-    gateway.cluster.set_clock_frozen(true);
     let (_, rotated) = gateway.post_json(&path, Json::Null).await;
-    assert_eq!(gateway.post_json(&path, Json::Null).await.0, 503);
+    assert_eq!(gateway.post_json(&path, Json::Null).await.0, 409);
     assert_eq!(read_game(&gateway, rotated["token"].as_str().unwrap()).await, 200);
-
-    gateway.cluster.set_clock_frozen(false);
-    for _ in 0..2 {
-        assert_eq!(gateway.post_json(&path, Json::Null).await.0, 200);
-    }
+    assert_eq!(gateway.post_json(&path, json!({"issued_at_ms": rotated["issued_at_ms"]})).await.0, 200);
 }
 
 #[tokio::test]

@@ -35,6 +35,9 @@ enum TokenCommand {
         /// Free text for operators.
         #[arg(long, default_value = "")]
         description: String,
+        /// The Unix time in milliseconds from which the token is invalid.
+        #[arg(long, value_name = "MS")]
+        expires_at_ms: Option<u64>,
     },
     /// List the tokens, without their secrets.
     List,
@@ -51,13 +54,14 @@ fn parse_access(text: &str) -> Result<Access, &'static str> {
     entry.map(|(_, access)| access).ok_or("expected monitor, read, write or admin")
 }
 
-fn convert_record(TokenRecord { id, definition, issued_at_ms }: TokenRecord) -> Record {
+fn convert_record(TokenRecord { id, definition, issued_at_ms, expires_at_ms }: TokenRecord) -> Record {
     let access_name = ACCESS_NAMES.into_iter().find(|(_, access)| *access == definition.access);
     vec![
         ("id", json!(id)),
         ("databases", json!(definition.databases)),
         ("access", json!(access_name.map(|(name, _)| name))),
         ("issued_at_ms", json!(issued_at_ms)),
+        ("expires_at_ms", json!(expires_at_ms)),
         ("description", json!(definition.description)),
     ]
 }
@@ -75,13 +79,14 @@ pub async fn run_token(TokenArguments { command, common }: TokenArguments) -> Re
     let client = common.connect_client().await?;
     let describe_absence = |id: &str| format!("no token has the id {id:?}");
     let (mut record, unconfirmed_nodes) = match command {
-        TokenCommand::Create { databases, access, description } => {
-            let issued = client.create_token(TokenDefinition { databases, access, description }).await?;
+        TokenCommand::Create { databases, access, description, expires_at_ms } => {
+            let definition = TokenDefinition { databases, access, description };
+            let issued = client.create_expiring_token(definition, expires_at_ms).await?;
             return print_required_record(&convert_issued_token(issued), common.json);
         }
         TokenCommand::List => {
             let records: Vec<_> = client.list_tokens().await?.into_iter().map(convert_record).collect();
-            let fields = ["id", "databases", "access", "issued_at_ms", "description"];
+            let fields = ["id", "databases", "access", "issued_at_ms", "expires_at_ms", "description"];
             return print_records(&records, &fields, common.json);
         }
         TokenCommand::Rotate { id } => {

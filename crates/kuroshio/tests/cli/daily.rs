@@ -62,7 +62,9 @@ async fn update_after_a_deletion_neither_creates_nor_changes_a_database() {
 async fn tokens_work_through_a_url_until_rotated_or_revoked() {
     let cluster = start_cluster().await;
     cluster.create_database("game", REGION).await;
-    let issued = run_json_command(&cluster, "token create --database ga* --access read").await;
+    let expires_at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 3_600_000;
+    let creation = format!("token create --database ga* --access read --expires-at-ms {expires_at_ms}");
+    let issued = run_json_command(&cluster, &creation).await;
     let id = issued["id"].as_str().unwrap();
     assert_eq!(run_json_command(&cluster, "token list").await["databases"], json!(["ga*"]));
     let run_with_token = async |command_line: &str, issued: &serde_json::Value| {
@@ -81,6 +83,7 @@ async fn tokens_work_through_a_url_until_rotated_or_revoked() {
     assert_eq!(refusal[0]["reason"], "permission_denied");
 
     let rotated = run_json_command(&cluster, &format!("token rotate {id}")).await;
+    assert_eq!(rotated["expires_at_ms"], expires_at_ms);
     expect_exit_code(&run_with_token("list game", &rotated).await, 0);
     wait_until_refused(&issued).await;
     run_json_command(&cluster, &format!("token revoke {id}")).await;

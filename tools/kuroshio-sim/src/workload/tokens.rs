@@ -45,7 +45,7 @@ impl TokenWorkload {
         }
         catalog.create_databases(vec![definition]).await?;
         let scopes = vec![DatabaseScope::Name(TENANT_NAME.into())];
-        let definition = TokenDefinition { description: String::new(), scopes, access: Access::Write };
+        let definition = TokenDefinition::new(scopes, Access::Write);
         let text = catalog.create_token(None, definition).await?.token;
         self.tokens.borrow_mut().push(Rc::new(TenantToken { text, observed_identity: None.into() }));
         Ok(())

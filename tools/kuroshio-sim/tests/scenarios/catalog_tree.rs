@@ -47,7 +47,7 @@ fn create_databases(simulation: &mut Simulation, prefix: &str, count: usize) {
 fn create_token(simulation: &mut Simulation) -> IssuedToken {
     let catalog = simulation.get_catalog(CATALOG_NODE).unwrap();
     let scopes = vec![DatabaseScope::Name("game".into())];
-    let definition = TokenDefinition { description: String::new(), scopes, access: Access::Read };
+    let definition = TokenDefinition::new(scopes, Access::Read);
     simulation.block_on(async move { catalog.create_token(None, definition).await }).unwrap()
 }
 

@@ -21,7 +21,7 @@ fn assert_revocation_waits(set_fault: impl Fn(&mut Simulation, ShardId, NodeId, 
     let catalog = simulation.get_catalog(A).unwrap();
     let token = simulation.block_on(async move {
         let scopes = vec![DatabaseScope::Name("game".into())];
-        let definition = TokenDefinition { description: String::new(), scopes, access: Access::Write };
+        let definition = TokenDefinition::new(scopes, Access::Write);
         let token = catalog.create_token(None, definition).await.unwrap();
         assert_eq!(catalog.confirm_replication().await, Ok(Vec::new()));
         token
