@@ -154,7 +154,7 @@ impl Catalog {
         let min_revision = record.get_confirmed_revision().max(first_revision);
         let incarnation = Incarnation::from_revision(min_revision);
         grant.authorize_incarnation(&record.name, incarnation)?;
-        let route = FencedRoute { route: record.route, max_revision: Some(incarnation.get_max_revision()) };
+        let route = FencedRoute { max_revision: Some(incarnation.get_max_revision()), ..record.route.into() };
         Ok(AuthorizedDatabase { route, min_revision })
     }
 

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, ChangesRequest, ChangesResponse, CommitReadResult, DatabaseId, Flow, Forwarding,
-    MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId,
-    ShardId, codec,
+    Authentication, Bundle, BundleHash, ChangesRequest, ChangesResponse, CommitReadResult, DatabaseId, Flow,
+    Forwarding, MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError,
+    RequestId, ShardId, codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -276,18 +276,20 @@ pub struct Route {
     pub database: DatabaseId,
 }
 
-/// A route that stops being valid at a revision of the database.
+/// A route that stops being valid at a revision of the database, or at the fence of a token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FencedRoute {
     /// The location.
     pub route: Route,
     /// See [`ShardRequest::max_revision`].
     pub max_revision: Option<u64>,
+    /// See [`ShardRequest::authentication`].
+    pub authentication: Option<Authentication>,
 }
 
 impl From<Route> for FencedRoute {
     fn from(route: Route) -> Self {
-        Self { route, max_revision: None }
+        Self { route, max_revision: None, authentication: None }
     }
 }
 
@@ -299,6 +301,8 @@ pub struct ShardRequest {
     /// The highest revision of the database to which the request is addressed. A higher one belongs to a later
     /// database of the same name, which answers [`Response::Superseded`].
     pub max_revision: Option<u64>,
+    /// The client for which the request acts. The leader compares it with the shard's [`crate::FenceSet`].
+    pub authentication: Option<Authentication>,
     /// The class of the operation, which forwarding does not change.
     pub class: RequestClass,
     /// The time for which the sender still waits. A router sets it for each transmission.
@@ -314,7 +318,7 @@ pub struct ShardRequest {
 impl ShardRequest {
     /// Encodes `operation` for the database at `route`.
     pub fn new(route: impl Into<FencedRoute>, operation: &Operation) -> Self {
-        let FencedRoute { route, max_revision } = route.into();
+        let FencedRoute { route, max_revision, authentication } = route.into();
         let (allows_follower, wait_ms) = match operation {
             Operation::Read(read) => (!read.get_freshness().requires_leader(), 0),
             Operation::Changes(changes) => (false, changes.wait_ms),
@@ -322,7 +326,25 @@ impl ShardRequest {
         };
         let (class, operation) =
             (RequestClass::from_operation(route.database, operation), codec::encode(operation));
-        Self { route, max_revision, class, timeout_ms: u32::MAX, allows_follower, wait_ms, operation }
+        Self {
+            route,
+            max_revision,
+            authentication,
+            class,
+            timeout_ms: u32::MAX,
+            allows_follower,
+            wait_ms,
+            operation,
+        }
+    }
+
+    /// Returns the route from which the request was built.
+    pub fn get_fenced_route(&self) -> FencedRoute {
+        FencedRoute {
+            route: self.route,
+            max_revision: self.max_revision,
+            authentication: self.authentication,
+        }
     }
 
     /// Returns the memory that the request occupies in a router or a queue.

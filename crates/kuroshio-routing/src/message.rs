@@ -4,14 +4,15 @@ use bytes::Bytes;
 use kuroshio_proto::codec;
 use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
-    Forwarding, MessagePriority, NodeId, RequestClass, Route, ShardId, ShardReply, ShardRequest,
+    Authentication, Forwarding, MessagePriority, NodeId, RequestClass, Route, ShardId, ShardReply,
+    ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
 
 /// An upper bound on the size of every header but `Group`.
-const HEADER_CAPACITY_BYTES: usize = 56;
+const HEADER_CAPACITY_BYTES: usize = 72;
 /// The size above which a request that waits by design is a bulk transfer.
 const BULK_REQUEST_BYTES: usize = 128 * 1024;
 
@@ -38,6 +39,7 @@ pub(crate) enum Header {
         relay: Option<Relay>,
         route: Route,
         max_revision: Option<u64>,
+        authentication: Option<Authentication>,
         class: RequestClass,
         timeout_ms: u32,
         allows_follower: bool,
@@ -155,11 +157,28 @@ impl RouterMessage {
 }
 
 pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> OutgoingMessage {
-    let ShardRequest { route, max_revision, class, timeout_ms, allows_follower, wait_ms, ref operation } =
-        *request;
-    let content =
-        Header::Request { token, relay, route, max_revision, class, timeout_ms, allows_follower, wait_ms }
-            .encode_message(operation);
+    let ShardRequest {
+        route,
+        max_revision,
+        authentication,
+        class,
+        timeout_ms,
+        allows_follower,
+        wait_ms,
+        ref operation,
+    } = *request;
+    let content = Header::Request {
+        token,
+        relay,
+        route,
+        max_revision,
+        authentication,
+        class,
+        timeout_ms,
+        allows_follower,
+        wait_ms,
+    }
+    .encode_message(operation);
     // A large request that waits by design, such as a chunk of a move, tolerates delay.
     let priority = match wait_ms > 0 && content.len() > BULK_REQUEST_BYTES {
         true => MessagePriority::Bulk,

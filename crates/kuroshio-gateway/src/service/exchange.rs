@@ -455,7 +455,7 @@ impl<C: EncodedCall> Exchange<C> {
     /// Repeats a `request` that was answered with `ResultTooLarge`.
     fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest) {
         let (service, queue) = (self.service.clone(), self.queue.clone());
-        let route = FencedRoute { route: request.route, max_revision: request.max_revision };
+        let route = request.get_fenced_route();
         let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn_task(async move {

@@ -171,7 +171,10 @@ impl Service {
     fn locate_tail_source(&self, name: &str, revision: Option<u64>) -> Option<AuthorizedDatabase> {
         let (route, min_revision) = (self.catalog.get_cached_database(name)?.route, revision?);
         let max_revision = Some(Incarnation::from_revision(min_revision).get_max_revision());
-        Some(AuthorizedDatabase { route: FencedRoute { route, max_revision }, min_revision })
+        Some(AuthorizedDatabase {
+            route: FencedRoute { route, max_revision, authentication: None },
+            min_revision,
+        })
     }
 
     /// Returns the tail of the database `name` if it has one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kuroshio_catalog::{Catalog, DatabaseDefinition, MemoryControlStorage};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1::{self, stream_request};
-use kuroshio_proto::{Bundle, FencedRoute, Response, UnknownReason, codec};
+use kuroshio_proto::{Bundle, Response, UnknownReason, codec};
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
@@ -72,7 +72,7 @@ async fn shard_refuses_the_delayed_copy_of_every_request_in_the_successor() {
     let expected_description = describe_game(gateway).await;
     let cluster: Arc<dyn kuroshio_routing::ClusterClient> = gateway.cluster.clone();
     for copy in copies {
-        let route = FencedRoute { route: copy.route, max_revision: copy.max_revision };
+        let route = copy.get_fenced_route();
         let operation = codec::decode(&copy.operation).unwrap();
         let result = cluster.call_operation(route, &operation, WAIT_TIMEOUT).await;
         assert!(matches!(result, Ok(Response::Superseded { .. })), "{operation:?} got {result:?}");

@@ -144,7 +144,7 @@ impl Replica {
         {
             self.follower_reads.unanswered_count += 1;
             let limit = self.context.budget.build_result_limit(address.node, max_result_bytes);
-            let route = FencedRoute { route: request.route, max_revision: request.max_revision };
+            let route = request.get_fenced_route();
             let deadline_us = self.context.clock.now.monotonic_us + u64::from(request.timeout_ms) * 1000;
             self.follower_reads.queued.push(QueuedRead {
                 address,

@@ -280,6 +280,7 @@ impl<C> Router<C> {
                 relay,
                 route,
                 max_revision,
+                authentication,
                 class,
                 timeout_ms,
                 allows_follower,
@@ -288,6 +289,7 @@ impl<C> Router<C> {
                 let request = ShardRequest {
                     route,
                     max_revision,
+                    authentication,
                     class,
                     timeout_ms,
                     allows_follower,
