@@ -7,8 +7,7 @@ cd "$(dirname "$0")/.."
 mode="${1:-}"
 case "$mode" in
 commit) cluster_flags=(--regions 2 --rtt-ms 150) ;;
-# The timer is not a stock client, and its KV Connect writes have no request id.
-requests | feed) cluster_flags=(--regions 1 --set allow_proxied_kv_writes=true) ;;
+requests | feed) cluster_flags=(--regions 1) ;;
 *) echo "the mode is '$mode', expected commit, requests or feed" >&2 && exit 2 ;;
 esac
 

@@ -65,4 +65,4 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | `dev` on a directory of `init` | Fixed: `dev-deletes-cluster-file` |
 | A healthy `status` for a shard without a replica | Not reproduced with empty disks |
 | A lost home region, two lost disks, a trimmed feed, unencrypted backups, a full disk (KB-6, 25, 7, 20, 31) | Documented limits |
-| A proxied Deno KV write; two removed nodes; the BoringSSL authority (KB-8, 16, 18) | Open: `proxied-kv-write-applies-twice`, `removed-nodes-supply-catalog-copy`. Fixed: `boringssl-authority-permits-any-address` |
+| A proxied Deno KV write; two removed nodes; the BoringSSL authority (KB-8, 16, 18) | Open: `removed-nodes-supply-catalog-copy`. Fixed: `proxied-kv-write-applies-twice`, `boringssl-authority-permits-any-address` |

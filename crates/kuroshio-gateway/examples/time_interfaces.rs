@@ -82,7 +82,13 @@ impl Database {
         Ok(())
     }
 
+    /// Adds a request id, which a node requires from any program but a stock client.
     async fn write_atomically(&self, encoded_write: Bytes) -> Result<()> {
+        let id_key = key!["$request_id", uuid::Uuid::now_v7().to_string()];
+        let checks = vec![kv::Check { key: id_key.to_vec(), versionstamp: Vec::new() }];
+        // Concatenated messages are merged.
+        let encoded_write =
+            [&encoded_write[..], &kv::AtomicWrite { checks, ..Default::default() }.encode_to_vec()].concat();
         let output = kv::AtomicWriteOutput::decode(self.post_body("atomic_write", encoded_write).await?)?;
         ensure!(output.status() == kv::AtomicWriteStatus::AwSuccess, "the reply is {output:?}");
         Ok(())

@@ -54,10 +54,9 @@ pub struct NodeConfig {
     /// twice; turn it on if there is none (`journal/decisions/kv-resend-guard.md`).
     #[serde(default)]
     pub no_http_proxy: bool,
-    /// Accepts Deno KV writes without a request id from any client and through any proxy. It is off because such a
-    /// write can apply twice; turn it on only if every write is safe to repeat (`journal/decisions/kv-resend-guard.md`).
-    #[serde(default)]
-    pub allow_proxied_kv_writes: bool,
+    /// Gives a removed setting an error that explains it.
+    #[serde(default, deserialize_with = "refuse_proxied_writes_setting", skip_serializing)]
+    pub allow_proxied_kv_writes: (),
     /// Reports a region with fewer than 3 zones as a notice and not as a problem. It is off because the loss of one
     /// zone can destroy that region's databases; turn it on where no third zone exists (`journal/decisions/failure-domains.md`).
     #[serde(default)]
@@ -136,6 +135,18 @@ pub struct TuningConfig {
     pub move_mib_per_s: Option<std::num::NonZeroU16>,
 }
 
+/// Accepts `false`, which describes the present behavior.
+fn refuse_proxied_writes_setting<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    if !bool::deserialize(deserializer)? {
+        return Ok(());
+    }
+    Err(serde::de::Error::custom(
+        "allow_proxied_kv_writes was removed, because it let a Deno KV write apply twice; delete it. Then add \
+         .check({ key: [\"$request_id\", ID], versionstamp: null }) to each write, or connect without an HTTP proxy and \
+         set no_http_proxy = true",
+    ))
+}
+
 fn refuse_tick_setting<'de, D: serde::Deserializer<'de>>(_: D) -> Result<(), D::Error> {
     Err(serde::de::Error::custom(
         "tuning.event_window_us and tuning.max_request_interval_us were removed, because the node chooses its tick \
@@ -190,11 +201,7 @@ impl NodeConfig {
     }
 
     pub(crate) fn get_kv_write_policy(&self) -> KvWritePolicy {
-        match (self.allow_proxied_kv_writes, self.no_http_proxy) {
-            (true, _) => KvWritePolicy::AllowAllClients,
-            (false, true) => KvWritePolicy::AllowDirectClients,
-            (false, false) => KvWritePolicy::RequireRequestId,
-        }
+        if self.no_http_proxy { KvWritePolicy::AllowDirectClients } else { KvWritePolicy::RequireRequestId }
     }
 
     /// Checks the values that their types do not constrain.

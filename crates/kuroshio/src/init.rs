@@ -185,7 +185,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     if is_generated && hosts.any(|host| host.parse::<IpAddr>().is_ok()) {
         print_message!("{}", describe_boringssl_settings());
     }
-    if !["no_http_proxy", "allow_proxied_kv_writes"].iter().any(|&field| plan.config.contains_key(field)) {
+    if !plan.config.contains_key("no_http_proxy") {
         print_message!(
             "Deno KV writes will need a request id. If no HTTP proxy is in front, add `no_http_proxy = true` as the \
              first line of each {CONFIG_FILE}."

@@ -29,15 +29,12 @@ pub enum KvWritePolicy {
     RequireRequestId,
     /// Those that are recognized as directly connected and as not re-sending.
     AllowDirectClients,
-    /// All, although a write can then apply twice.
-    AllowAllClients,
 }
 
 impl KvWritePolicy {
     /// Returns the refusal that `request` gets if its write has no request id.
     pub(super) fn check_write_without_id(self, request: &Request) -> Result<(), ResendRisk> {
         match self {
-            Self::AllowAllClients => Ok(()),
             _ if !is_direct_client(request) => Err(ResendRisk::UnrecognizedClient),
             Self::AllowDirectClients => Ok(()),
             Self::RequireRequestId => Err(ResendRisk::UndeclaredPath),

@@ -101,14 +101,14 @@ impl TestGateway {
             catalog: catalog.clone(),
             inspector,
             allows_anonymous_metrics: false,
-            kv_write_policy: KvWritePolicy::AllowAllClients,
+            kv_write_policy: KvWritePolicy::AllowDirectClients,
             tls,
             admin_routes,
             limits,
         };
         let shutdown = CancellationToken::new();
         let server = tokio::spawn(serve_clients(listener, context, shutdown.clone().cancelled_owned()));
-        let client = Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap();
+        let client = build_direct_http1_client(address);
         Self { address, cluster, catalog, spec, client, shutdown, server, replication }
     }
 
@@ -156,6 +156,25 @@ impl TestGateway {
     pub fn count_commits(&self) -> usize {
         self.cluster.count_operations(|operation| matches!(operation, Operation::Commit { .. }))
     }
+}
+
+/// Returns a client with the signature of Bun, whose KV Connect writes need no request id.
+fn build_direct_http1_client(address: SocketAddr) -> Client {
+    let host = address.to_string();
+    let headers = [
+        ("connection", "keep-alive"),
+        ("user-agent", "Bun/1.4"),
+        ("accept-language", "*"),
+        ("host", &host),
+        ("accept-encoding", "identity"),
+    ];
+    let headers = headers.into_iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+    Client::builder().no_proxy().timeout(WAIT_TIMEOUT).default_headers(headers.collect()).build().unwrap()
+}
+
+/// Returns a client with the signature of `Deno.openKv`, whose writes need no request id.
+pub fn build_direct_http2_client() -> Client {
+    Client::builder().no_proxy().http2_prior_knowledge().user_agent("Deno/2").build().unwrap()
 }
 
 pub fn get_token_id(token: &str) -> &str {

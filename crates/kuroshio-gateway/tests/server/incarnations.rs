@@ -10,6 +10,7 @@ use tonic::Code;
 
 use crate::grpc::{Fixture, authorize_request, build_read, get_reason};
 use crate::harness::*;
+use crate::kv_connect::encode_sum;
 use crate::successors::recreate_through_other_node;
 
 pub const GAME: &str = "/v1/databases/game";
@@ -23,6 +24,7 @@ pub async fn send_request(
 ) -> reqwest::Response {
     let request =
         gateway.client.request(method, format!("http://{}{path}", gateway.address)).bearer_auth(token);
+    let request = if path.ends_with("/atomic_write") { request.body(encode_sum(None)) } else { request };
     if body.is_null() { request } else { request.json(&body) }.send().await.unwrap()
 }
 

@@ -19,6 +19,8 @@ const PING: u8 = 0x6;
 const END_STREAM_OR_ACK: u8 = 0x1;
 const END_HEADERS: u8 = 0x4;
 const CANCEL: u32 = 0x8;
+/// `ENABLE_PUSH` and `INITIAL_WINDOW_SIZE`, by which the gateway recognizes Node.js.
+const NODE_SETTINGS: [u8; 12] = [0, 2, 0, 0, 0, 0, 0, 4, 0, 0, 255, 255];
 
 pub fn encode_sum(request_id: Option<&str>) -> Vec<u8> {
     let sum = Mutation {
@@ -52,14 +54,22 @@ pub fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -
 
 fn encode_sum_frames(stream_id: u32, request_id: Option<&str>) -> Vec<u8> {
     let authorization = format!("Bearer {ADMIN_TOKEN}");
-    let fields =
-        [(":method", "POST"), (":scheme", "http"), (":path", WRITE_PATH), ("authorization", &authorization)];
+    let body = encode_sum(request_id);
+    let content_length = body.len().to_string();
+    let fields = [
+        (":method", "POST"),
+        (":scheme", "http"),
+        (":path", WRITE_PATH),
+        ("authorization", &authorization),
+        ("user-agent", "node"),
+        ("content-length", &content_length),
+    ];
     // Literal HPACK fields without indexing.
     let block = fields.map(|(name, value)| {
         [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
     });
     let headers = encode_frame(HEADERS, END_HEADERS, stream_id, &block.concat());
-    [headers, encode_frame(DATA, END_STREAM_OR_ACK, stream_id, &encode_sum(request_id))].concat()
+    [headers, encode_frame(DATA, END_STREAM_OR_ACK, stream_id, &body)].concat()
 }
 
 /// An HTTP/2 client that acknowledges nothing on its own.
@@ -69,7 +79,7 @@ impl FrameClient {
     async fn connect(gateway: &TestGateway) -> Self {
         let mut client = Self(TcpStream::connect(gateway.address).await.unwrap());
         client.0.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
-        client.send_frame(SETTINGS, 0, 0, &[]).await;
+        client.send_frame(SETTINGS, 0, 0, &NODE_SETTINGS).await;
         client
     }
 
@@ -139,12 +149,12 @@ async fn write_is_not_submitted_if_its_token_is_replaced_before_the_acknowledgme
 
 #[tokio::test]
 async fn submitted_write_never_gets_a_status_that_causes_a_re_send() {
-    for (builder, unknown_reply) in [
-        (Client::builder(), (409, None)),
-        (Client::builder().http2_prior_knowledge(), (200, Some(AtomicWriteStatus::AwUnspecified))),
+    for (http2_client, unknown_reply) in [
+        (None, (409, None)),
+        (Some(build_direct_http2_client()), (200, Some(AtomicWriteStatus::AwUnspecified))),
     ] {
-        let gateway =
-            TestGateway { client: builder.no_proxy().build().unwrap(), ..TestGateway::start().await };
+        let gateway = TestGateway::start().await;
+        let gateway = TestGateway { client: http2_client.unwrap_or(gateway.client), ..gateway };
         gateway.cluster.state.lock().commit_failures =
             vec![UnknownReason::Timeout, UnknownReason::Overloaded];
         assert_eq!(send_sum(&gateway, None).await, (200, Some(AtomicWriteStatus::AwSuccess)));
@@ -178,6 +188,19 @@ async fn write_with_a_request_id_applies_once() {
         assert_eq!(send_sum(&gateway, Some(request_id)).await, (200, Some(AtomicWriteStatus::AwSuccess)));
     }
     assert_eq!(read_gold(&gateway).await, Some(200));
+}
+
+#[tokio::test]
+async fn write_that_is_resent_through_a_proxy_applies_at_most_once() {
+    let gateway = TestGateway::start().await;
+    for (request_id, expected_status, expected_gold) in [(None, 400, None), (Some("resent"), 200, Some(100))]
+    {
+        for _ in 0..2 {
+            let request = gateway.build_request(Method::POST, WRITE_PATH).header("via", "1.1 proxy");
+            assert_eq!(request.body(encode_sum(request_id)).send().await.unwrap().status(), expected_status);
+        }
+        assert_eq!(read_gold(&gateway).await, expected_gold);
+    }
 }
 
 #[tokio::test]
@@ -246,6 +269,6 @@ async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
     };
     let http1_reply = send_write(&gateway.client).await;
     assert!(http1_reply.contains("quota"), "http1_reply is {http1_reply:?}");
-    let reply = send_write(&Client::builder().no_proxy().http2_prior_knowledge().build().unwrap()).await;
+    let reply = send_write(&build_direct_http2_client()).await;
     assert!(reply.contains("quota"), "the reply lacks the cause: {reply:?}");
 }

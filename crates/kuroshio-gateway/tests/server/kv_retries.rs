@@ -5,7 +5,7 @@ use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1;
 use kuroshio_proto::{self as proto, Expiry, Versionstamp, key};
 use prost::Message;
-use reqwest::{Client, Method};
+use reqwest::Method;
 use serde_json::json;
 
 use crate::grpc::{Fixture, authorize_request};
@@ -40,7 +40,7 @@ async fn send_write(
 }
 
 async fn start_http2_gateway() -> TestGateway {
-    let client = Client::builder().http2_prior_knowledge().no_proxy().build().unwrap();
+    let client = build_direct_http2_client();
     TestGateway { client, ..TestGateway::start().await }
 }
 
@@ -137,7 +137,7 @@ async fn native_retry_matches_the_record_of_a_write() {
 
 #[tokio::test]
 async fn type_check_of_a_region_survivable_database_reads_strongly_only_after_an_error() {
-    let client = Client::builder().http2_prior_knowledge().no_proxy().build().unwrap();
+    let client = build_direct_http2_client();
     let gateway =
         TestGateway::start_in_regions(&["home", "east", "west"], GatewayLimits::default(), None).await;
     let gateway = TestGateway { client, ..gateway };

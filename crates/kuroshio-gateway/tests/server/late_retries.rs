@@ -11,7 +11,6 @@ use reqwest::Method;
 use serde_json::{Value as Json, json};
 
 use crate::harness::*;
-use crate::kv_connect::encode_sum;
 use crate::local_cluster::NODE;
 use crate::successors::{create_other_node, recreate_through_other_node};
 
@@ -199,17 +198,4 @@ async fn node_that_learns_of_a_deletion_after_a_stall_accepts_a_later_call() {
         () = gateway.catalog.run_replication() => unreachable!("run_replication never returns"),
         status_code = status_code => assert_eq!(status_code, 200),
     }
-}
-
-/// A known issue: see `journal/bugs/open/proxied-kv-write-applies-twice.md`. The harness allows proxied writes.
-#[tokio::test]
-#[should_panic(expected = "the write has applied twice")]
-async fn resent_kv_write_without_a_request_id_applies_once() {
-    let gateway = TestGateway::start().await;
-    let mut replies = Vec::new();
-    for _ in 0..2 {
-        let request = gateway.build_request(Method::POST, "/kv/game/atomic_write").body(encode_sum(None));
-        replies.push(request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap());
-    }
-    assert_eq!(replies[0], replies[1], "the versionstamps differ, so the write has applied twice");
 }

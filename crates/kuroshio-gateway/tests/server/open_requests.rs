@@ -33,7 +33,7 @@ impl Http2Client {
         let socket = TcpStream::connect(gateway.address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let mut builder = h2::client::Builder::new();
-        builder.initial_window_size(stream_bytes).initial_connection_window_size(connection_bytes);
+        builder.enable_push(false).initial_window_size(stream_bytes).initial_connection_window_size(connection_bytes);
         let (sender, connection) = builder.handshake(socket).await.unwrap();
         tokio::spawn(connection);
         Self(sender)
@@ -53,7 +53,12 @@ impl Http2Client {
         is_complete: bool,
     ) -> (ResponseFuture, SendStream<Bytes>) {
         let request = axum::http::Request::post(format!("http://gateway{path}"));
-        let request = request.header("authorization", format!("Bearer {token}")).body(()).unwrap();
+        let mut request = request.header("authorization", format!("Bearer {token}"));
+        if path.starts_with("/kv/") && is_complete {
+            // The signature of `@deno/kv` on Node.js, whose writes need no request id.
+            request = request.header("user-agent", "node").header("content-length", content.len());
+        }
+        let request = request.body(()).unwrap();
         let (response, mut body) =
             self.0.clone().ready().await.unwrap().send_request(request, false).unwrap();
         body.send_data(content, is_complete).unwrap();

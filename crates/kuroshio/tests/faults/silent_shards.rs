@@ -45,7 +45,7 @@ fn build_request(interface: &str, database: &str) -> (String, Vec<u8>) {
 
 #[tokio::test]
 async fn requests_to_a_stopped_region_leave_memory_for_a_local_database() {
-    let flags = ["--regions=3", "--set=memory_mib=512", "--set=allow_proxied_kv_writes=true"];
+    let flags = ["--regions=3", "--set=memory_mib=512"];
     let cluster = TestCluster::start(&flags).await;
     let (regions, names) = (&cluster.file.regions, cluster.list_node_names());
     cluster.create_database("local", &regions[0]).await;
@@ -58,6 +58,9 @@ async fn requests_to_a_stopped_region_leave_memory_for_a_local_database() {
     let send_request = |interface: &str, database: &str| {
         let (path, body) = build_request(interface, database);
         let request = client.post(format!("{}{path}", cluster.get_node(&names[0]).url));
+        // The signature of `@deno/kv` on Node.js, whose writes need no request id.
+        let request =
+            request.header("host", "node").header("connection", "keep-alive").header("user-agent", "node");
         let response = request.bearer_auth(&cluster.file.admin_token).body(body).send();
         // A refusal during an upload may close the connection.
         async { response.await?.bytes().await }

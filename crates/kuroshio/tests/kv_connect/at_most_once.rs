@@ -64,15 +64,6 @@ async fn node_without_no_http_proxy_requires_a_request_id() {
 }
 
 #[tokio::test]
-async fn allow_proxied_kv_writes_accepts_every_client() {
-    let cluster = start_cluster(&["--set=allow_proxied_kv_writes=true", "--set=no_http_proxy=false"]).await;
-    let balancer = LoadBalancer::start(BalancerKind::NginxHttp10, &cluster.file.nodes[0].url).await;
-    for runtime in ALL_RUNTIMES {
-        check_write_policy(&cluster, runtime, &balancer.get_url(runtime), None).await;
-    }
-}
-
-#[tokio::test]
 async fn nginx_does_not_buffer_an_event_stream() {
     let cluster = start_cluster(&[]).await;
     let balancer = LoadBalancer::start(BalancerKind::NginxHttp10, &cluster.file.nodes[0].url).await;

@@ -64,6 +64,7 @@ fn example_config_has_every_field_with_its_default() {
 fn invalid_config_names_the_field() {
     let full_text = uncomment_settings(CONFIG_TEXT);
     assert!(load_config(&format!("\u{feff}{}", full_text.replace('\n', "\r\n"))).is_ok());
+    assert!(load_config(&format!("allow_proxied_kv_writes = false\n{full_text}")).is_ok());
     for (valid_text, invalid_text, expected_text) in [
         ("memory_mib = 10000", "memory_mb = 10000", "unknown field `memory_mb`"),
         ("memory_mib = 10000", "", "missing field `memory_mib`"),
@@ -74,6 +75,7 @@ fn invalid_config_names_the_field() {
         ("speculation = true", "event_window_us = 500", "chooses its tick length itself; delete them"),
         ("speculation = true", "max_request_interval_us = 0", "chooses its tick length itself; delete them"),
         ("speculation = true", "max_concurrent_syncs = 1", "how many syncs should overlap; delete it"),
+        ("no_http_proxy = false", "allow_proxied_kv_writes = true", "write apply twice; delete it"),
         ("0.0.0.0:4501", "4501", "peer_listen_address"),
         ("ingress_count = 3", "ingress_count = 0", "routing.ingress_count is 0"),
         ("max_packet_bytes = 1232", "max_packet_bytes = 9000", "max_packet_bytes is 9000"),

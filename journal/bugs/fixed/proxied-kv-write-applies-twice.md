@@ -1,10 +1,11 @@
-# A Deno KV write without a request id applies twice behind a proxy that the settings admit
+# A Deno KV write without a request id applied twice behind a proxy that a setting admitted
 
-**Open.** It remains after [the guard against re-sending](../../decisions/kv-resend-guard.md). `resent_kv_write_without_a_request_id_applies_once` shows it.
+- **Trigger.** `allow_proxied_kv_writes`, which waived [the guard against re-sending](../../decisions/kv-resend-guard.md).
+- **Fix.** The setting is gone, and a node refuses to start with it. The gateway's own tests now use the signatures of stock clients.
+- **Tests.** `write_that_is_resent_through_a_proxy_applies_at_most_once`, `invalid_config_names_the_field`.
+- **Limit.** A false `no_http_proxy = true`, together with a proxy that reproduces a direct client's signature. None of the tested proxies does.
 
-- **Trigger.** `allow_proxied_kv_writes`, or `no_http_proxy` with a proxy that reproduces a direct client's signature. The default settings refuse such writes.
-
-## Why it has no fix
+## Why the node can only refuse
 
 Take two runs. In each, a `sum` arrives through a proxy, commits and is answered, and then the same bytes arrive again. In the first run the reply was lost behind
 the proxy, and the client re-sent the write. In the second the application made another call. KV Connect has no request id, and the proxy ends the connection and
