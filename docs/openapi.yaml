@@ -437,6 +437,7 @@ paths:
                 blocked_peers: {type: array, items: {type: string}}
                 fsync_stall_ms: {type: integer, minimum: 0}
                 clock_offset_ms: {type: integer}
+                resets_time: {type: boolean}
                 is_writer_paused: {type: boolean}
                 failed_stage: {enum: [sequencer, writer, null]}
                 blocks_event_loops: {type: boolean}

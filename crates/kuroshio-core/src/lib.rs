@@ -12,6 +12,7 @@
 //! Any thread may call the core, and no lock is taken by all traffic. A host with one thread gets deterministic results.
 
 mod config;
+mod node_clock;
 mod node_core;
 mod output;
 mod replica_memory;
@@ -23,6 +24,9 @@ mod tick;
 mod watermarks;
 
 pub use config::CoreConfig;
+pub use node_clock::{
+    CLOCK_AGREEMENT_DURATION, CLOCK_SLEW_DIVISOR, CLOCK_UPDATE_INTERVAL, NodeClock, SystemReading,
+};
 pub use node_core::NodeCore;
 pub use output::{CommitSample, CommitStatus, NodeOutput, Outputs};
 pub use routers::LinkState;

@@ -88,7 +88,7 @@ fn only_tenant_commits_are_recorded_with_their_status() {
     }
     // With the seed 0, the tokens of router 2 start here.
     for (token, (_, _, reply)) in (2 << 56..).zip(cases) {
-        let now = Now { monotonic_us: 150_000, wall_ms: 0 };
+        let now = Now { monotonic_us: 150_000, wall_ms: 0, ..Now::default() };
         core.handle_messages(
             now,
             NodeId::new(RegionId(2), 0),
@@ -118,8 +118,10 @@ fn one_timer_serves_the_deadlines_of_all_routers() {
         );
     }
     while core.get_router_deadline_us() < u64::MAX {
-        let (now, mut outputs) =
-            (Now { monotonic_us: core.get_router_deadline_us(), wall_ms: 0 }, Outputs::default());
+        let (now, mut outputs) = (
+            Now { monotonic_us: core.get_router_deadline_us(), wall_ms: 0, ..Now::default() },
+            Outputs::default(),
+        );
         core.handle_router_timeout(now, &mut outputs);
         timeouts
             .extend(list_failures(outputs).into_iter().map(|(tag, _)| (tag, now.monotonic_us / 1_000_000)));
@@ -147,7 +149,7 @@ fn routers_share_one_memory_limit() {
 #[test]
 fn router_time_does_not_decrease_for_a_thread_that_waited_for_the_lock() {
     let (core, mut outputs) = (create_core(), Outputs::default());
-    let later = Now { monotonic_us: 5_000_000, wall_ms: 0 };
+    let later = Now { monotonic_us: 5_000_000, wall_ms: 0, ..Now::default() };
     core.handle_disconnect(later, NodeId(1), &mut outputs);
     submit_request(&core, 1, DatabaseId::FIRST_TENANT, &Operation::Describe, &mut outputs);
     assert!((later.monotonic_us..u64::MAX).contains(&core.get_router_deadline_us()));
@@ -162,10 +164,10 @@ fn requests_with_unordered_submission_times_all_get_results() {
     // The times alternate between two rounds of the router's request window.
     for (tag, monotonic_us) in (0..).zip([1_000_000, 999_999, 1_000_001]) {
         let submissions = vec![Submission { tag, request: ShardRequest::new(route, &commit) }];
-        let now = Now { monotonic_us, wall_ms: 0 };
+        let now = Now { monotonic_us, wall_ms: 0, ..Now::default() };
         core.submit_requests(now, submissions, Duration::from_secs(1), &sink, &mut outputs);
     }
-    core.handle_router_timeout(Now { monotonic_us: 3_000_000, wall_ms: 0 }, &mut outputs);
+    core.handle_router_timeout(Now { monotonic_us: 3_000_000, wall_ms: 0, ..Now::default() }, &mut outputs);
     let mut tags = Vec::from_iter(list_failures(outputs).into_iter().map(|(tag, _)| tag));
     tags.sort_unstable();
     assert_eq!(tags, [0, 1, 2]);

@@ -66,6 +66,9 @@ impl Node {
             NodeOutput::DeliverMessage(ServiceId::Catalog, sender, message) => {
                 self.get_catalog().handle_control_message(sender, message)
             }
+            NodeOutput::DeliverMessage(ServiceId::Clock, sender, message) => {
+                self.handle_clock_message(sender, &message)
+            }
             NodeOutput::DeliverMessage(ServiceId::Status, sender, message) => {
                 self.handle_survey_message(sender, &message)
             }

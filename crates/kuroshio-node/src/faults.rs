@@ -30,8 +30,10 @@ pub struct Faults {
     pub blocked_peers: Vec<String>,
     /// The time added to every log fsync, beyond `testing.fsync_delay_ms`.
     pub fsync_stall_ms: u32,
-    /// The error of the wall clock.
+    /// The error of the system's wall clock.
     pub clock_offset_ms: i64,
+    /// Whether the node takes the wall clock's time once, as at a start.
+    pub resets_time: bool,
     /// Whether the node's current leaders keep evaluated batches instead of proposing them, so that speculated
     /// bundles accumulate.
     pub is_writer_paused: bool,
@@ -70,7 +72,7 @@ impl Node {
                 }
             }))
         });
-        self.clock.set_wall_offset_ms(faults.clock_offset_ms);
+        self.clock.inject_wall_offset(faults.clock_offset_ms, faults.resets_time);
         if faults.blocks_event_loops {
             // From another thread, the tasks enter the queue that all event loops share.
             let (runtime, loop_count) =

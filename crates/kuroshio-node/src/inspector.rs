@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use kuroshio_catalog::{DeficitReport, ShardState, Topology, get_control_shard};
 use kuroshio_core::CommitStatus;
 use kuroshio_gateway::NodeInspector;
+use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{ReplicaStatus, Role};
 
@@ -17,8 +18,6 @@ use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, Repli
 const ISOLATION_TIMEOUT_S: u64 = 10;
 /// The missing databases that a warning names. The log names all.
 const MAX_NAMED_DATABASE_COUNT: usize = 10;
-/// A shorter lead of a commit time ends before an operator could act.
-const MAX_TIME_LEAD_MS: u64 = 60_000;
 
 impl ReplicaReport {
     fn new(
@@ -81,7 +80,9 @@ impl Node {
         let ((replicas, problems), window) =
             (self.inspect_replicas(&topology), self.activity.get_recent_window());
         let disk = *self.disk.lock();
-        let mut warnings = self.credentials.list_warnings(self.clock.read_now().wall_ms);
+        let now = self.clock.read_now();
+        let mut warnings = self.credentials.list_warnings(now.get_later_time_ms());
+        warnings.extend(self.clock.describe_disagreement());
         warnings.extend(self.describe_watermark_error());
         warnings.extend(self.describe_missing_databases());
         warnings.extend(self.describe_time_leads());
@@ -99,6 +100,7 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").into(),
             problems,
             warnings,
+            time_ms: now.wall_ms,
             used_cores: window.compute_used_cores(),
             memory_bytes: read_memory_bytes(),
             disk,
@@ -129,7 +131,8 @@ impl Node {
         let warnings = leads.filter(|&(lead_ms, _)| lead_ms > MAX_TIME_LEAD_MS).filter_map(|(lead_ms, database)| {
             let name = self.get_catalog().find_database_names(&[database]).remove(&database)?;
             Some(format!(
-                "the commit time of database {name:?} is {} s ahead of the clocks, and nothing in it expires until they reach it",
+                "the commit time of database {name:?} is {} s ahead of the clocks; until they reach it, nothing in it \
+                 expires, and it refuses TTLs",
                 lead_ms / 1000
             ))
         });

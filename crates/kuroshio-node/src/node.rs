@@ -146,7 +146,7 @@ impl Node {
         let node = Arc::new_cyclic(|self_reference| Self {
             id,
             spec,
-            clock: Clock::new(),
+            clock: Clock::new(id),
             directory,
             store,
             log_writer,

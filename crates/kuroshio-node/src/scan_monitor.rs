@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use crate::clock::read_clock_ns;
+
 #[derive(Default)]
 struct MonitorState {
     /// The CPU clocks of the threads that run scans, by the scan's number.
@@ -59,14 +61,6 @@ impl MonitoredScan {
             }
         }
     }
-}
-
-/// Returns 0 if the call fails.
-fn read_clock_ns(clock: &libc::clockid_t) -> u64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is writable.
-    unsafe { libc::clock_gettime(*clock, &mut time) };
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 #[cfg(test)]

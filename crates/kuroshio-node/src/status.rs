@@ -10,6 +10,11 @@ use kuroshio_catalog::{
 use kuroshio_proto::{RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::describe_lead;
+
+/// It exceeds the time between the first and the last answer of 1,000 nodes, of which some time out.
+const MAX_TIME_DIFFERENCE_MS: u64 = 30_000;
+
 /// The reply to `GET /v1/node/status`.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -26,6 +31,8 @@ pub struct NodeStatus {
     pub problems: Vec<String>,
     /// The conditions that need an operator although the node is ready.
     pub warnings: Vec<String>,
+    /// The node's Unix time.
+    pub time_ms: u64,
     /// The recent CPU time per second.
     pub used_cores: f64,
     /// The resident set size.
@@ -225,6 +232,20 @@ fn list_unreachable_shards(nodes: &[NodeAnswer]) -> Vec<String> {
     problems.collect()
 }
 
+/// Names the nodes whose time differs from the median, as after a start with a wrong wall clock.
+fn list_time_outliers(nodes: &[NodeAnswer]) -> Vec<String> {
+    let mut statuses: Vec<_> = nodes.iter().flat_map(|node| &node.status).collect();
+    statuses.sort_by_key(|status| status.time_ms);
+    let Some(median) = statuses.get(statuses.len() / 2) else { return Vec::new() };
+    let outliers =
+        statuses.iter().filter(|status| status.time_ms.abs_diff(median.time_ms) > MAX_TIME_DIFFERENCE_MS);
+    let problems = outliers.map(|NodeStatus { name, time_ms, .. }| {
+        let lead = describe_lead(time_ms.wrapping_sub(median.time_ms) as i64);
+        format!("{name}: its time is {lead} the cluster's median, that of {}; correct the wall clock that is wrong", median.name)
+    });
+    problems.collect()
+}
+
 /// Describes the domain deficits that leaders report with the given `is_accepted`.
 fn list_deficit_messages(nodes: &[NodeAnswer], is_accepted: bool) -> Vec<String> {
     let replicas = nodes.iter().filter_map(|node| node.status.as_ref()).flat_map(|status| &status.replicas);
@@ -271,6 +292,7 @@ impl ClusterStatus {
             )
         }));
         problems.extend(list_unreachable_shards(&nodes));
+        problems.extend(list_time_outliers(&nodes));
         problems.extend(list_deficit_messages(&nodes, false));
         let mut notices = list_deficit_messages(&nodes, true);
         notices.extend(describe_region_limit(nodes.iter().map(|node| &node.region)));

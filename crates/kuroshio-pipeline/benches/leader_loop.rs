@@ -76,7 +76,11 @@ fn measure_time<T>(total: &mut Duration, action: impl FnOnce() -> T) -> T {
 
 impl Leader {
     fn get_now(&self) -> Now {
-        Now { monotonic_us: self.monotonic_us, wall_ms: START_MS + self.monotonic_us / 1000 }
+        Now {
+            monotonic_us: self.monotonic_us,
+            wall_ms: START_MS + self.monotonic_us / 1000,
+            ..Now::default()
+        }
     }
 
     fn run_iteration(&mut self, duration_us: u64, requests: Vec<(DatabaseId, Operation)>) {

@@ -69,6 +69,6 @@ pub use inspection::{
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
-pub use quorum_time::QuorumTime;
+pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
 pub use read::{EventualRead, exceeds_revision};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};

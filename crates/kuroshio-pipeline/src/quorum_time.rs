@@ -6,6 +6,10 @@
 
 use kuroshio_proto::Expiry;
 
+/// The lead of a commit time over the clocks above which a database refuses TTLs, and `status` names it. A shorter one ends
+/// before an operator could act.
+pub const MAX_TIME_LEAD_MS: u64 = 60_000;
+
 /// The Unix time according to the clocks of a shard's voters. The host reads them in numbered rounds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct QuorumTime {
@@ -48,6 +52,7 @@ impl QuorumTime {
         BatchTime {
             commit_ms,
             clock_ms: commit_ms.min(self.estimate_ms),
+            lead_ms: commit_ms.saturating_sub(self.estimate_ms.max(self.round_limit_ms)),
             confirmed_ms: self.confirmed_ms,
             ttl_start_ms: commit_ms.max(self.round_limit_ms),
         }
@@ -67,12 +72,24 @@ pub(crate) struct BatchTime {
     pub commit_ms: u64,
     /// `commit_ms`, or the time of the clocks if that is earlier, as after their correction.
     pub clock_ms: u64,
+    /// How far `commit_ms` is ahead of every time that may be correct.
+    lead_ms: u64,
     confirmed_ms: u64,
     /// It exceeds `commit_ms` only if the clocks that answered disagree, and are too few to tell which is wrong.
     ttl_start_ms: u64,
 }
 
 impl BatchTime {
+    /// Returns how long a key would outlive `expiry`, if that exceeds [`MAX_TIME_LEAD_MS`]. No deadline passes until the
+    /// clocks have reached the commit time.
+    pub fn find_excessive_delay_ms(&self, expiry: Expiry) -> Option<u64> {
+        let delay_ms = match expiry {
+            Expiry::AfterMs(_) => self.lead_ms,
+            Expiry::AtMs(deadline_ms) => self.lead_ms.min(self.compute_deadline_ms(expiry) - deadline_ms),
+        };
+        (delay_ms > MAX_TIME_LEAD_MS).then_some(delay_ms)
+    }
+
     pub fn compute_deadline_ms(&self, expiry: Expiry) -> u64 {
         match expiry {
             Expiry::AfterMs(ttl_ms) => self.ttl_start_ms.saturating_add(ttl_ms),

@@ -96,6 +96,10 @@ pub(crate) enum Refusal {
     DiskFull(DiskState),
     /// The `max_revision` of the request's first copy belongs to another database of this name.
     Fenced,
+    /// The commit time is so far ahead of the clocks that a key of the bundle would outlive its TTL.
+    LateExpiry {
+        delay_ms: u64,
+    },
     /// The request does not belong to the load of the settings.
     LoadMismatch {
         is_loading: bool,

@@ -46,7 +46,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn update_time(&mut self, now: Now) {
         self.clock.update_time(now);
-        self.outbox.wall_ms = now.wall_ms;
+        self.outbox.now = now;
     }
 
     pub fn get_last_position(&self) -> EntryPosition {

@@ -28,8 +28,9 @@ pub(crate) struct Header {
     /// Zero if the message is for whichever replica the node hosts.
     pub recipient: ReplicaId,
     pub term: u64,
-    /// The sender's wall clock, from which the leader derives the quorum time.
+    /// The fields of the sender's `Now`, from which the leader derives the quorum time.
     pub wall_ms: u64,
+    pub pending_step_ms: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -298,7 +299,7 @@ pub(crate) fn decode_message(input: &Bytes) -> Result<(Header, Body), MessageErr
     }
     let (header, body): (Header, Body) = codec::decode_shared(&input.slice_ref(remainder))?;
     let is_valid = header.sender != raft::INVALID_ID
-        && header.term.max(header.wall_ms) < MAX_NUMBER
+        && header.term.max(header.wall_ms).max(header.pending_step_ms) < MAX_NUMBER
         && is_body_valid(&body, header.term);
     if is_valid { Ok((header, body)) } else { Err(MessageError::Inconsistent(header)) }
 }

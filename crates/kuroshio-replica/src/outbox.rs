@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
 use kuroshio_proto::{
-    Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, TransitGuard, Unknown, UnknownReason,
+    Flow, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown, UnknownReason,
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
@@ -68,15 +68,15 @@ pub(crate) struct Outbox {
     pub instance: u64,
     /// The header fields of the messages that are sent next.
     pub sender: ReplicaId,
-    pub wall_ms: u64,
+    pub now: Now,
     pub outputs: Vec<ReplicaOutput>,
     pub replies: Vec<(ReplyAddress, ShardReply)>,
     pub sent_message_count: u64,
 }
 
 impl Outbox {
-    pub fn new(instance: u64, sender: ReplicaId, wall_ms: u64) -> Self {
-        Self { instance, sender, wall_ms, outputs: Vec::new(), replies: Vec::new(), sent_message_count: 0 }
+    pub fn new(instance: u64, sender: ReplicaId, now: Now) -> Self {
+        Self { instance, sender, now, outputs: Vec::new(), replies: Vec::new(), sent_message_count: 0 }
     }
 
     pub fn send_message(&mut self, to: Address, term: u64, body: &Body) {
@@ -111,7 +111,8 @@ impl Outbox {
             Body::Append(_) => MessagePriority::Replication,
             _ => MessagePriority::Control,
         };
-        let header = Header { sender, recipient: to.id, term, wall_ms: self.wall_ms };
+        let Now { wall_ms, pending_step_ms, .. } = self.now;
+        let header = Header { sender, recipient: to.id, term, wall_ms, pending_step_ms };
         self.sent_message_count += 1;
         self.outputs.push(ReplicaOutput::Send {
             to: to.node,

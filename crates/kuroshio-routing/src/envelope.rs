@@ -16,6 +16,8 @@ pub enum ServiceId {
     Catalog,
     /// The status survey.
     Status,
+    /// The node's clock.
+    Clock,
 }
 
 /// `H` is a [`Header`] or a reference to one.

@@ -10,7 +10,7 @@ const SILENT_SHARD: ShardId = ShardId::new(RegionId(0), 1);
 const HEALTHY_SHARD: ShardId = ShardId::new(RegionId(0), 2);
 
 fn build_time(time_ms: u64) -> Now {
-    Now { monotonic_us: time_ms * 1000, wall_ms: 0 }
+    Now { monotonic_us: time_ms * 1000, wall_ms: 0, ..Now::default() }
 }
 
 fn create_router() -> Router<()> {

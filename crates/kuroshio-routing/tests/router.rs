@@ -387,7 +387,7 @@ fn poll_of_a_system_database_causes_no_message_until_its_reply_is_overdue() {
         router.submit_request(Now::default(), 1, request, TIMEOUT_US);
         assert_eq!(router.take_outputs().len(), 1);
         let mut has_output_at = |time_ms: u64| {
-            router.handle_timeout(Now { monotonic_us: time_ms * 1000, wall_ms: 0 });
+            router.handle_timeout(Now { monotonic_us: time_ms * 1000, wall_ms: 0, ..Now::default() });
             !router.take_outputs().is_empty()
         };
         assert_eq!([3400, 3800].map(&mut has_output_at), [false, true]);

@@ -108,7 +108,7 @@ impl ClusterHandle {
 
     /// Returns the client of `gateway`. Its calls have no deadline but that of the router.
     pub fn connect_gateway(&self, gateway: NodeId) -> Arc<dyn ClusterClient> {
-        self.connect_node(gateway, Arc::default())
+        self.connect_node(gateway, Arc::new(Clock::new(gateway).into()))
     }
 
     pub(crate) fn connect_node(&self, node: NodeId, clock: Arc<Mutex<Clock>>) -> Arc<NodeClient> {

@@ -3,7 +3,7 @@
 //! alone in its episode, and its `isolation` check decides when it ends.
 //!
 //! Episodes stay inside the fault model: any number of nodes may be killed, paused or cut off, but only one
-//! has a wrong clock or a damaged disk. A flipped bit can stay unnoticed, so that node remains the only target
+//! has a wrong time or a damaged disk. A flipped bit can stay unnoticed, so that node remains the only target
 //! of disk damage until its directory has been erased. Any other node that exits by itself fails the run.
 
 use std::collections::BTreeMap;
@@ -172,11 +172,7 @@ impl Injector {
                 let stage = if self.random.random() { "sequencer" } else { "writer" };
                 self.set_fault(index, "failed_stage", json!(stage)).await?
             }
-            FaultKind::ClockJump => {
-                let offset_ms = [-3_600_000, -5000, 5000, 3_600_000][self.random.random_range(0..4)];
-                self.run.clock_jumps.lock().record_start(offset_ms);
-                self.set_fault(index, "clock_offset_ms", json!(offset_ms)).await?
-            }
+            FaultKind::ClockJump => self.step_clocks(index).await?,
             FaultKind::EmptyDisk => self.erase_disk(index).await.map(|()| name)?,
             FaultKind::OldDisk => self.roll_back_disk(index).await?,
             FaultKind::BitFlip => self.flip_bits(index).await?,
@@ -290,6 +286,21 @@ impl Injector {
             started.wait_for_completion(&self.run).await?;
         }
         Ok(())
+    }
+
+    /// Makes the time of the node at `index` wrong, or steps the wall clocks of all nodes, which must not follow.
+    async fn step_clocks(&mut self, index: usize) -> Result<String> {
+        let offset_ms = [-3_600_000, -5000, 5000, 3_600_000][self.random.random_range(0..4)];
+        self.run.clock_jumps.lock().record_start(offset_ms);
+        let description = self.set_fault(index, "clock_offset_ms", json!(offset_ms)).await?;
+        if self.random.random() {
+            self.set_fault(index, "resets_time", json!(true)).await?;
+            return Ok(format!("{description} and resets_time"));
+        }
+        for index in self.list_nodes() {
+            self.set_fault(index, "clock_offset_ms", json!(offset_ms)).await?;
+        }
+        Ok(format!("all nodes with clock_offset_ms {offset_ms}"))
     }
 
     async fn set_fault(&mut self, index: usize, field: &str, value: Json) -> Result<String> {
@@ -446,8 +457,9 @@ impl Injector {
             self.active_faults.remove(&index);
             self.nodes.start_node(index)?;
         }
-        for index in std::mem::take(&mut self.active_faults).into_keys() {
-            self.put_faults(index, &json!({})).await?;
+        for (index, faults) in std::mem::take(&mut self.active_faults) {
+            // The next episode may give another node a wrong time before this one has adopted the correction.
+            self.put_faults(index, &json!({"resets_time": faults["resets_time"] == true})).await?;
         }
         Ok(())
     }

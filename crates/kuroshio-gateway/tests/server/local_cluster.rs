@@ -240,9 +240,11 @@ impl ClusterClient for LocalCluster {
 
     fn read_clock(&self) -> Now {
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        self.frozen_time
-            .lock()
-            .unwrap_or(Now { monotonic_us: self.started_at.elapsed().as_micros() as u64, wall_ms })
+        self.frozen_time.lock().unwrap_or(Now {
+            monotonic_us: self.started_at.elapsed().as_micros() as u64,
+            wall_ms,
+            ..Now::default()
+        })
     }
 
     fn sleep_for(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -33,7 +33,10 @@ impl Http2Client {
         let socket = TcpStream::connect(gateway.address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let mut builder = h2::client::Builder::new();
-        builder.enable_push(false).initial_window_size(stream_bytes).initial_connection_window_size(connection_bytes);
+        builder
+            .enable_push(false)
+            .initial_window_size(stream_bytes)
+            .initial_connection_window_size(connection_bytes);
         let (sender, connection) = builder.handshake(socket).await.unwrap();
         tokio::spawn(connection);
         Self(sender)

@@ -18,6 +18,7 @@ use smallvec::smallvec;
 use super::Database;
 use super::deferred_lookups::DeferredLookup;
 use crate::DiskState;
+use crate::MAX_TIME_LEAD_MS;
 use crate::budget::{estimate_cost_bytes, estimate_read_cost_bytes};
 use crate::commit_read::PendingRead;
 use crate::context::Context;
@@ -240,6 +241,13 @@ impl Database {
                 let reply = encode_unknown(UnknownReason::Unavailable, message.to_owned());
                 return self.hold_refusal(index, &reply, context);
             }
+            Refusal::LateExpiry { delay_ms } => encode_unknown(
+                UnknownReason::Conflict,
+                format!(
+                    "the commit time of the database is ahead of the clocks, so a key would expire {delay_ms} ms late, \
+                     expected at most {MAX_TIME_LEAD_MS}; bundles without a TTL are accepted"
+                ),
+            ),
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::DiskFull(state) => {
                 let accepted = match state {

@@ -11,6 +11,15 @@ use crate::requests::RequestIndex;
 /// The rate quota permits a burst of this duration's worth of commits.
 const BURST_NS: u64 = 1_000_000_000;
 
+/// Refuses a tenant's `bundle` if one of its keys would expire much too late. The cluster needs its own keys in any case.
+fn require_timely_expiries(bundle: &Bundle, Cut { database, batch, .. }: &Cut<'_>) -> Result<(), Refusal> {
+    if batch.time.clock_ms == batch.time.commit_ms || database.is_system() {
+        return Ok(());
+    }
+    let delay_ms = bundle.iter_expiries().find_map(|expiry| batch.time.find_excessive_delay_ms(expiry));
+    delay_ms.map_or(Ok(()), |delay_ms| Err(Refusal::LateExpiry { delay_ms }))
+}
+
 impl Sequencer {
     pub(super) fn sequence_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) -> CutStep {
         self.admit_request(index, cut).unwrap_or_else(|refusal| {
@@ -37,6 +46,9 @@ impl Sequencer {
         let load_id = self.header.settings.load_id;
         if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
             return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
+        }
+        if let (Some(bundle), None) = (bundle, load_id) {
+            require_timely_expiries(bundle, cut)?;
         }
         let max_expansion_bytes = bundle.map_or(0, compute_max_expansion_bytes);
         if !cut.usage.has_capacity(&request.id, bundle, &self.header.settings, cut.batch.time.commit_ms)?

@@ -72,7 +72,8 @@ pub struct Host {
 
 impl Host {
     pub fn new(store: MemoryStore, budget: Arc<NodeBudget>, config: PipelineConfig) -> Self {
-        let (replica, now) = (Replica::new(store), Now { monotonic_us: 0, wall_ms: START_MS });
+        let (replica, now) =
+            (Replica::new(store), Now { monotonic_us: 0, wall_ms: START_MS, ..Now::default() });
         let mut pipeline =
             Pipeline::new(SHARD, 1, replica.store.clone(), budget.clone(), config.clone(), now);
         pipeline.set_quorum_time(now.wall_ms);

@@ -99,7 +99,7 @@ impl Leader {
                 peer.record_install(context.clock.time_us, reply.install);
             }
             let reading = peer.last_reading.expect("the reply was recorded as a contact");
-            peer.answered_wall_ms = reading.wall_ms;
+            peer.answered_reading = reading;
             peer.undelayed_reading = (!is_delayed).then_some(reading);
             self.narrow_round_bounds(context, reply.round);
         }

@@ -1,8 +1,9 @@
-//! Derives the pipeline's [`QuorumTime`] from the wall clocks of the voters.
+//! Derives the pipeline's [`QuorumTime`] from the times of the voters.
 //!
 //! Every quorum has a correct clock. The lowest reading of a quorum is therefore not after the present, and the highest
 //! reading of a quorum that answered a heartbeat round is not before the start of that round. Neither bound depends on
-//! the leader's monotonic clock, on pauses or on the delay of messages.
+//! the leader's monotonic clock, on pauses or on the delay of messages. The upper bound also covers a step of the wall
+//! clocks that the voters have not adopted yet.
 
 use std::collections::VecDeque;
 
@@ -13,10 +14,12 @@ use super::replication::Peer;
 use super::{BARRIER_ROUND_INTERVAL_US, Leader};
 use crate::context::Context;
 
-/// A follower's wall clock in one of its messages.
-#[derive(Clone, Copy)]
+/// A follower's time in one of its messages.
+#[derive(Clone, Copy, Default)]
 pub(super) struct ClockReading {
     pub wall_ms: u64,
+    /// See [`Now::get_later_time_ms`].
+    pub later_time_ms: u64,
     /// The leader's clocks at the receipt.
     pub received_at: Now,
 }
@@ -135,11 +138,13 @@ impl Leader {
         for (bounds, started_at) in
             rounds.range_mut(first_index..).take_while(|(bounds, _)| bounds.round <= last_round)
         {
-            let get_answer_ms =
-                |peer: &Peer| (peer.answered_round >= bounds.round).then_some(peer.answered_wall_ms);
-            bounds.confirmed_ms = self.find_lower_bound_ms(context, get_answer_ms);
-            bounds.limit_ms =
-                bounds.limit_ms.min(self.find_upper_bound_ms(context, started_at.wall_ms, get_answer_ms));
+            let get_answer =
+                |peer: &Peer| (peer.answered_round >= bounds.round).then_some(peer.answered_reading);
+            bounds.confirmed_ms = self.find_lower_bound_ms(context, |peer| Some(get_answer(peer)?.wall_ms));
+            let limit_ms = self.find_upper_bound_ms(context, started_at.get_later_time_ms(), |peer| {
+                Some(get_answer(peer)?.later_time_ms)
+            });
+            bounds.limit_ms = bounds.limit_ms.min(limit_ms);
             if bounds.limit_ms < u64::MAX {
                 bounds.is_rechecked = answered_round >= *bounds.recheck_round.get_or_insert(self.round + 1);
             }
@@ -177,7 +182,13 @@ impl Leader {
         let (timing, now, next_round) = (context.config.timing, context.clock.now, self.round + 1);
         if context.membership.voters.len() == 1 {
             self.quorum_clock.confirmed_ms = now.wall_ms;
-            return QuorumTime { next_round, completed_round: next_round, ..now.wall_ms.into() };
+            let round_limit_ms = now.get_later_time_ms();
+            return QuorumTime {
+                next_round,
+                completed_round: next_round,
+                round_limit_ms,
+                ..now.wall_ms.into()
+            };
         }
         // A clock may have been corrected since an old reading. If that counted, two clocks that were fast at different
         // times would form a quorum.

@@ -38,7 +38,7 @@ pub(super) struct Peer {
     pub undelayed_reading: Option<ClockReading>,
     pub answered_round: u64,
     /// The peer's wall clock in its reply to `answered_round`.
-    pub answered_wall_ms: u64,
+    pub answered_reading: ClockReading,
     pub can_lead: bool,
     pub storage_delay_us: u64,
     pub log_stall_us: u64,
@@ -83,7 +83,7 @@ impl Peer {
             last_reading: None,
             undelayed_reading: None,
             answered_round: 0,
-            answered_wall_ms: 0,
+            answered_reading: ClockReading::default(),
             can_lead: false,
             storage_delay_us: 0,
             log_stall_us: 0,
@@ -109,9 +109,10 @@ impl Peer {
         }
     }
 
-    pub fn record_contact(&mut self, clock: &Clock, wall_ms: u64) {
+    pub fn record_contact(&mut self, clock: &Clock, Header { wall_ms, pending_step_ms, .. }: Header) {
         (self.contact_us, self.is_unavailable, self.is_disconnected) = (clock.time_us, false, false);
-        self.last_reading = Some(ClockReading { wall_ms, received_at: clock.now });
+        self.last_reading =
+            Some(ClockReading { wall_ms, later_time_ms: wall_ms + pending_step_ms, received_at: clock.now });
     }
 
     /// Returns whether the peer is presumed to receive messages.
@@ -379,7 +380,7 @@ impl Leader {
     pub fn accept_follower(&mut self, context: &mut Context, sender: Address, header: Header) -> bool {
         let peer = self.find_peer(header.term, sender.id);
         let Some(peer) = peer.filter(|peer| peer.address == sender) else { return false };
-        peer.record_contact(&context.clock, header.wall_ms);
+        peer.record_contact(&context.clock, header);
         context.detector.watch_follower(sender.node, context.clock.time_us);
         context.outages.record_reply(sender.node, context.clock.age_us);
         true

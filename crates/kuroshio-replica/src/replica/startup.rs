@@ -183,7 +183,7 @@ impl Replica {
         let flush = Flush::new(applied.position.index, durable_index, config.flush_interval_us);
         let context = Context {
             clock: Clock::new(now, config.timing.heartbeat_interval_us * 4 / 3),
-            outbox: Outbox::new(random.random(), identity.id, now.wall_ms),
+            outbox: Outbox::new(random.random(), identity.id, now),
             store: Store::new(store, applied.position, is_installing),
             detector: FailureDetector::new(config.timing),
             outages: Outages::new(config.timing),

@@ -199,7 +199,7 @@ impl Cluster {
 
     pub fn get_now(&self, index: usize) -> Now {
         let wall_ms = (EPOCH_MS + self.time_us / MS).saturating_add_signed(self.nodes[index].clock_offset_ms);
-        Now { monotonic_us: self.time_us, wall_ms }
+        Now { monotonic_us: self.time_us, wall_ms, ..Now::default() }
     }
 
     pub fn start_node(&mut self, index: usize) {

@@ -28,9 +28,17 @@ async fn restore_ignores_the_clock_of_its_machine() {
     }
 }
 
+async fn inject_clock_offset(cluster: &TestCluster, clock_offset_ms: u64, resets_time: bool) {
+    let faults = json!({"clock_offset_ms": clock_offset_ms, "resets_time": resets_time});
+    assert_eq!(
+        cluster.send_request(&cluster.file.nodes[0].name, "PUT", "/v1/node/faults", Some(faults)).await.0,
+        200
+    );
+}
+
+/// Gives the node the time of a start with `clock_offset_ms`.
 async fn set_clock_offset(cluster: &TestCluster, clock_offset_ms: u64) {
-    let (node, faults) = (&cluster.file.nodes[0].name, json!({"clock_offset_ms": clock_offset_ms}));
-    assert_eq!(cluster.send_request(node, "PUT", "/v1/node/faults", Some(faults)).await.0, 200);
+    inject_clock_offset(cluster, clock_offset_ms, true).await;
 }
 
 /// Commits a deposit under a UUIDv7 that is `lead_ms` ahead of the real time, and returns that id.
@@ -41,22 +49,22 @@ async fn deposit_with_lead(database: &Database, lead_ms: u64) -> RequestId {
 }
 
 /// Backs up `game` to `earlier`, and then commits once while the clock is one day ahead.
-async fn start_cluster_with_corrected_clock() -> (TestCluster, Database) {
+async fn start_cluster_with_corrected_clock(resets_time: bool) -> (TestCluster, Database) {
     let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
     let database = cluster.create_database("game", REGION).await;
     run_json_command(&cluster, &format!("backup game --to {}", build_path(&cluster, "earlier"))).await;
     for clock_offset_ms in [DAY_MS, 0] {
-        set_clock_offset(&cluster, clock_offset_ms).await;
+        inject_clock_offset(&cluster, clock_offset_ms, resets_time).await;
         let request_id = clock_offset_ms.to_string().parse().unwrap();
         let commit = expect_commit(database.commit_with_id(request_id, BundleBuilder::new()).await);
-        assert!(commit.time_ms > generate_request_id().get_time_ms().unwrap() + DAY_MS / 2);
+        assert_eq!(commit.time_ms > generate_request_id().get_time_ms().unwrap() + DAY_MS / 2, resets_time);
     }
     (cluster, database)
 }
 
 #[tokio::test]
 async fn backup_after_corrected_clocks_restores_with_its_request_ids() {
-    let (cluster, database) = start_cluster_with_corrected_clock().await;
+    let (cluster, database) = start_cluster_with_corrected_clock(true).await;
     let (location, mut ids) = (build_path(&cluster, "later"), Vec::new());
     // The first ids are in the snapshot, and the others in the feed.
     for _ in 0..2 {
@@ -67,6 +75,8 @@ async fn backup_after_corrected_clocks_restores_with_its_request_ids() {
     }
     let extension = format!("backup game --to {}", build_path(&cluster, "earlier"));
     assert_failure(&run_command(&cluster, &extension).await, "back up to a new location");
+    let restore = format!("restore copy --from {}", build_path(&cluster, "earlier"));
+    assert_failure(&run_command(&cluster, &restore).await, "behind the backup");
 
     // The name keeps its commit time.
     cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
@@ -79,35 +89,38 @@ async fn backup_after_corrected_clocks_restores_with_its_request_ids() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "behind the backup")]
 async fn backup_that_spans_fast_clocks_restores_to_its_end() {
-    let (cluster, _database) = start_cluster_with_corrected_clock().await;
+    let (cluster, _database) = start_cluster_with_corrected_clock(false).await;
     let location = build_path(&cluster, "earlier");
-    run_command(&cluster, &format!("backup game --to {location}")).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
     run_json_command(&cluster, &format!("restore copy --from {location}")).await;
 }
 
-/// Restores a deposit while the clock is one day ahead, corrects the clock, and backs the copy up. Returns the location.
-async fn back_up_copy_with_leading_horizon() -> (TestCluster, String) {
+/// Restores a deposit while the clock is one day ahead, corrects the clock, and backs the copy up. Returns the location,
+/// and the id of the deposit.
+async fn back_up_copy_from_fast_clock(resets_time: bool) -> (TestCluster, String, RequestId) {
     let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
     let database = cluster.create_database("game", REGION).await;
     let [first_location, location] = ["first", "second"].map(|name| build_path(&cluster, name));
-    set_clock_offset(&cluster, DAY_MS).await;
-    deposit_with_lead(&database, DAY_MS).await;
+    inject_clock_offset(&cluster, DAY_MS, resets_time).await;
+    let id = deposit_with_lead(&database, DAY_MS).await;
     run_json_command(&cluster, &format!("backup game --to {first_location}")).await;
     run_json_command(&cluster, &format!("restore first --from {first_location}")).await;
-    set_clock_offset(&cluster, 0).await;
+    inject_clock_offset(&cluster, 0, resets_time).await;
     let first_copy = open_database(&cluster, "first").await;
     expect_commit(first_copy.commit_with_id("corrected".parse().unwrap(), BundleBuilder::new()).await);
     let output = run_command(&cluster, &format!("backup first --to {location}")).await;
     expect_exit_code(&output, 0);
-    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot be restored before then"));
-    (cluster, location)
+    assert_eq!(
+        String::from_utf8_lossy(&output.stderr).contains("cannot be restored before then"),
+        resets_time
+    );
+    (cluster, location, id)
 }
 
 #[tokio::test]
 async fn restore_refuses_a_snapshot_that_lacks_ids_ahead_of_the_clock() {
-    let (cluster, location) = back_up_copy_with_leading_horizon().await;
+    let (cluster, location, _) = back_up_copy_from_fast_clock(true).await;
     assert_failure(
         &run_command(&cluster, &format!("restore copy --from {location}")).await,
         "behind the backup",
@@ -115,15 +128,15 @@ async fn restore_refuses_a_snapshot_that_lacks_ids_ahead_of_the_clock() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "behind the backup")]
-async fn backup_with_a_horizon_ahead_of_the_clock_restores() {
-    let (cluster, location) = back_up_copy_with_leading_horizon().await;
+async fn backup_of_a_copy_that_was_restored_during_a_clock_step_restores() {
+    let (cluster, location, id) = back_up_copy_from_fast_clock(false).await;
     run_json_command(&cluster, &format!("restore copy --from {location}")).await;
+    assert_deposits_apply_once(&open_database(&cluster, "copy").await, &[id]).await;
 }
 
 #[tokio::test]
 async fn backup_keeps_the_ids_of_a_second_clock_error_behind_the_commit_time() {
-    let (cluster, database) = start_cluster_with_corrected_clock().await;
+    let (cluster, database) = start_cluster_with_corrected_clock(true).await;
     let location = build_path(&cluster, "later");
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     let mut ids = Vec::new();

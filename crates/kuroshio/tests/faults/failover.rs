@@ -242,7 +242,9 @@ async fn wrong_leader_clock_neither_expires_nor_retains_a_key() {
     set_key(key!["long"], 1_800_000).await;
     let leader = cluster.find_leader(DATABASE_NAME).await;
     for clock_offset_ms in [3_600_000, -3_600_000] {
-        cluster.inject_faults(&leader, Faults { clock_offset_ms, ..Faults::default() }).await;
+        cluster
+            .inject_faults(&leader, Faults { clock_offset_ms, resets_time: true, ..Faults::default() })
+            .await;
         let after = Some(set_key(key!["short"], 100).await.versionstamp.sequence);
         let mut events = database.watch_changes(after, None);
         let event = tokio::time::timeout(WAIT_TIMEOUT, futures::StreamExt::next(&mut events)).await;

@@ -121,11 +121,24 @@ impl Simulation {
         }
     }
 
-    /// Sets the wall clock of `node` to the correct time plus `offset_ms`.
+    /// Like [`Self::step_wall_clock`], and the node's time follows at once, as at a start.
     pub fn set_clock_offset(&mut self, node: NodeId, offset_ms: i64) {
+        self.step_wall_clock(node, offset_ms);
+        let (node, environment) = self.get_node(node);
+        tracing::info!("resetting the node's time");
+        node.clock.lock().reset_node_time(environment.time_us);
+    }
+
+    /// Sets the wall clock of `node` to the correct time plus `offset_ms`.
+    pub fn step_wall_clock(&mut self, node: NodeId, offset_ms: i64) {
         let (node, environment) = self.get_node(node);
         tracing::info!(offset_ms, "setting the wall clock");
         node.clock.lock().set_wall_offset(environment.time_us, offset_ms);
+    }
+
+    /// Returns the Unix time that `node` uses.
+    pub fn get_node_time_ms(&self, node: NodeId) -> u64 {
+        self.nodes[&node].clock.lock().read_now(self.environment.time_us).wall_ms
     }
 
     /// Makes the clocks of `node` advance at `rate_per_mille` thousandths of the correct rate.

@@ -27,6 +27,7 @@ const FAULT_DURATION_US: std::ops::RangeInclusive<u64> = 20_000..=6_000_000;
 const SLOW_NODE_SLOWDOWN: std::ops::RangeInclusive<u64> = 150..=10_000;
 const MAX_TRANSITION_DELAY_US: u64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
+const CLOCK_OFFSETS_MS: [i64; 6] = [-HOUR_MS, -2_000, -100, 100, 2_000, HOUR_MS];
 
 /// A kind of fault.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
@@ -60,6 +61,7 @@ pub enum FaultKind {
     StaggeredRestart,
     OutdatedMembership,
     ClockJump,
+    WallClockStep,
     ClockDrift,
     MembershipChange,
     LeadershipTransfer,
@@ -209,7 +211,7 @@ impl Simulation {
                 self.inject_staggered_restart(target, image)?
             }
             OutdatedMembership => self.inject_outdated_membership(target)?,
-            ClockJump | ClockDrift => self.inject_clock_fault(kind, target),
+            ClockJump | WallClockStep | ClockDrift => self.inject_clock_fault(kind, target),
             MembershipChange | LeadershipTransfer | ForcedRecovery => {
                 self.inject_operator_action(kind, target)?
             }
@@ -426,9 +428,19 @@ impl Simulation {
 
     fn inject_clock_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {
         if kind == FaultKind::ClockJump {
-            let offset_ms = self.get_random().choose_value(&[-HOUR_MS, -2_000, -100, 100, 2_000, HOUR_MS]);
+            let offset_ms = self.get_random().choose_value(&CLOCK_OFFSETS_MS);
             self.set_clock_offset(node, offset_ms);
-            self.schedule_action(2 * duration, move |simulation| simulation.set_clock_offset(node, 0));
+            let correct_clock =
+                if self.get_random().random() { Self::set_clock_offset } else { Self::step_wall_clock };
+            self.schedule_action(2 * duration, move |simulation| correct_clock(simulation, node, 0));
+        } else if kind == FaultKind::WallClockStep {
+            let offset_ms = self.get_random().choose_value(&CLOCK_OFFSETS_MS);
+            for node in self.list_nodes() {
+                if self.get_random().random_ratio(3, 4) {
+                    self.step_wall_clock(node, offset_ms);
+                    self.schedule_action(2 * duration, move |simulation| simulation.step_wall_clock(node, 0));
+                }
+            }
         } else {
             let rate_per_mille = self.get_random().choose_value(&[100, 500, 2_000, 5_000]);
             self.set_clock_rate(node, rate_per_mille);

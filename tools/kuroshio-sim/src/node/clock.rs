@@ -1,46 +1,62 @@
-//! The clocks of one node, as functions of the virtual time.
+//! The clocks of one machine, as functions of the virtual time, and the node's time that follows from them.
 
-use kuroshio_proto::Now;
+use kuroshio_core::{CLOCK_AGREEMENT_DURATION, NodeClock, SystemReading};
+use kuroshio_proto::{NodeId, Now};
 
 /// The Unix time at which every run starts.
 pub(crate) const START_WALL_MS: u64 = 1_800_000_000_000;
 pub(crate) const NOMINAL_RATE: u64 = 1000;
 
-/// Both clocks read `base` at the virtual time `base_time_us`, and advance at `rate` from there.
-#[derive(Debug)]
+/// How wrong the clocks of a machine have been in one direction.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct ClockErrors {
+    /// The largest error of the wall clock or of the node's time.
+    pub max_us: u64,
+    /// The largest error of the wall clock that the node may take without a peer's time: at a start, or after it has
+    /// lasted for `CLOCK_AGREEMENT_DURATION`.
+    pub max_trusted_us: u64,
+    /// The sum of the errors that wrong rates and stops have caused.
+    pub drift_us: u64,
+}
+
+/// The clocks read `base` at the virtual time `base_time_us`, and advance at `rate` from there.
 pub(crate) struct Clock {
+    node: NodeId,
     base_time_us: u64,
-    base_monotonic_us: u64,
-    base_wall_us: u64,
+    base: SystemReading,
     /// Thousandths of the correct rate.
     rate: u64,
-    /// The most by which the wall clock was ahead and behind, and the highest rate, up to `base_time_us`.
-    pub max_lead_us: u64,
-    pub max_lag_us: u64,
+    /// The elapsed time at the last step of the wall clock.
+    last_step_us: i64,
+    node_clock: NodeClock,
+    /// The errors and the highest rate up to `base_time_us`.
+    pub leads: ClockErrors,
+    pub lags: ClockErrors,
     pub max_rate: u64,
 }
 
-impl Default for Clock {
-    fn default() -> Self {
-        Self {
-            base_time_us: 0,
-            base_monotonic_us: 0,
-            base_wall_us: START_WALL_MS * 1000,
-            rate: NOMINAL_RATE,
-            max_lead_us: 0,
-            max_lag_us: 0,
-            max_rate: NOMINAL_RATE,
-        }
-    }
+fn get_correct_time_us(time_us: u64) -> i64 {
+    (START_WALL_MS * 1000 + time_us) as i64
 }
 
 impl Clock {
-    pub fn read_now(&self, time_us: u64) -> Now {
-        let elapsed_us = self.measure_elapsed_us(time_us);
-        Now {
-            monotonic_us: self.base_monotonic_us + elapsed_us,
-            wall_ms: (self.base_wall_us + elapsed_us) / 1000,
+    pub fn new(node: NodeId) -> Self {
+        let base = SystemReading { monotonic_us: 0, elapsed_us: 0, wall_us: get_correct_time_us(0) };
+        Self {
+            node,
+            base_time_us: 0,
+            base,
+            rate: NOMINAL_RATE,
+            last_step_us: 0,
+            node_clock: NodeClock::new(node, base),
+            leads: ClockErrors::default(),
+            lags: ClockErrors::default(),
+            max_rate: NOMINAL_RATE,
         }
+    }
+
+    pub fn read_now(&self, time_us: u64) -> Now {
+        self.node_clock.convert_reading(self.read_system_clocks(time_us))
     }
 
     /// Returns the virtual time in which the monotonic clock advances by `duration_us`.
@@ -48,45 +64,80 @@ impl Clock {
         duration_us.saturating_mul(NOMINAL_RATE).div_ceil(self.rate)
     }
 
-    /// Sets the wall clock to the correct time plus `offset_ms`.
-    pub fn set_wall_offset(&mut self, time_us: u64, offset_ms: i64) {
+    /// Calls `update`, which may change the node's time.
+    pub fn update_node_clock(&mut self, time_us: u64, update: impl FnOnce(&NodeClock, SystemReading)) {
         self.move_base(time_us);
-        self.base_wall_us = START_WALL_MS.strict_add_signed(offset_ms) * 1000 + time_us;
+        update(&self.node_clock, self.base);
         self.move_base(time_us);
     }
 
-    /// Makes both clocks advance at `rate` thousandths of the correct rate.
+    /// Sets the wall clock to the correct time plus `offset_ms`.
+    pub fn set_wall_offset(&mut self, time_us: u64, offset_ms: i64) {
+        self.move_base(time_us);
+        self.base.wall_us = get_correct_time_us(time_us) + offset_ms * 1000;
+        self.last_step_us = self.base.elapsed_us;
+        self.move_base(time_us);
+    }
+
+    /// Makes all clocks advance at `rate` thousandths of the correct rate.
     pub fn set_rate(&mut self, time_us: u64, rate: u64) {
         self.move_base(time_us);
         self.rate = rate;
     }
 
-    /// Starts the monotonic clock at zero, as a new process does.
-    pub fn reset_monotonic(&mut self, time_us: u64) {
+    /// Starts the monotonic clock at zero, and the node's time at the wall clock.
+    pub fn start_process(&mut self, time_us: u64) {
         self.move_base(time_us);
-        self.base_monotonic_us = 0;
+        self.base.monotonic_us = 0;
+        self.reset_node_time(time_us);
     }
 
-    /// Makes both clocks ignore the time from `start_us` to `end_us`, in which nothing has read them.
+    pub fn reset_node_time(&mut self, time_us: u64) {
+        self.move_base(time_us);
+        self.node_clock = NodeClock::new(self.node, self.base);
+        self.record_trusted_error();
+    }
+
+    /// Makes all clocks ignore the time from `start_us` to `end_us`, in which nothing has read them.
     pub fn skip_interval(&mut self, start_us: u64, end_us: u64) {
-        self.move_base(start_us.max(self.base_time_us));
-        self.base_time_us = end_us;
-        self.move_base(end_us);
+        let rate = self.rate;
+        self.set_rate(start_us.max(self.base_time_us), 0);
+        self.set_rate(end_us, rate);
     }
 
     /// Brings `base_time_us` up to `time_us`, which changes no reading.
     pub fn move_base(&mut self, time_us: u64) {
-        let elapsed_us = self.measure_elapsed_us(time_us);
-        self.base_time_us = time_us;
-        self.base_monotonic_us += elapsed_us;
-        self.base_wall_us += elapsed_us;
-        let correct_wall_us = START_WALL_MS * 1000 + time_us;
-        self.max_lead_us = self.max_lead_us.max(self.base_wall_us.saturating_sub(correct_wall_us));
-        self.max_lag_us = self.max_lag_us.max(correct_wall_us.saturating_sub(self.base_wall_us));
+        let reading = self.read_system_clocks(time_us);
+        let drift_us = reading.elapsed_us - self.base.elapsed_us - (time_us - self.base_time_us) as i64;
+        self.select_errors(drift_us).drift_us += drift_us.unsigned_abs();
+        (self.base_time_us, self.base) = (time_us, reading);
+        for clock_time_us in [reading.wall_us, self.node_clock.get_time_us(reading)] {
+            let error_us = clock_time_us - get_correct_time_us(time_us);
+            let errors = self.select_errors(error_us);
+            errors.max_us = errors.max_us.max(error_us.unsigned_abs());
+        }
+        if reading.elapsed_us - self.last_step_us >= CLOCK_AGREEMENT_DURATION.as_micros() as i64 {
+            self.record_trusted_error();
+        }
         self.max_rate = self.max_rate.max(self.rate);
     }
 
-    fn measure_elapsed_us(&self, time_us: u64) -> u64 {
-        (time_us - self.base_time_us) * self.rate / NOMINAL_RATE
+    fn record_trusted_error(&mut self) {
+        let error_us = self.base.wall_us - get_correct_time_us(self.base_time_us);
+        let errors = self.select_errors(error_us);
+        errors.max_trusted_us = errors.max_trusted_us.max(error_us.unsigned_abs());
+    }
+
+    fn select_errors(&mut self, error_us: i64) -> &mut ClockErrors {
+        if error_us > 0 { &mut self.leads } else { &mut self.lags }
+    }
+
+    fn read_system_clocks(&self, time_us: u64) -> SystemReading {
+        let duration_us = (time_us - self.base_time_us) * self.rate / NOMINAL_RATE;
+        SystemReading {
+            monotonic_us: self.base.monotonic_us + duration_us,
+            elapsed_us: self.base.elapsed_us + duration_us as i64,
+            wall_us: self.base.wall_us + duration_us as i64,
+        }
     }
 }

@@ -18,7 +18,7 @@ use kuroshio_storage::StorageError;
 use parking_lot::Mutex;
 use rand::Rng;
 
-pub(crate) use self::clock::{Clock, NOMINAL_RATE, START_WALL_MS};
+pub(crate) use self::clock::{Clock, ClockErrors, NOMINAL_RATE, START_WALL_MS};
 pub(crate) use self::disk::Disk;
 pub use self::disk::{DiskImage, RollbackScope};
 pub use self::process::JobFault;
@@ -73,7 +73,7 @@ impl Node {
         let disk = Disk::new(spec.disk, &mut environment.random);
         Self {
             id: spec.id,
-            clock: Arc::default(),
+            clock: Arc::new(Clock::new(spec.id).into()),
             images: vec![disk.take_image()],
             disk,
             process: None,
@@ -116,7 +116,7 @@ impl Node {
         tracing::info!("starting the process");
         self.start_count += 1;
         self.needs_restart = false;
-        self.clock.lock().reset_monotonic(environment.time_us);
+        self.clock.lock().start_process(environment.time_us);
         self.disk.reopen_store(environment.config.not_cached_probability, &mut environment.random);
         let id = ProcessId { node: self.id, start_count: self.start_count };
         match Process::start(id, &self.disk, self.clock.clone(), environment) {

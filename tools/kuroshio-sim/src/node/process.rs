@@ -37,6 +37,7 @@ use crate::{RarePath, SimulationConfig};
 
 /// The interval at which a process looks for shards that pin its log.
 const MAINTENANCE_INTERVAL_US: u64 = 500_000;
+const CLOCK_UPDATE_INTERVAL_US: u64 = kuroshio_core::CLOCK_UPDATE_INTERVAL.as_micros() as u64;
 /// The shortest delay of a timer, which keeps a deadline in the past from stopping the virtual clock.
 const MIN_TIMER_DELAY_US: u64 = 5;
 
@@ -64,6 +65,7 @@ pub(crate) enum ProcessInput {
     /// A pause between ticks may have timed out.
     EndPause,
     RunMaintenance,
+    UpdateClock,
     ApplyTopology,
     SampleNode(oneshot::Sender<NodeSample>),
     /// The CPU time of a slice has passed.
@@ -88,6 +90,7 @@ impl ProcessInput {
             | Self::FinishJob(..)
             | Self::FinishSync
             | Self::EndPause
+            | Self::UpdateClock
             | Self::FinishSlice(..) => None,
         }
     }
@@ -197,6 +200,7 @@ impl Process {
         process.perform_outputs(now, outputs.into_outputs(), environment)?;
         process.spawn_catalog_tasks(environment);
         environment.schedule_input(MAINTENANCE_INTERVAL_US, id, ProcessInput::RunMaintenance);
+        environment.schedule_input(CLOCK_UPDATE_INTERVAL_US, id, ProcessInput::UpdateClock);
         Ok(process)
     }
 
@@ -398,6 +402,14 @@ impl Process {
                 }
                 environment.schedule_input(MAINTENANCE_INTERVAL_US, self.id, ProcessInput::RunMaintenance);
             }
+            ProcessInput::UpdateClock => {
+                let topology = self.catalog.as_deref().map(Catalog::get_topology);
+                let topology = topology.as_ref().unwrap_or(&environment.founding_topology);
+                self.clock.lock().update_node_clock(environment.time_us, |clock, reading| {
+                    clock.update_time(reading, topology, outputs)
+                });
+                environment.schedule_input(CLOCK_UPDATE_INTERVAL_US, self.id, ProcessInput::UpdateClock);
+            }
             ProcessInput::SampleNode(sender) => self.sample_node(sender, outputs, environment),
             ProcessInput::ApplyTopology => {
                 drop(core.apply_topology(now, self.load_view(environment), outputs))
@@ -446,6 +458,13 @@ impl Process {
                     }
                 }
                 NodeOutput::DeliverResults(sink, results) => sink.deliver_results(results),
+                NodeOutput::DeliverMessage(ServiceId::Clock, sender, message) => {
+                    let mut answers = Outputs::default();
+                    self.clock.lock().update_node_clock(environment.time_us, |clock, reading| {
+                        clock.handle_message(reading, sender, &message, &mut answers)
+                    });
+                    self.perform_outputs(now, Vec::from_iter(answers.into_outputs()), environment)?;
+                }
                 NodeOutput::DeliverMessage(ServiceId::Catalog, sender, message) => {
                     if let Some(catalog) = &self.catalog {
                         catalog.handle_control_message(sender, message);

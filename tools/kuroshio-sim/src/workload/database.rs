@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, check_history};
+use kuroshio_core::CLOCK_SLEW_DIVISOR;
+use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{
     DatabaseSettings, NodeId, Operation, OperationResult, RequestError, Route, ShardId, UnknownReason,
 };
 use kuroshio_replica::Timing;
 
-use crate::node::{NOMINAL_RATE, START_WALL_MS};
+use crate::node::{ClockErrors, NOMINAL_RATE, START_WALL_MS};
 use crate::random::{Draw, Random};
 use crate::{ClusterHandle, Simulation};
 
@@ -27,6 +29,7 @@ struct Recorder {
     random: RefCell<Random>,
     is_created: Cell<bool>,
     has_accepted_loss: Cell<bool>,
+    has_refused_ttl: Cell<bool>,
     calls: RefCell<Vec<Call>>,
 }
 
@@ -54,6 +57,7 @@ impl DatabaseClient {
             gateways: simulation.list_nodes(),
             is_created: Cell::new(false),
             has_accepted_loss: Cell::new(false),
+            has_refused_ttl: Cell::new(false),
             calls: RefCell::default(),
         }))
     }
@@ -126,6 +130,11 @@ impl DatabaseClient {
             !was_created || get_unknown_reason(&result) != Some(UnknownReason::DatabaseNotFound),
             "history: {operation:?} did not find a database whose creation was acknowledged"
         );
+        if matches!(operation, Operation::Commit { .. })
+            && get_unknown_reason(&result) == Some(UnknownReason::Conflict)
+        {
+            self.0.has_refused_ttl.set(true);
+        }
         if !is_step && !matches!(operation, Operation::Configure { .. }) {
             calls.borrow_mut().push(Call {
                 operation,
@@ -199,15 +208,42 @@ impl DatabaseClient {
             }
         }
         // The closing calls take numbers too, and a shard can shrink to one voter or move while they run.
-        history.set_clock_bounds(measure_clock_bounds(simulation, &self.0.routes.borrow()));
+        let bounds = measure_clock_bounds(simulation, &self.0.routes.borrow());
+        assert!(
+            !self.0.has_refused_ttl.get()
+                || bounds.max_lead_ms + bounds.max_majority_lag_ms > MAX_TIME_LEAD_MS,
+            "history: a TTL was refused as late, although the clocks were within {bounds:?}"
+        );
+        history.set_clock_bounds(bounds);
         check_history(&history)
             .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
     }
 }
 
-/// One wrong clock must neither advance the commit time nor shorten a lifetime, unless its node was the only voter.
+/// Returns the largest error in one direction that the times of a majority may have had, and that of any clock. Each of
+/// `clocks` tells whether its node was the only voter.
+///
+/// The first is also bounded by what the injected faults justify, so a node that follows a step of its wall clock does not
+/// excuse the result.
+fn bound_clock_errors(clocks: &[(ClockErrors, bool)], max_slew_us: u64) -> [u64; 2] {
+    let find_highest_two = |get_error_us: fn(&ClockErrors) -> u64| -> [u64; 2] {
+        let mut errors_us = vec![0];
+        for (errors, was_sole_voter) in clocks {
+            errors_us.extend(std::iter::repeat_n(get_error_us(errors), 1 + usize::from(*was_sole_voter)));
+        }
+        errors_us.sort_unstable();
+        *errors_us.last_chunk().expect("there is a node")
+    };
+    let [majority_error_us, highest_error_us] = find_highest_two(|errors| errors.max_us);
+    let drift_us: u64 = clocks.iter().map(|(errors, _)| errors.drift_us).sum();
+    let justified_error_us = find_highest_two(|errors| errors.max_trusted_us)[0] + drift_us + max_slew_us;
+    [majority_error_us.min(justified_error_us), highest_error_us].map(|error_us| error_us.div_ceil(1000))
+}
+
+/// One wrong clock must neither advance the commit time nor shorten a lifetime, unless its node was the only voter. Nor
+/// must a step of any number of wall clocks.
 fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockBounds {
-    let (mut leads_us, mut lags_us, mut max_rate) = (vec![0], vec![0], NOMINAL_RATE);
+    let (mut leads, mut lags, mut max_rate) = (Vec::new(), Vec::new(), NOMINAL_RATE);
     for node in simulation.nodes.values() {
         let mut clock = node.clock.lock();
         clock.move_base(simulation.environment.time_us);
@@ -215,14 +251,12 @@ fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockB
         let auditor = &mut simulation.environment.auditor;
         let was_sole_voter =
             routes.iter().any(|route| auditor.get_shard(route.shard).sole_voters.contains(&node.id));
-        leads_us.extend(std::iter::repeat_n(clock.max_lead_us, 1 + usize::from(was_sole_voter)));
-        lags_us.extend(std::iter::repeat_n(clock.max_lag_us, 1 + usize::from(was_sole_voter)));
+        leads.push((clock.leads, was_sole_voter));
+        lags.push((clock.lags, was_sole_voter));
     }
+    let max_slew_us = simulation.environment.time_us * max_rate / NOMINAL_RATE / CLOCK_SLEW_DIVISOR as u64;
     let [[max_majority_lead_ms, highest_lead_ms], [max_majority_lag_ms, highest_lag_ms]] =
-        [leads_us, lags_us].map(|mut errors_us| {
-            errors_us.sort_unstable();
-            errors_us.last_chunk().expect("there is a node").map(|error_us| error_us.div_ceil(1000))
-        });
+        [leads, lags].map(|clocks| bound_clock_errors(&clocks, max_slew_us));
     // A leader extrapolates a follower's reading by up to `max_age_us` of its own clock, of which only a part has passed.
     let rtts_ms = simulation.environment.spec.regions.iter().flat_map(|region| &region.rtt_ms);
     let timing =

@@ -1,8 +1,8 @@
 //! Clock jumps and stopped clocks.
 
 use kuroshio_proto::{
-    Bundle, Check, Consistency, Expiry, Mutation, Operation, Outcome, RequestId, Response, UnknownReason,
-    Value, key,
+    Bundle, Check, Consistency, Expiry, Mutation, NodeId, Operation, Outcome, RequestId, Response,
+    UnknownReason, Value, key,
 };
 use kuroshio_sim::LinkFault;
 
@@ -219,4 +219,132 @@ fn step_back_of_all_clocks_expires_no_key_early() {
         scenario.simulation.run_for(7 * SECOND);
         assert_eq!(scenario.read_gold(), 0, "lead_ms is {lead_ms}");
     }
+}
+
+fn step_wall_clocks(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
+    nodes.iter().for_each(|&node| scenario.simulation.step_wall_clock(node, offset_ms));
+}
+
+/// Restarts `nodes` with wall clocks that are wrong by `offset_ms`.
+fn boot_with_offset(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
+    nodes.iter().for_each(|&node| scenario.simulation.kill_node(node));
+    step_wall_clocks(scenario, nodes, offset_ms);
+    nodes.iter().for_each(|&node| scenario.simulation.start_node(node));
+    scenario.simulation.run_for(3 * SECOND);
+}
+
+/// Returns the error of the time of each node, to the nearest second.
+fn list_time_errors_s(scenario: &Scenario) -> Vec<i64> {
+    let times_ms =
+        scenario.simulation.list_nodes().into_iter().map(|node| scenario.simulation.get_node_time_ms(node));
+    times_ms
+        .map(|time_ms| (time_ms as i64 - get_correct_time_ms(scenario) as i64 + 500).div_euclid(1000))
+        .collect()
+}
+
+#[test]
+fn steps_of_all_wall_clocks_for_less_than_5_minutes_neither_expire_nor_keep_a_key() {
+    for offset_ms in [24 * HOUR_MS, -24 * HOUR_MS] {
+        let mut scenario = Scenario::start(|_| {});
+        let nodes = scenario.simulation.list_nodes();
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(600_000)));
+        for _ in 0..2 {
+            step_wall_clocks(&mut scenario, &nodes, offset_ms);
+            scenario.simulation.run_for(295 * SECOND);
+            assert!(!try_acquire_lock(&mut scenario, Expiry::AfterMs(1000)));
+            step_wall_clocks(&mut scenario, &nodes, 0);
+            scenario.simulation.run_for(2 * SECOND);
+        }
+        for _ in 0..2 {
+            scenario.simulation.run_for(7 * SECOND);
+            assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(1000)));
+        }
+        scenario.finish();
+    }
+}
+
+#[test]
+fn step_is_adopted_only_if_the_wall_clocks_of_a_majority_agree_on_it() {
+    for (offsets_s, expected_errors_s) in [
+        ([60, 60, 0, 0, 0], [0; 5]),
+        ([60, 60, 70, 70, -60], [0; 5]),
+        ([60, 60, 60, 70, 0], [60, 60, 60, 60, 0]),
+    ] {
+        let mut scenario = Scenario::start(|_| {});
+        for (node, offset_s) in scenario.simulation.list_nodes().into_iter().zip(offsets_s) {
+            scenario.simulation.step_wall_clock(node, 1000 * offset_s);
+        }
+        scenario.simulation.run_for(299 * SECOND);
+        assert_eq!(list_time_errors_s(&scenario), [0; 5]);
+        scenario.simulation.run_for(5 * SECOND);
+        assert_eq!(list_time_errors_s(&scenario), expected_errors_s);
+    }
+}
+
+#[test]
+fn node_that_booted_with_a_wrong_clock_adopts_a_step_as_far_as_the_time_of_its_peers() {
+    for (boot_offset_s, next_offset_s, expected_error_s) in
+        [(3600, 0, 0), (-3600, 0, 0), (3600, -60, 0), (-3600, 60, 0), (3600, 60, 60), (3600, 7200, 3600)]
+    {
+        let mut scenario = Scenario::start(|_| {});
+        boot_with_offset(&mut scenario, &[A], 1000 * boot_offset_s);
+        assert_eq!(list_time_errors_s(&scenario), [boot_offset_s, 0, 0, 0, 0]);
+        // One peer with the same time is no majority.
+        step_wall_clocks(&mut scenario, &[B], 1000 * boot_offset_s);
+        scenario.simulation.run_for(2 * SECOND);
+        step_wall_clocks(&mut scenario, &[A], 1000 * next_offset_s);
+        scenario.simulation.run_for(2 * SECOND);
+        assert_eq!(list_time_errors_s(&scenario), [expected_error_s, 0, 0, 0, 0]);
+    }
+}
+
+#[test]
+fn small_step_of_one_wall_clock_is_slewed() {
+    let mut scenario = Scenario::start(|_| {});
+    step_wall_clocks(&mut scenario, &[A], 200);
+    for expected_lead_ms in [100, 200, 200] {
+        scenario.simulation.run_for(100 * SECOND);
+        let lead_ms = scenario.simulation.get_node_time_ms(A) - get_correct_time_ms(&scenario);
+        assert!(lead_ms.abs_diff(expected_lead_ms) <= 1, "lead_ms is {lead_ms}, expected {expected_lead_ms}");
+    }
+}
+
+#[test]
+fn lock_that_is_acquired_after_a_boot_before_ntp_outlasts_the_adoption_of_the_step() {
+    for founders in [vec![A, B, C], vec![A]] {
+        let mut scenario = Scenario::start(|setup| setup.founders = founders);
+        let nodes = scenario.simulation.list_nodes();
+        scenario.commit_increments(1);
+        boot_with_offset(&mut scenario, &nodes, -HOUR_MS);
+        scenario.simulation.run_for(100 * SECOND);
+        step_wall_clocks(&mut scenario, &nodes, 0);
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(400_000)));
+        scenario.simulation.run_for(399 * SECOND);
+        assert_eq!(list_time_errors_s(&scenario), [0; 5]);
+        assert!(!try_acquire_lock(&mut scenario, Expiry::AfterMs(1000)));
+        scenario.simulation.run_for(1_100 * MILLISECOND);
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(1000)));
+        scenario.finish();
+    }
+}
+
+#[test]
+fn database_refuses_keys_that_would_expire_late_until_the_clocks_reach_its_commit_time() {
+    let mut scenario = Scenario::start(|_| {});
+    let nodes = scenario.simulation.list_nodes();
+    boot_with_offset(&mut scenario, &nodes, 600_000);
+    scenario.commit_increments(1);
+    step_wall_clocks(&mut scenario, &nodes, 0);
+    scenario.simulation.run_for(310 * SECOND);
+    let time_ms = get_correct_time_ms(&scenario);
+    for expiry in [Expiry::AfterMs(1000), Expiry::AtMs(time_ms + 10_000)] {
+        let mutations = vec![Mutation::Set { key: key!["lock"], value: Value::Int(1), expiry: Some(expiry) }];
+        let operation = scenario.build_commit(Vec::new(), mutations);
+        assert_eq!(expect_unknown(scenario.call_operation(A, &operation)), UnknownReason::Conflict);
+    }
+    scenario.commit_increments(1);
+    assert!(try_acquire_lock(&mut scenario, Expiry::AtMs(time_ms + 300_000)));
+    scenario.simulation.run_for(301 * SECOND);
+    assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(1000)));
+    scenario.finish();
 }

@@ -11,5 +11,7 @@
   `load_ends_only_in_its_term_and_with_its_horizon`.
 - **Cost.** A restore of the last seconds waits up to 1 s longer. While the commit time leads, each feed event holds its id, which a restore records.
 
-**Open.** If the source's horizon is ahead of the clocks, `backup` warns, and `restore` refuses until the clocks reach it
-(`backup_with_a_horizon_ahead_of_the_clock_restores`). The ids are gone, so the only other safe result is a copy that refuses every new UUIDv7, as its source does.
+A step [no longer moves the horizon](../../decisions/node-clock.md) (`backup_of_a_copy_that_was_restored_during_a_clock_step_restores`).
+
+**Limit.** If a majority that started with fast clocks left the horizon ahead, `backup` warns, and `restore` refuses until the clocks reach it. The ids are gone,
+so the only other safe result is a copy that refuses every new UUIDv7, as its source does.

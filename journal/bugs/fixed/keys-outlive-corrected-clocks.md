@@ -1,12 +1,12 @@
-# After a commit while a majority's clocks were ahead, nothing in that database expires until real time catches up
+# After a commit while a majority's clocks were ahead, nothing in that database expired until real time caught up
 
-**Open.** Found by model-run tests. `tests/known-issues/keys-outlive-corrected-clocks.py` shows it.
+- **Found by** model-run tests. The same step also removed keys early.
+- **Cause.** Commit times followed every step of the wall clocks. They never decrease, and deadlines count from them.
+- **Fix.** [A node's time does not follow steps](../../decisions/node-clock.md). That entry also argues why a majority that starts with wrong clocks has
+  no fix. Such a database fails `status` and refuses TTLs.
+- **Tests.** `step_of_most_wall_clocks_neither_removes_nor_retains_a_key`, `database_whose_commit_time_is_ahead_of_the_clocks_fails_the_status_and_refuses_ttls`.
 
-- **Cause:** commit times never decrease, and deadlines count from them.
-- [The refusal of new ids](../fixed/corrected-clocks-refuse-commits.md) is fixed, unless the fault outlasted `request_retention_ms`.
-- `status` names such a database, and fails (`status_names_a_database_whose_commit_time_is_ahead_of_the_clocks`).
-
-## Attempts
+## Earlier attempts
 
 Two prototypes kept the time of the correction in the leader's memory. Both passed the script, and both failed
 `step_back_of_all_clocks_expires_no_key_early`, which the present code passes. Its key has a TTL of 60 s, and is read after 54 s.

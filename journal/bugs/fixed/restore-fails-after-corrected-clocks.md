@@ -6,6 +6,8 @@
   records `leading_time_ms`, for which a restore waits only if [ids of that time are missing](restore-repeats-fast-request.md).
 - **Test.** `backup_after_corrected_clocks_restores_with_its_request_ids`.
 
-**Open.** A backup that began before the correction lacks the UUIDv7s that carried the fast time. Restoring it early could execute them twice, so
-its points from the error on are still refused (`backup_that_spans_fast_clocks_restores_to_its_end`). `backup` now fails and asks for a new location.
-A fix needs a further kind of object, with the ids from a second scan. It was not built.
+A backup that began before the correction lacked the UUIDv7s that carried the fast time, so its later points were refused. A step
+[no longer moves the commit time](../../decisions/node-clock.md), so those ids are exported (`backup_that_spans_fast_clocks_restores_to_its_end`).
+
+**Limit.** After a majority has started with fast clocks, `backup` still fails and asks for a new location, and `restore` refuses those points. Restoring them
+early could execute an id twice. A second scan of the ids would lift that, and was not built.
