@@ -75,7 +75,7 @@ impl Schema {
             *element_count += usize::from(is_nested && field.is_repeated);
             if *element_count > MAX_FIELD_COUNT {
                 return Err(InvalidRequest::new_too_large(format!(
-                    "the nested lists up to a {} have more than {MAX_FIELD_COUNT} elements",
+                    "{} has list element {element_count} of the request, expected at most {MAX_FIELD_COUNT}",
                     self.name
                 )));
             }
