@@ -46,8 +46,9 @@ export class SettingsCache {
       // An earlier call may have ended without its `finally` block.
       this.#resetCache();
       try {
-        this.#sequence = (await this.game.getChanges({ after: "now" })).nextAfter;
-        for await (const event of this.game.watchChanges({ after: this.#sequence, prefix: ["settings"], signal })) {
+        const { nextAfter, position } = await this.game.getChanges({ after: "now" });
+        this.#sequence = nextAfter;
+        for await (const event of this.game.watchChanges({ after: position, prefix: ["settings"], signal })) {
           for (const { key } of event.changes) this.#values.delete(key[1] as string);
           this.#sequence = event.sequence;
         }

@@ -26,7 +26,7 @@ def test_subscriber_lag(is_control):
         has_last_event = threading.Event()
 
         def read_events():
-            if f"id: {COMMIT_COUNT + 1}\n".encode() in stream:
+            if f"id: {COMMIT_COUNT + 1}-".encode() in stream:
                 has_last_event.set()
 
         threading.Thread(target=read_events, daemon=True).start()

@@ -7,9 +7,9 @@ use std::time::SystemTime;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use kuroshio_grpc::v1::{self, stream_request::Operation};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Check, Entry, FeedEvent, InvalidRequest, Key, KeyRange,
-    Mutation, Outcome, RangeRead, RangeResult, ReadRequest, ReadResponse, RequestError, RequestId, Response,
-    Unknown, UnknownReason, Value, limits,
+    Bundle, ChangesRequest, ChangesResponse, Check, Entry, FeedEvent, FeedPosition, InvalidRequest, Key,
+    KeyRange, Mutation, Outcome, RangeRead, RangeResult, ReadRequest, ReadResponse, RequestError, RequestId,
+    Response, Unknown, UnknownReason, Value, limits,
 };
 use tokio::time::sleep;
 
@@ -208,24 +208,23 @@ impl Database {
         }
     }
 
-    /// Streams every event after the sequence number `after`, once each and in order. `None` starts at the
-    /// latest sequence number at the time of the first poll. `prefix` omits the changes of other keys.
+    /// Streams every event after `start`, once each and in order. `prefix` omits the changes of other keys.
     ///
     /// The stream resumes through any outage. It ends only after an error that is not retryable, such as
     /// `FeedTrimmed`.
-    pub fn watch_changes(
+    pub fn watch_changes<S: Into<FeedStart>>(
         &self,
-        after: Option<u64>,
+        start: S,
         prefix: Option<Key>,
-    ) -> impl Stream<Item = Result<FeedEvent, RequestError>> + Send + Unpin + use<> {
+    ) -> impl Stream<Item = Result<FeedEvent, RequestError>> + Send + Unpin + use<S> {
         let request = ChangesRequest {
-            after,
             limit: WATCH_PAGE_EVENT_COUNT,
             wait_ms: WATCH_WAIT_MS,
             prefix,
             ..ChangesRequest::default()
         };
-        let pages = stream::try_unfold((self.clone(), request), |(database, mut request)| async move {
+        let request = start.into().0.into_iter().fold(request, ChangesRequest::with_position);
+        let pages = stream::try_unfold((self.clone(), request), |(database, request)| async move {
             let page = loop {
                 // A deadline would discard every page that takes longer to arrive.
                 match database.request_changes(request.clone(), false).await {
@@ -236,10 +235,27 @@ impl Database {
                     result => break result?,
                 }
             };
-            request.after = Some(page.next_after);
+            let request = request.with_position(page.position);
             Ok::<_, RequestError>(Some((stream::iter(page.events).map(Ok), (database, request))))
         });
         pages.try_flatten().boxed()
+    }
+}
+
+/// The start of [`Database::watch_changes`]: a [`FeedPosition`], `Some` sequence number, or `None` for the latest position
+/// at the time of the first poll.
+#[derive(Debug, Clone, Copy)]
+pub struct FeedStart(Option<FeedPosition>);
+
+impl From<FeedPosition> for FeedStart {
+    fn from(position: FeedPosition) -> Self {
+        Self(Some(position))
+    }
+}
+
+impl From<Option<u64>> for FeedStart {
+    fn from(sequence: Option<u64>) -> Self {
+        Self(sequence.map(FeedPosition::from))
     }
 }
 

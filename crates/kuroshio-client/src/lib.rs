@@ -47,14 +47,14 @@ pub use builder::BundleBuilder;
 pub use client::{Client, ConnectError};
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use config::ClientConfig;
-pub use database::{Database, generate_request_id};
+pub use database::{Database, FeedStart, generate_request_id};
 pub use dispatcher::ClientMetrics;
 pub use kuroshio_proto::{
     BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, CommitReadResult,
-    Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, InvalidRequest,
-    Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome, RangeRead, RangeResult, RangeToken,
-    ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId, Unknown, UnknownReason,
-    Value, Versionstamp, key, limits,
+    Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedPosition,
+    HistoryId, InvalidRequest, Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome, RangeRead,
+    RangeResult, RangeToken, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId,
+    Unknown, UnknownReason, Value, Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
 pub use plaintext::is_remote_plaintext_url;

@@ -229,7 +229,7 @@ impl Database {
 
         let last_sequence =
             self.request_changes("now").send().await?.json::<Json>().await?["next_after"].clone();
-        let (started_at, last_id) = (Instant::now(), format!("id: {last_sequence}\n"));
+        let (started_at, last_id) = (Instant::now(), format!("id: {last_sequence}-"));
         let mut stream = self
             .request_changes("0")
             .header("accept", "text/event-stream")

@@ -2,28 +2,45 @@
 
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{
-    Change, ChangesRequest, ChangesResponse, FeedEvent, InvalidRequest, Key, Operation, Value, Versionstamp,
+    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, HistoryId, InvalidRequest, Key,
+    Operation, Value, Versionstamp,
 };
 
 use crate::value::{encode_versionstamp, parse_key};
 use crate::{DatabaseOperation, convert_list, parse_list, v1};
 
+pub(crate) fn parse_position(field: &str, text: &str) -> Result<FeedPosition, InvalidRequest> {
+    text.parse().map_err(|error| InvalidRequest::new(format!("{field} is {text:.64}, {error}")))
+}
+
 impl v1::ChangesRequest {
     /// Addresses `request` to `database`.
     pub fn new(database: String, request: ChangesRequest) -> Self {
-        let ChangesRequest { after, limit, wait_ms, prefix, .. } = request;
-        Self { database, after, limit: Some(limit), wait_ms, prefix: prefix.map(|key| key.0) }
+        let (after, after_position) = match request.history_id {
+            HistoryId::UNKNOWN => (request.after, None),
+            _ => (None, request.get_position().map(|position| position.to_string())),
+        };
+        let ChangesRequest { limit, wait_ms, prefix, .. } = request;
+        Self { database, after, after_position, limit: Some(limit), wait_ms, prefix: prefix.map(|key| key.0) }
     }
 
     /// Returns the name of the database and the validated request.
     pub fn parse_request(self) -> Result<(String, ChangesRequest), InvalidRequest> {
-        let request = ChangesRequest {
+        let mut request = ChangesRequest {
             after: self.after,
             limit: self.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT),
             wait_ms: self.wait_ms,
             prefix: self.prefix.map(parse_key).transpose()?,
             ..ChangesRequest::default()
         };
+        if let Some(text) = self.after_position {
+            if let Some(after) = self.after {
+                return Err(InvalidRequest::new(format!(
+                    "after is {after}, expected none with after_position"
+                )));
+            }
+            request = request.with_position(parse_position("after_position", &text)?);
+        }
         request.validate_limits()?;
         Ok((self.database, request))
     }
@@ -40,7 +57,11 @@ impl TryFrom<v1::ChangesRequest> for DatabaseOperation {
 
 impl From<ChangesResponse> for v1::ChangesResponse {
     fn from(response: ChangesResponse) -> Self {
-        Self { events: convert_list(response.events), next_after: response.next_after }
+        Self {
+            events: convert_list(response.events),
+            next_after: response.next_after,
+            position: response.position.to_string(),
+        }
     }
 }
 
@@ -49,7 +70,11 @@ impl TryFrom<v1::ChangesResponse> for ChangesResponse {
 
     fn try_from(response: v1::ChangesResponse) -> Result<Self, InvalidRequest> {
         let events = parse_list(response.events, "events", FeedEvent::try_from)?;
-        Ok(Self { events, next_after: response.next_after })
+        Ok(Self {
+            events,
+            next_after: response.next_after,
+            position: parse_position("position", &response.position)?,
+        })
     }
 }
 

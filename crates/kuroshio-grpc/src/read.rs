@@ -4,6 +4,7 @@ use kuroshio_proto::{
     Consistency, Entry, InvalidRequest, Operation, RangeRead, RangeResult, ReadRequest, ReadResponse,
 };
 
+use crate::feed::parse_position;
 use crate::value::{parse_key, parse_range};
 use crate::{DatabaseOperation, convert_list, parse_list, require_field, v1};
 
@@ -86,6 +87,7 @@ impl From<ReadResponse> for v1::ReadResponse {
         Self {
             sequence: response.sequence,
             time_ms: response.time_ms,
+            position: response.position.to_string(),
             entries: response.entries.into_iter().map(convert_entry).collect(),
             ranges: convert_list(response.ranges),
         }
@@ -99,6 +101,7 @@ impl TryFrom<v1::ReadResponse> for ReadResponse {
         Ok(Self {
             sequence: response.sequence,
             time_ms: response.time_ms,
+            position: parse_position("position", &response.position)?,
             entries: parse_list(response.entries, "entries", |result| {
                 result.entry.map(Entry::try_from).transpose()
             })?,

@@ -136,12 +136,13 @@ fn every_result_round_trips() {
         Ok(Response::Outcome(Outcome::Committed(Commit { versionstamp: VERSIONSTAMP, time_ms: 5, results }))),
         Ok(Response::Outcome(Outcome::NotCommitted(rejection))),
         Ok(Response::Read(ReadResponse {
+            position: events[0].get_position(),
             sequence: 1,
             time_ms: 2,
             entries: vec![None, Some(entry)],
             ranges: vec![range],
         })),
-        Ok(Response::Changes(ChangesResponse { events, next_after: 6 })),
+        Ok(Response::Changes(ChangesResponse::new(0.into(), events))),
         Err(InvalidRequest::new_too_large("large").into()),
         Err(Unknown { oldest_sequence: Some(4), ..Unknown::new(UnknownReason::FeedTrimmed, "trimmed") }
             .into()),

@@ -1,8 +1,16 @@
 //! The events of the change feed.
 
-use kuroshio_proto::{Change, FeedEvent};
+use std::io::Write;
+
+use kuroshio_proto::{Change, FeedEvent, FeedPosition};
 
 use crate::{ObjectWriter, ToJson, write_object};
+
+impl ToJson for FeedPosition {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        write!(output, "\"{self}\"").expect("writing to a Vec cannot fail");
+    }
+}
 
 impl ToJson for FeedEvent {
     fn write_json(&self, output: &mut Vec<u8>) {

@@ -108,6 +108,7 @@ impl ToJson for ReadReply<'_> {
         write_object(output, |object| {
             object.add_field("sequence", &self.response.sequence);
             object.add_field("time_ms", &self.response.time_ms);
+            object.add_field("position", &self.response.position);
             object.add_field("entries", &self.response.entries);
             write_array(
                 object.begin_field("ranges"),

@@ -168,7 +168,13 @@ fn cursor_and_range_token_return_to_the_server_unchanged() {
     let page =
         RangeResult { entries: vec![], count: 1, remainder: Some(remainder.clone()), token: token.clone() };
     let count = RangeResult { remainder: None, ..page.clone() };
-    let response = ReadResponse { sequence: 1, time_ms: 2, entries: vec![None], ranges: vec![page, count] };
+    let response = ReadResponse {
+        sequence: 1,
+        time_ms: 2,
+        position: "1-2-0003".parse().unwrap(),
+        entries: vec![None],
+        ranges: vec![page, count],
+    };
     let reply = convert_to_document(&ReadReply { ranges: &request.ranges, response: &response });
     assert_eq!(
         (&reply["entries"], &reply["ranges"][1]),

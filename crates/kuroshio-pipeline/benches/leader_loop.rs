@@ -168,7 +168,7 @@ fn run_workload(workload: &Workload) {
     let store = Arc::new(MemoryStore::new());
     let budget = NodeBudget::with_limits(1 << 30, workload.cache_bytes);
     let mut leader = Leader {
-        pipeline: Pipeline::new(SHARD, 1, store.clone(), budget, workload.config.clone(), Now::default()),
+        pipeline: Pipeline::new(SHARD, 1, 1, store.clone(), budget, workload.config.clone(), Now::default()),
         store,
         applier: Applier::new(SHARD),
         monotonic_us: 0,

@@ -26,6 +26,8 @@ pub(crate) type PollKey = (u64, u64);
 pub(crate) struct Context {
     pub shard: ShardId,
     pub term: u64,
+    /// It is random, because a shard that resumes from old disks repeats its terms.
+    pub epoch_id: u16,
     pub config: PipelineConfig,
     pub now: Now,
     /// It decreases when clocks are corrected.

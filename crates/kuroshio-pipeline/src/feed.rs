@@ -1,16 +1,22 @@
 //! Reads one page of the change feed from stored feed records and committed, unapplied ones.
+//!
+//! The page is served only if the event at its start belongs to the history that the position names.
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, ExportedOutcome, build_request_entry};
-use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange, Response};
+use kuroshio_proto::{
+    Change, ChangesResponse, FeedEvent, FeedPosition, HistoryId, Key, KeyRange, Response, Unknown,
+    UnknownReason,
+};
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{Section, StoreView, Visit};
 use crate::format::row::Row;
+use crate::gate::encode_result;
 use crate::result_meter::{ResultLimit, ResultMeter};
 
 /// The size that an event or a change counts toward the page, besides its key and value.
@@ -40,45 +46,123 @@ impl Selection {
     }
 }
 
-/// A request for the events in `after + 1..=last_sequence`, which are committed and not trimmed.
+/// Returns the number of the first event whose record a read from `after` needs.
+pub(crate) fn get_first_required_sequence(after: FeedPosition) -> u64 {
+    after.sequence.saturating_add(u64::from(after.history_id == HistoryId::UNKNOWN))
+}
+
+/// Returns the position after the stored record whose last event is `sequence`.
+pub(crate) fn load_last_position(view: StoreView<'_>, sequence: u64) -> Result<FeedPosition, ReadError> {
+    let record =
+        view.get_record(Section::Feed, &sequence.to_be_bytes())?.ok_or_else(|| report_gap(sequence))?;
+    Ok(FeedRecordReader::new(&record)?.get_position(sequence))
+}
+
+fn report_gap(sequence: u64) -> StorageError {
+    StorageError::Corruption(format!("the feed has no event {sequence}"))
+}
+
+/// Encodes the `FeedTrimmed` for a position that the feed of the events `trimmed_sequence + 1..=last_sequence` lacks.
+pub(crate) fn encode_position_refusal(
+    after: FeedPosition,
+    trimmed_sequence: u64,
+    last_sequence: u64,
+) -> Bytes {
+    let (sequence, oldest_sequence) = (after.sequence, trimmed_sequence + 1);
+    let message = if sequence < trimmed_sequence {
+        format!("after is {sequence}, but the oldest retained event is {oldest_sequence}")
+    } else if sequence > last_sequence {
+        format!("after is {sequence}, but the latest event is {last_sequence}")
+    } else {
+        format!("after is {after}, which belongs to another database or to commits that this one has lost")
+    };
+    let unknown = Unknown {
+        oldest_sequence: Some(oldest_sequence),
+        ..Unknown::new(UnknownReason::FeedTrimmed, message)
+    };
+    encode_result(&Err(unknown.into()))
+}
+
+/// A page that is being read.
+pub(crate) struct Page {
+    /// This history's position at the sequence number of `FeedRead::after`. `None` until its record is read.
+    start: Option<FeedPosition>,
+    events: Vec<FeedEvent>,
+    /// Includes the changes that the key range omits, so that it also bounds the work.
+    size_bytes: usize,
+    meter: ResultMeter,
+}
+
+/// A request for the events from `after` to `last_sequence`, which are committed and not trimmed.
 pub(crate) struct FeedRead {
-    pub after: u64,
+    pub after: FeedPosition,
     pub last_sequence: u64,
     pub selection: Selection,
-    /// The snapshot holds the events up to this number.
-    pub applied_sequence: u64,
-    /// The records of the requested events after `applied_sequence`.
+    /// The snapshot holds the events from `trimmed` to `applied`.
+    pub trimmed: FeedPosition,
+    pub applied: FeedPosition,
+    /// The records after `applied`, from [`get_first_required_sequence`] on.
     pub unapplied_records: Vec<Bytes>,
     pub limit: ResultLimit,
-    /// The events that were read before `ReadError::NotCached`, their size in the page, and their meter.
-    pub suspended: Option<Box<(ChangesResponse, usize, ResultMeter)>>,
+    /// The progress before `ReadError::NotCached`.
+    pub suspended: Option<Box<Page>>,
 }
 
 impl FeedRead {
-    /// Returns the encoded `OperationResult`. Continues after the last event, if an earlier call failed with `NotCached`.
-    pub fn read_page(&mut self, view: StoreView<'_>) -> Result<Bytes, ReadError> {
-        let (response, size_bytes, meter) = match self.suspended.take() {
-            Some(state) => *state,
-            None => {
-                let response = ChangesResponse { events: Vec::new(), next_after: self.after };
-                (response, 0, ResultMeter::new(&self.limit, RESERVED_FEED_PAGE_BYTES))
-            }
+    /// Returns the encoded `OperationResult`, or `None` if `after` belongs to another history. Continues after the last
+    /// event, if an earlier call failed with `NotCached`.
+    pub fn read_page(&mut self, view: StoreView<'_>) -> Result<Option<Bytes>, ReadError> {
+        let mut page = match self.suspended.take() {
+            Some(page) => *page,
+            None => Page {
+                start: self.find_known_start(),
+                events: Vec::new(),
+                size_bytes: 0,
+                meter: ResultMeter::new(&self.limit, RESERVED_FEED_PAGE_BYTES),
+            },
         };
-        let mut page = Page { read: self, response, size_bytes, meter };
-        let result = self.fill_page(&mut page, view);
-        let Page { response, size_bytes, mut meter, .. } = page;
-        if let Err(error) = result {
-            meter.release_unused_bytes();
-            self.suspended = Some(Box::new((response, size_bytes, meter)));
+        if let Err(error) = self.fill_page(&mut page, view) {
+            page.meter.release_unused_bytes();
+            self.suspended = Some(Box::new(page));
             return Err(error);
         }
-        Ok(meter.encode_response(Response::Changes(response)))
+        if self.has_foreign_start(&page) {
+            return Ok(None);
+        }
+        Ok(Some(page.meter.encode_response(Response::Changes(ChangesResponse::new(self.after, page.events)))))
     }
 
-    fn fill_page(&self, page: &mut Page<'_>, view: StoreView<'_>) -> Result<(), ReadError> {
-        let after = page.response.next_after;
-        if after < self.applied_sequence {
-            let (start, end) = ((after + 1).to_be_bytes(), (self.applied_sequence + 1).to_be_bytes());
+    pub fn encode_refusal(&self) -> Bytes {
+        encode_position_refusal(self.after, self.trimmed.sequence, self.last_sequence)
+    }
+
+    /// Returns [`Page::start`] if it needs no record.
+    fn find_known_start(&self) -> Option<FeedPosition> {
+        if self.after.history_id == HistoryId::UNKNOWN {
+            return Some(self.after);
+        }
+        [self.trimmed, self.applied].into_iter().find(|position| position.sequence == self.after.sequence)
+    }
+
+    fn has_foreign_start(&self, page: &Page) -> bool {
+        page.start.is_some_and(|start| !start.matches_position(self.after))
+    }
+
+    fn get_next_sequence(&self, page: &Page) -> u64 {
+        self.after.sequence + page.events.len() as u64 + 1
+    }
+
+    fn is_page_complete(&self, page: &Page) -> bool {
+        self.get_next_sequence(page) > self.last_sequence
+            || page.size_bytes >= FEED_PAGE_BYTES
+            || page.meter.is_refused()
+            || self.has_foreign_start(page)
+    }
+
+    fn fill_page(&self, page: &mut Page, view: StoreView<'_>) -> Result<(), ReadError> {
+        let first_sequence = self.get_next_sequence(page) - u64::from(page.start.is_none());
+        if first_sequence <= self.applied.sequence {
+            let (start, end) = (first_sequence.to_be_bytes(), (self.applied.sequence + 1).to_be_bytes());
             let max_record_bytes =
                 if view.mode == ReadMode::CachedOnly { MAX_INLINE_RECORD_BYTES } else { usize::MAX };
             let mut record_bytes = 0;
@@ -87,7 +171,7 @@ impl FeedRead {
                 if record_bytes > max_record_bytes {
                     Ok(ControlFlow::Break(()))
                 } else {
-                    page.append_events(record)
+                    self.append_events(page, record)
                 }
             })?;
             if record_bytes > max_record_bytes {
@@ -96,53 +180,35 @@ impl FeedRead {
             }
         }
         for record in &self.unapplied_records {
-            if page.append_events(record)?.is_break() {
+            if self.append_events(page, record)?.is_break() {
                 break;
             }
         }
-        if !page.is_complete() {
-            return Err(page.report_gap().into());
+        if !self.is_page_complete(page) {
+            return Err(report_gap(self.get_next_sequence(page)).into());
         }
         Ok(())
     }
-}
 
-struct Page<'a> {
-    read: &'a FeedRead,
-    response: ChangesResponse,
-    /// Includes the changes that the key range omits, so that it also bounds the work.
-    size_bytes: usize,
-    meter: ResultMeter,
-}
-
-impl Page<'_> {
-    fn is_complete(&self) -> bool {
-        self.response.next_after == self.read.last_sequence
-            || self.size_bytes >= FEED_PAGE_BYTES
-            || self.meter.is_refused()
-    }
-
-    fn report_gap(&self) -> StorageError {
-        StorageError::Corruption(format!("the feed has no event {}", self.response.next_after + 1))
-    }
-
-    fn append_events(&mut self, record: &[u8]) -> Visit {
+    fn append_events(&self, page: &mut Page, record: &[u8]) -> Visit {
         let mut reader = FeedRecordReader::new(record)?;
+        page.start.get_or_insert_with(|| reader.get_position(self.after.sequence));
         while let Some(versionstamp) = reader.peek_versionstamp()
-            && !self.is_complete()
+            && !self.is_page_complete(page)
         {
-            if versionstamp.sequence <= self.response.next_after {
+            let next_sequence = self.get_next_sequence(page);
+            if versionstamp.sequence < next_sequence {
                 reader.read_event(|_, _| Ok(()))?;
                 continue;
             }
-            if versionstamp.sequence != self.response.next_after + 1 {
-                return Err(self.report_gap());
+            if versionstamp.sequence != next_sequence {
+                return Err(report_gap(next_sequence));
             }
             let mut changes = Vec::new();
             reader.read_event(|key, row| {
                 let change_bytes = ELEMENT_OVERHEAD_BYTES + key.len() + row.map_or(0, <[u8]>::len);
-                self.size_bytes += change_bytes;
-                if self.read.selection.contains_key(key) && self.meter.add_bytes(change_bytes).is_continue() {
+                page.size_bytes += change_bytes;
+                if self.selection.contains_key(key) && page.meter.add_bytes(change_bytes).is_continue() {
                     let row = row.map(Row::decode_record).transpose()?;
                     changes.push(Change {
                         key: Key(Bytes::copy_from_slice(key)),
@@ -152,21 +218,19 @@ impl Page<'_> {
                 }
                 Ok(())
             })?;
-            if let (Selection::Export, Some((id_text, is_committed))) = (&self.read.selection, reader.request)
-            {
+            if let (Selection::Export, Some((id_text, is_committed))) = (&self.selection, reader.request) {
                 let outcome =
                     if is_committed { ExportedOutcome::Committed } else { ExportedOutcome::NotCommitted };
                 let (key, value) = build_request_entry(id_text, outcome);
-                self.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len();
+                page.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len();
                 changes.push(Change { key, value: Some(value), expires_at_ms: None });
             }
-            self.size_bytes += ELEMENT_OVERHEAD_BYTES;
-            if self.meter.add_bytes(ELEMENT_OVERHEAD_BYTES).is_break() {
+            page.size_bytes += ELEMENT_OVERHEAD_BYTES;
+            if page.meter.add_bytes(ELEMENT_OVERHEAD_BYTES).is_break() {
                 break;
             }
-            self.response.events.push(FeedEvent { versionstamp, time_ms: reader.time_ms, changes });
-            self.response.next_after = versionstamp.sequence;
+            page.events.push(FeedEvent { versionstamp, time_ms: reader.time_ms, changes });
         }
-        Ok(if self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        Ok(if self.is_page_complete(page) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 }

@@ -8,10 +8,10 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{ChangesRequest, DatabaseId, ShardId, ShardReply};
+use kuroshio_proto::{ChangesRequest, DatabaseId, FeedPosition, ShardId, ShardReply};
 use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot};
 
-use crate::feed::{FeedRead, Selection};
+use crate::feed::{FeedRead, Selection, get_first_required_sequence};
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchKind, DatabasePosition, decode_entry, iter_writes};
 use crate::format::layout::{KeySpace, Section, StoreView};
@@ -23,7 +23,7 @@ use crate::result_meter::ResultLimit;
 struct FeedBounds {
     is_servable: bool,
     revision: u64,
-    trimmed_sequence: u64,
+    trimmed: FeedPosition,
 }
 
 impl FeedBounds {
@@ -31,18 +31,18 @@ impl FeedBounds {
         Self {
             is_servable: header.is_active() && header.settings.load_id.is_none(),
             revision: header.revision,
-            trimmed_sequence: contents.feed_trimmed_sequence,
+            trimmed: contents.get_trimmed_position(),
         }
     }
 
     fn intersect_with(&mut self, other: Self) {
         self.is_servable &= other.is_servable;
         self.revision = self.revision.min(other.revision);
-        self.trimmed_sequence = self.trimmed_sequence.max(other.trimmed_sequence);
+        self.trimmed = self.trimmed.max(other.trimmed);
     }
 
     fn contains_poll(self, after: u64, min_revision: u64) -> bool {
-        self.is_servable && self.revision >= min_revision && after >= self.trimmed_sequence
+        self.is_servable && self.revision >= min_revision && after >= self.trimmed.sequence
     }
 }
 
@@ -96,8 +96,9 @@ impl FeedIndex {
 
     /// Returns the batches of `database`, without the records that precede the position of `request`.
     pub fn select_feed(&self, database: DatabaseId, request: &ChangesRequest) -> Option<UnappliedFeed> {
-        let (feed, after) = (self.feeds.get(&database)?, request.after?);
-        let first_index = feed.records.partition_point(|&(last_sequence, _)| last_sequence <= after);
+        let feed = self.feeds.get(&database)?;
+        let first_sequence = get_first_required_sequence(request.get_position()?);
+        let first_index = feed.records.partition_point(|&(last_sequence, _)| last_sequence < first_sequence);
         Some(UnappliedFeed { records: feed.records[first_index..].to_vec(), ..*feed })
     }
 }
@@ -114,21 +115,23 @@ pub fn serve_follower_changes(
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
     let descriptor = Descriptor::load_record(view).map_err(convert_blocking_error)?;
-    let applied_sequence = descriptor.header.sequence;
-    let (mut bounds, mut committed_sequence) = (FeedBounds::new(&descriptor), applied_sequence);
+    let applied = descriptor.header.get_position();
+    let (mut bounds, mut committed_sequence) = (FeedBounds::new(&descriptor), applied.sequence);
     let mut unapplied_records = Vec::new();
     if let Some(feed) = unapplied_feed.filter(|feed| feed.has_successor(DatabasePosition::from(&descriptor)))
     {
         bounds.intersect_with(feed.bounds);
         committed_sequence = feed.end.sequence;
-        let records = feed.records.into_iter().filter(|&(last_sequence, _)| last_sequence > applied_sequence);
+        let records = feed.records.into_iter().filter(|&(last_sequence, _)| last_sequence > applied.sequence);
         unapplied_records.extend(records.map(|(_, record)| record));
     }
-    let Some(after) = request.after.filter(|&after| bounds.contains_poll(after, request.min_revision)) else {
+    let Some(after) =
+        request.get_position().filter(|after| bounds.contains_poll(after.sequence, request.min_revision))
+    else {
         return Ok(None);
     };
-    let last_sequence = committed_sequence.min(after.saturating_add(request.limit.into()));
-    if last_sequence <= after {
+    let last_sequence = committed_sequence.min(after.sequence.saturating_add(request.limit.into()));
+    if last_sequence <= after.sequence {
         return Ok(None);
     }
     let selection = Selection::new(request.prefix.as_ref());
@@ -136,12 +139,13 @@ pub fn serve_follower_changes(
         after,
         last_sequence,
         selection,
-        applied_sequence,
+        trimmed: bounds.trimmed,
+        applied,
         unapplied_records,
         limit,
         suspended: None,
     };
-    Ok(Some(ShardReply::Done(read.read_page(view).map_err(convert_blocking_error)?)))
+    Ok(read.read_page(view).map_err(convert_blocking_error)?.map(ShardReply::Done))
 }
 
 #[cfg(test)]
@@ -210,6 +214,28 @@ mod tests {
                     let page = fetch_page(&host, &entries[first_index..], &request);
                     assert_eq!(page.as_ref(), Some(&host.replies[&token]), "{request:?}");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn only_positions_of_this_history_get_a_page() {
+        for applied_count in 0..=4 {
+            let mut host = start_unapplied_host();
+            let entries = host.committed.clone();
+            host.write_entries(applied_count);
+            let mut request = build_request(0, 1);
+            for sequence in 1..=8 {
+                let Some(Ok(Response::Changes(page))) = fetch_page(&host, &entries, &request) else {
+                    panic!("{request:?} has no page")
+                };
+                assert_eq!(page.position.sequence, sequence);
+                request = request.with_position(page.position);
+                let history_id = HistoryId { epoch_id: 999, ..request.history_id };
+                assert_eq!(
+                    fetch_page(&host, &entries, &ChangesRequest { history_id, ..request.clone() }),
+                    None
+                );
             }
         }
     }

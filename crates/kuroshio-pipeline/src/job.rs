@@ -98,7 +98,9 @@ impl Task {
                 *output = read.execute_read(request, view)?;
             }
             Self::ReadGroup(tasks) => tasks.iter_mut().try_for_each(|task| task.execute_task(view))?,
-            Self::ReadFeed { read, reply, .. } => *reply = read.read_page(view)?,
+            Self::ReadFeed { read, reply, .. } => {
+                *reply = read.read_page(view)?.unwrap_or_else(|| read.encode_refusal())
+            }
             Self::Lookup { id, initial_sequence, reservation, reply, .. } => {
                 match find_records(view, std::slice::from_ref(id), std::slice::from_mut(reservation))?
                     .remove(0)

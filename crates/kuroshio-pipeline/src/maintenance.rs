@@ -15,6 +15,7 @@ use kuroshio_storage::{Direction, ReadError, RecordSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DatabaseLoad;
+use crate::feed::load_last_position;
 use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
@@ -119,9 +120,8 @@ impl TrimPlan {
     pub fn update_contents(&self, contents: &mut Contents, later: &Floors) {
         let planned = &self.contents;
         contents.feed_bytes -= self.trimmed_feed_bytes;
-        contents.feed_trimmed_sequence = planned.feed_trimmed_sequence;
+        contents.set_trimmed_position(planned.get_trimmed_position());
         contents.feed_early_trim_time_ms = planned.feed_early_trim_time_ms;
-        contents.feed_trimmed_time_ms = planned.feed_trimmed_time_ms;
         contents.request_floor_ms = planned.request_floor_ms;
         contents.timed_records.remove_bytes(self.trimmed_request_bytes);
         contents.timed_records.purge_suffix = planned.timed_records.purge_suffix;
@@ -267,13 +267,15 @@ impl MaintenanceScan {
             record_count += 1;
             plan.trimmed_feed_bytes += value_bytes as u64;
             plan.contents.feed_trimmed_sequence = split_suffix(suffix)?.0;
-            plan.contents.feed_trimmed_time_ms = Some(time_ms);
             let is_early = self.time_ms.saturating_sub(time_ms) < settings.feed_retention_ms;
             plan.contents.feed_early_trim_time_ms = is_early.then_some(time_ms);
             Ok(Continue(()))
         })?;
         if record_count > 0 {
-            let end = (plan.contents.feed_trimmed_sequence + 1).to_be_bytes();
+            let (sequence, head) = (plan.contents.feed_trimmed_sequence, self.applied.header.get_position());
+            let position = if sequence == head.sequence { head } else { load_last_position(view, sequence)? };
+            plan.contents.set_trimmed_position(position);
+            let end = (sequence + 1).to_be_bytes();
             append_write((Section::FeedTrim, &start, Some(&end)), &mut plan.writes);
         }
         Ok(())

@@ -58,10 +58,12 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    /// Starts the epoch of `term`. `store` must hold every entry of earlier terms that will ever commit.
+    /// Starts the epoch of `term`, under the random, nonzero `epoch_id`.
+    /// `store` must hold every entry of earlier terms that will ever commit.
     pub fn new(
         shard: ShardId,
         term: u64,
+        epoch_id: u16,
         store: Arc<dyn StateStore>,
         budget: Arc<NodeBudget>,
         config: PipelineConfig,
@@ -70,6 +72,7 @@ impl Pipeline {
         let context = Context {
             shard,
             term,
+            epoch_id,
             now,
             quorum_time: QuorumTime::default(),
             databases_awaiting_round: BTreeSet::new(),

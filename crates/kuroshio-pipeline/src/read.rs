@@ -10,8 +10,8 @@ use std::task::Poll;
 use bytes::Bytes;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::{
-    DatabaseId, ENTRY_OVERHEAD_BYTES, Entry, Key, KeyRange, RangeRead, RangeResult, RangeToken, ReadRequest,
-    ReadResponse, Response, ShardId, ShardReply, Versionstamp,
+    DatabaseId, ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken,
+    ReadRequest, ReadResponse, Response, ShardId, ShardReply, Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::xxh3_128;
@@ -140,8 +140,7 @@ pub(crate) struct ReadAttempt {
 
 /// The in-memory state that one read needs.
 pub(crate) struct CapturedRead {
-    sequence: u64,
-    time_ms: u64,
+    position: FeedPosition,
     /// A live row with a deadline at or before this time is overdue.
     current_time_ms: u64,
     /// One element per point key; `None` if the snapshot provides the row.
@@ -177,8 +176,7 @@ impl CapturedRead {
         limit: ResultLimit,
     ) -> Self {
         Self {
-            sequence: header.sequence,
-            time_ms: header.time_ms,
+            position: header.get_position(),
             current_time_ms,
             limit,
             key_rows: vec![None; request.keys.len()],
@@ -247,12 +245,12 @@ impl CapturedRead {
             return Ok(ReadOutput { reply, ..ReadOutput::default() });
         }
         let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
-        let (sequence, time_ms) = if self.attempt.is_applied_state_current {
-            Descriptor::load_record(view)
-                .map(|Descriptor { header, .. }| (header.sequence, header.time_ms))?
+        let position = if self.attempt.is_applied_state_current {
+            Descriptor::load_record(view)?.header.get_position()
         } else {
-            (self.sequence, self.time_ms)
+            self.position
         };
+        let (sequence, time_ms) = (position.sequence, position.history_id.time_ms);
         let mut execution = match self.suspended.take() {
             Some(execution) => *execution,
             None => Execution {
@@ -284,7 +282,7 @@ impl CapturedRead {
         }
         let Execution { entries, ranges, .. } = execution;
         let cacheable_entries = if view.mode == ReadMode::CachedOnly { entries.clone() } else { Vec::new() };
-        let response = ReadResponse { sequence, time_ms, entries, ranges };
+        let response = ReadResponse { sequence, time_ms, position, entries, ranges };
         let (reply, reservation) = match execution.encoded_entries.filter(|_| !execution.meter.is_refused()) {
             Some(entries) => (entries.encode_response(response), execution.meter.into_reservation()),
             None => (execution.meter.encode_response(Response::Read(response)), None),

@@ -59,7 +59,13 @@ pub(crate) fn read_request_ids(
     let entries: Vec<Entry> = page.entries.into_values().collect();
     let token = RangeToken { range: read.range.clone(), digest: u128::from(horizon_ms).to_be_bytes() };
     let ranges = vec![RangeResult { count: entries.len() as u32, entries, remainder, token }];
-    Ok(Some(ReadResponse { sequence: header.sequence, time_ms: header.time_ms, entries: Vec::new(), ranges }))
+    Ok(Some(ReadResponse {
+        sequence: header.sequence,
+        time_ms: header.time_ms,
+        position: header.get_position(),
+        entries: Vec::new(),
+        ranges,
+    }))
 }
 
 /// The first `limit + 1` ids from `first_id`, in the order of their text.

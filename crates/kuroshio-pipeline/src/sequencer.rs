@@ -346,13 +346,13 @@ impl Sequencer {
 
     /// Appends `work` to the batch under the next sequence number.
     fn stamp_work(&mut self, work: Work, request: Option<RequestIndex>, cut: &mut Cut<'_>) {
-        let versionstamp = self.issue_versionstamp(cut.batch.time.commit_ms, cut.context.term);
+        let versionstamp = self.issue_versionstamp(cut.batch.time.commit_ms, cut.context.epoch_id);
         cut.batch.bundles.push(StampedWork { work, versionstamp, request });
     }
 
-    fn issue_versionstamp(&mut self, time_ms: u64, term: u64) -> Versionstamp {
+    fn issue_versionstamp(&mut self, time_ms: u64, epoch_id: u16) -> Versionstamp {
         self.header.sequence += 1;
-        self.header.time_ms = time_ms;
-        Versionstamp { sequence: self.header.sequence, term: term as u16 }
+        (self.header.time_ms, self.header.epoch_id) = (time_ms, epoch_id);
+        Versionstamp { sequence: self.header.sequence, term: epoch_id }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::DEFAULT_FEED_EVENT_COUNT;
-use crate::{Key, Value, Versionstamp};
+use crate::{FeedPosition, HistoryId, Key, Value, Versionstamp};
 
 /// A request for one page of the change feed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,6 +11,8 @@ pub struct ChangesRequest {
     /// The exclusive start. `None` returns at once, with no events and with the database's latest sequence
     /// number in `next_after`, so that a repeated request cannot skip events.
     pub after: Option<u64>,
+    /// The history that `after` belongs to. Set both with [`Self::with_position`].
+    pub history_id: HistoryId,
     /// The maximum number of events. It is at least 1.
     pub limit: u32,
     /// The time to wait if there is no event after `after`.
@@ -27,6 +29,7 @@ impl Default for ChangesRequest {
     fn default() -> Self {
         Self {
             after: None,
+            history_id: HistoryId::UNKNOWN,
             limit: DEFAULT_FEED_EVENT_COUNT,
             wait_ms: 0,
             prefix: None,
@@ -36,13 +39,35 @@ impl Default for ChangesRequest {
     }
 }
 
+impl ChangesRequest {
+    /// Starts the request after `position`. It gets `FeedTrimmed` if the database's history lacks that position.
+    pub fn with_position(self, FeedPosition { sequence, history_id }: FeedPosition) -> Self {
+        Self { after: Some(sequence), history_id, ..self }
+    }
+
+    /// Returns the exclusive start.
+    pub fn get_position(&self) -> Option<FeedPosition> {
+        Some(FeedPosition { sequence: self.after?, history_id: self.history_id })
+    }
+}
+
 /// One page of the change feed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangesResponse {
     /// The events, with consecutive sequence numbers.
     pub events: Vec<FeedEvent>,
-    /// The `after` of the next request.
+    /// The sequence number of `position`.
     pub next_after: u64,
+    /// The start of the next request.
+    pub position: FeedPosition,
+}
+
+impl ChangesResponse {
+    /// Returns the page of `events`, which follow `start`.
+    pub fn new(start: FeedPosition, events: Vec<FeedEvent>) -> Self {
+        let position = events.last().map_or(start, FeedEvent::get_position);
+        Self { events, next_after: position.sequence, position }
+    }
 }
 
 /// The effects of one sequence number.
@@ -55,6 +80,13 @@ pub struct FeedEvent {
     /// The final state of each key that was written or removed, in key order. A deletion of an absent key
     /// may appear as a removal. A rejected bundle has no changes.
     pub changes: Vec<Change>,
+}
+
+impl FeedEvent {
+    /// Returns the position after this event.
+    pub fn get_position(&self) -> FeedPosition {
+        FeedPosition::from_event(self.versionstamp, self.time_ms)
+    }
 }
 
 /// The new state of one key.

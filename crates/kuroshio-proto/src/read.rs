@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ENTRY_BYTES, READ_PAGE_BYTES};
-use crate::{Entry, Key, KeyRange};
+use crate::{Entry, FeedPosition, Key, KeyRange};
 
 /// The freshness that a read requires.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,8 @@ pub struct ReadResponse {
     pub sequence: u64,
     /// The commit time of that sequence number.
     pub time_ms: u64,
+    /// The position from which the feed has every later change.
+    pub position: FeedPosition,
     /// One element per point key.
     pub entries: Vec<Option<Entry>>,
     /// One element per range.

@@ -34,13 +34,13 @@ impl Value {
     }
 }
 
-/// The version of a key: the sequence number of the bundle that last wrote it, then the low 16 bits of
-/// the Raft term. Versionstamps of one database increase in commit order.
+/// The version of a key: the sequence number of the bundle that last wrote it, then the id of its
+/// epoch. Versionstamps of one database increase in commit order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Versionstamp {
     /// The sequence number of the bundle.
     pub sequence: u64,
-    /// The low 16 bits of the Raft term in which the bundle was sequenced.
+    /// The id of the epoch in which the bundle was sequenced: a random number that a leader draws for its term.
     pub term: u16,
 }
 

@@ -216,17 +216,26 @@ impl Leader {
         pipeline.handle_job_result(context.clock.now, result)
     }
 
-    pub fn start_pipeline(&mut self, context: &mut Context) {
+    pub fn start_pipeline(&mut self, context: &mut Context, random: &mut impl rand::Rng) {
         let quorum_time = self.update_quorum_time(context);
         if self.pipeline.is_none() && context.store.applied.index >= self.first_index {
             let (store, budget) = (context.store.handle.clone(), context.budget.clone());
             let config = context.config.pipeline.clone();
             let region = context.config.node.get_region();
             let spans_regions = context.membership.target.iter().any(|node| node.get_region() != region);
+            let epoch_id = random.random_range(1..=u16::MAX);
             self.pipeline = Some(
-                Pipeline::new(context.config.shard, self.term, store, budget, config, context.clock.now)
-                    .with_remote_replicas(spans_regions)
-                    .with_entry_prefix(&Entry::from_data(self.term, &[]).0),
+                Pipeline::new(
+                    context.config.shard,
+                    self.term,
+                    epoch_id,
+                    store,
+                    budget,
+                    config,
+                    context.clock.now,
+                )
+                .with_remote_replicas(spans_regions)
+                .with_entry_prefix(&Entry::from_data(self.term, &[]).0),
             );
             self.heartbeat_us = context.clock.time_us;
             context.store.catch_up_index = Some(self.first_index);

@@ -468,11 +468,11 @@ async fn event_stream_is_gapless_across_a_failover() {
             cluster.kill_node(&leader).await;
         }
         assert!(matches!(database.commit(Bundle::default()).await, CommitOutcome::Committed(_)));
-        while !text.contains(&format!("id: {sequence}\n")) {
+        while !text.contains(&format!("id: {sequence}-")) {
             text += str::from_utf8(&response.chunk().await.unwrap().expect("the stream stays open")).unwrap();
         }
     }
-    let ids = text.lines().filter_map(|line| line.strip_prefix("id: ")?.parse().ok());
+    let ids = text.lines().filter_map(|line| line.strip_prefix("id: ")?.split_once('-')?.0.parse().ok());
     assert_eq!(ids.collect::<Vec<u32>>(), Vec::from_iter(1..=20));
 }
 

@@ -11,7 +11,7 @@
 import type { Database } from "./database.js";
 import { RequestError } from "./errors.js";
 import { compareValidKeys, containsKey, copyKey, type Key } from "./key.js";
-import type { FeedEvent, FeedPage } from "./read.js";
+import { isFeedPosition, type FeedEvent, type FeedPage } from "./read.js";
 import { drawBackoffMs, sleepFor } from "./retry.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 import { allowUndefined, describeMismatch, parseFields, parseUnsigned } from "./validation.js";
@@ -21,17 +21,17 @@ const PAGE_EVENT_COUNT = 10_000;
 const WAIT_MS = 5000;
 
 export interface WatchOptions {
-  /** The exclusive start: a sequence number, or the latest one at the time of the first poll. */
-  after: bigint | number | "now";
+  /** The exclusive start: a `position`, a sequence number, or `"now"` for the latest position at the first poll. */
+  after: string | bigint | number;
   /** Omits the changes of other keys. It never omits an event. */
   prefix?: Key;
   signal?: AbortSignal;
 }
 
-export function parseFeedPosition(parameter: string, position: unknown): bigint | "now" {
-  if (position === "now") return position;
+export function parseFeedPosition(parameter: string, position: unknown): bigint | string {
+  if (typeof position === "string" && (position === "now" || isFeedPosition(position))) return position;
   if (typeof position === "bigint" || typeof position === "number") return parseUnsigned(parameter, position);
-  throw describeMismatch(parameter, position, 'a bigint, a safe integer or "now"');
+  throw describeMismatch(parameter, position, 'a position, a bigint, a safe integer or "now"');
 }
 
 export const parseSignal = allowUndefined((parameter, signal) => {
@@ -104,7 +104,7 @@ export class FeedPoller {
           // Each iterator gets its own objects, which its consumer may change.
           yield { ...event, changes: poll.waiterCount > 1 ? changes.map(copyDeeply) : changes };
         }
-        after = page.nextAfter;
+        after = page.position;
       }
     } finally {
       signal?.removeEventListener("abort", handleAbort);

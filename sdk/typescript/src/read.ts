@@ -56,6 +56,8 @@ export interface RangePage {
 export interface ReadResult {
   sequence: bigint;
   timeMs: number;
+  /** The opaque `after` from which the feed has every later change. */
+  position: string;
   /** One element per key of the request; `null` if the key is absent. */
   entries: (Entry | null)[];
   ranges: RangePage[];
@@ -73,18 +75,23 @@ export interface FeedEvent {
   sequence: bigint;
   versionstamp: string;
   timeMs: number;
+  /** The opaque `after` that resumes the feed after this event. */
+  position: string;
   changes: Change[];
 }
 
 export interface FeedPage {
   events: FeedEvent[];
-  /** The `after` of the next page. */
+  /** The opaque `after` of the next page. Unlike a sequence number, it is refused if the database loses its event. */
+  position: string;
+  /** The sequence number of `position`. */
   nextAfter: bigint;
 }
 
 export interface WireReadResult {
   sequence: WireInteger;
   time_ms: number;
+  position: string;
   entries: (WireEntry | null)[];
   ranges: { entries?: WireEntry[]; count?: number; cursor?: string | null; range_token: string }[];
 }
@@ -102,6 +109,7 @@ interface WireFeedPage {
     changes: { key: WireKey; value: WireValue | null; expires_at_ms?: WireInteger }[];
   }[];
   next_after: WireInteger;
+  position: string;
 }
 
 export const parseConsistency = allowUndefined(createEnumParser<Consistency>("strong", "eventual"));
@@ -137,6 +145,7 @@ export function decodeReadResult(reply: WireReadResult): ReadResult {
   return {
     sequence: BigInt(reply.sequence),
     timeMs: reply.time_ms,
+    position: reply.position,
     entries: reply.entries.map((entry) => entry && decodeEntry(entry)),
     ranges: reply.ranges.map(({ entries = [], count = entries.length, cursor = null, range_token }) => ({
       entries: entries.map(decodeEntry),
@@ -155,16 +164,22 @@ export function addCommitRead<Outcome>(outcome: Outcome, { read, read_error }: W
   return { ...outcome, readError: new RequestError(reason, message, { retryable }) };
 }
 
+/** A position consists of the sequence number, the commit time and the epoch id of an event. */
+export function isFeedPosition(text: string): boolean {
+  return /^\d+-[\da-f]+-[\da-f]{4}$/.test(text);
+}
+
 export function decodeFeedPage(reply: WireFeedPage): FeedPage {
   const events = reply.events.map(({ sequence, versionstamp, time_ms, changes }) => ({
     sequence: BigInt(sequence),
     versionstamp,
     timeMs: time_ms,
+    position: `${sequence}-${time_ms.toString(16)}-${versionstamp.slice(-4)}`,
     changes: changes.map(({ key, value, expires_at_ms }) => {
       const change: Change = { key: decodeKey(key), value: value && decodeValue(value) };
       if (expires_at_ms !== undefined) change.expiresAtMs = decodeInteger(expires_at_ms);
       return change;
     }),
   }));
-  return { events, nextAfter: BigInt(reply.next_after) };
+  return { events, position: reply.position, nextAfter: BigInt(reply.next_after) };
 }

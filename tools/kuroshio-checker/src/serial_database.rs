@@ -1,8 +1,8 @@
 //! A database in memory that executes requests on the [`Model`], for tests that need a correct server.
 
 use kuroshio_proto::{
-    Bundle, Change, FeedEvent, Key, KeyRange, Outcome, RangeRead, RangeResult, RangeToken, ReadRequest,
-    ReadResponse, Versionstamp,
+    Bundle, Change, FeedEvent, FeedPosition, Key, KeyRange, Outcome, RangeRead, RangeResult, RangeToken,
+    ReadRequest, ReadResponse, Versionstamp,
 };
 
 use crate::Model;
@@ -26,6 +26,11 @@ impl SerialDatabase {
     /// Returns the latest sequence number.
     pub fn get_sequence(&self) -> u64 {
         self.feed.len() as u64
+    }
+
+    /// Returns the position after the event `sequence`.
+    pub fn get_position(&self, sequence: u64) -> FeedPosition {
+        self.feed[..sequence as usize].last().map(FeedEvent::get_position).unwrap_or_default()
     }
 
     fn begin_sequence(&mut self, time_ms: u64) -> Versionstamp {
@@ -56,6 +61,7 @@ impl SerialDatabase {
         ReadResponse {
             sequence: self.get_sequence(),
             time_ms: self.model.time_ms,
+            position: self.get_position(self.get_sequence()),
             entries: request.keys.iter().map(|key| self.model.get_entry(key).cloned()).collect(),
             ranges: request.ranges.iter().map(|read| self.serve_range(read, max_page_length)).collect(),
         }

@@ -162,7 +162,7 @@ impl Application<'_> {
                 ..ChangesRequest::default()
             };
             after += 1;
-            let page = ChangesResponse { events: vec![parse_event(&event)?], next_after: after };
+            let page = ChangesResponse::new(after.into(), vec![parse_event(&event)?]);
             self.database
                 .record_call(Operation::Changes(request), start_us, Ok(Response::Changes(page)))
                 .ok();

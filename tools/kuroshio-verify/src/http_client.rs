@@ -7,7 +7,8 @@ use kuroshio_catalog::Topology;
 use kuroshio_client::ClusterFile;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, Operation, OperationResult, Response, Unknown, UnknownReason,
+    ChangesRequest, ChangesResponse, FeedPosition, Operation, OperationResult, Response, Unknown,
+    UnknownReason,
 };
 use rand::seq::IndexedRandom;
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, StatusCode};
@@ -101,7 +102,8 @@ impl HttpClient {
                 self.build_request(Method::GET, database, &format!("requests/{request_id}"))
             }
             Operation::Read(request) => build_post("read", format_read(request)?),
-            Operation::Changes(ChangesRequest { after: Some(after), limit, wait_ms, prefix, .. }) => {
+            Operation::Changes(request @ ChangesRequest { limit, wait_ms, prefix, .. }) => {
+                let after = request.get_position()?;
                 let path = format!("changes?after={after}&limit={limit}&wait_ms={wait_ms}");
                 let prefix = prefix.as_ref().map(|prefix| convert_to_json(prefix).to_string());
                 self.build_request(Method::GET, database, &path).query(&[("prefix", prefix)])
@@ -134,39 +136,38 @@ impl HttpClient {
     /// Records the server-sent events of an untrimmed feed, and resumes with `Last-Event-ID`. It returns only if a
     /// message is malformed.
     pub(crate) async fn follow_event_stream(&self, database: &RecordedDatabase) -> Result<()> {
-        let mut after = database.get_initial_sequence();
-        let path = format!("changes?after={after}");
+        let mut after = FeedPosition::from(database.get_initial_sequence());
+        let path = format!("changes?after={}", after.sequence);
         loop {
             tokio::time::sleep(RECONNECTION_DELAY).await;
             let start_us = database.clock.read_elapsed_us();
             let request = self.build_request(Method::GET, database.get_name(), &path);
-            let response =
-                request.header("accept", "text/event-stream").header("last-event-id", after).send().await;
+            let response = request
+                .header("accept", "text/event-stream")
+                .header("last-event-id", after.to_string())
+                .send()
+                .await;
             let Ok(mut response) = response.and_then(reqwest::Response::error_for_status) else { continue };
             let mut buffer = Vec::new();
             while let Ok(Some(chunk)) = response.chunk().await {
                 buffer.extend_from_slice(&chunk);
                 let Some(end) = buffer.windows(2).rposition(|pair| pair == b"\n\n") else { continue };
                 let text = String::from_utf8(buffer.drain(..end + 2).collect())?;
-                let mut page = ChangesResponse { events: Vec::new(), next_after: after };
+                let mut page = ChangesResponse::new(after, Vec::new());
                 // Comments and the messages of other types do not begin with an id.
                 for message in text.split("\n\n").filter_map(|message| message.strip_prefix("id: ")) {
                     let (id, data) = message.split_once("\ndata: ").context("an event has no data")?;
                     page.events.push(parse_event(&serde_json::from_str(data)?)?);
-                    page.next_after = id.parse()?;
+                    page.position = id.parse()?;
+                    page.next_after = page.position.sequence;
                 }
                 // Unlike an empty page, a keep-alive does not state that the feed has no further event.
                 if page.events.is_empty() {
                     continue;
                 }
-                let request = ChangesRequest {
-                    after: Some(after),
-                    limit: MAX_FEED_EVENT_COUNT,
-                    wait_ms: 0,
-                    prefix: None,
-                    ..ChangesRequest::default()
-                };
-                after = page.next_after;
+                let request = ChangesRequest { limit: MAX_FEED_EVENT_COUNT, ..ChangesRequest::default() }
+                    .with_position(after);
+                after = page.position;
                 database.record_call(Operation::Changes(request), start_us, Ok(Response::Changes(page))).ok();
             }
         }

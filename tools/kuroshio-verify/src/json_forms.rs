@@ -191,6 +191,7 @@ pub(crate) fn parse_read(reply: &Json) -> Result<ReadResponse> {
     Ok(ReadResponse {
         sequence: parse_field(reply, "sequence")?,
         time_ms: parse_field(reply, "time_ms")?,
+        position: parse_field::<String>(reply, "position")?.parse()?,
         entries: parse_list(reply, "entries", parse_optional_entry)?,
         ranges: Vec::new(),
     })
@@ -215,6 +216,7 @@ pub(crate) fn parse_page(reply: &Json) -> Result<ChangesResponse> {
     Ok(ChangesResponse {
         events: parse_list(reply, "events", parse_event)?,
         next_after: parse_field(reply, "next_after")?,
+        position: parse_field::<String>(reply, "position")?.parse()?,
     })
 }
 

@@ -57,11 +57,16 @@ impl Source {
         let request =
             ChangesRequest { after: Some(after), limit, wait_ms, prefix: None, ..ChangesRequest::default() };
         let operation = Operation::Changes(request);
-        match catalog.client.cluster.call_operation(CATALOG_ROUTE, &operation, LOOKUP_TIMEOUT).await? {
-            Response::Changes(page) => {
+        match catalog.client.cluster.call_operation(CATALOG_ROUTE, &operation, LOOKUP_TIMEOUT).await {
+            Ok(Response::Changes(page)) => {
                 Ok(page.events.into_iter().map(encode_event).collect::<Result<_, _>>()?)
             }
-            _ => Err(build_response_type_error().into()),
+            // `after` is beyond the catalog's latest event, so a snapshot would move the copy back.
+            Err(RequestError::Unknown(Unknown { oldest_sequence: Some(oldest), .. })) if oldest <= after => {
+                Err(catalog.abandon_history(after).await.into())
+            }
+            Err(error) => Err(error),
+            Ok(_) => Err(build_response_type_error().into()),
         }
     }
 

@@ -11,8 +11,8 @@ use kuroshio_proto::limits::{
     MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT,
 };
 use kuroshio_proto::{
-    ChangesRequest, Check, Entry, Key, RangeRead, RangeResult, ReadRequest, Rejection, RequestError,
-    UnknownReason, Value,
+    ChangesRequest, Check, Entry, FeedPosition, Key, RangeRead, RangeResult, ReadRequest, Rejection,
+    RequestError, UnknownReason, Value,
 };
 
 use super::cache::{KeyState, convert_to_state};
@@ -36,11 +36,20 @@ pub(super) struct ReadSet {
     uses_cache: bool,
     /// The earliest expiry of the keys that `read_in_parts` last read.
     min_expiry_ms: u64,
+    /// The snapshots that it read.
+    positions: BTreeSet<FeedPosition>,
 }
 
 impl ReadSet {
     pub(super) fn new(database: Database) -> Self {
-        Self { database, keys: BTreeMap::new(), pages: Vec::new(), uses_cache: true, min_expiry_ms: u64::MAX }
+        Self {
+            database,
+            keys: BTreeMap::new(),
+            pages: Vec::new(),
+            uses_cache: true,
+            min_expiry_ms: u64::MAX,
+            positions: BTreeSet::new(),
+        }
     }
 
     pub(super) fn start_run(&mut self, run_index: u32) {
@@ -89,7 +98,9 @@ impl ReadSet {
         let reads: Vec<_> = requests.into_iter().map(|request| self.database.read(request)).collect();
         let (mut keys, mut range_results) = (keys.into_iter(), Vec::new());
         self.min_expiry_ms = u64::MAX;
+        self.positions.clear();
         for response in try_join_all(reads).await? {
+            self.positions.insert(response.position);
             self.min_expiry_ms = self.find_min_expiry_ms(response.entries.iter().flatten());
             for (entry, key) in response.entries.into_iter().zip(&mut keys) {
                 self.record_state(key, convert_to_state(entry), response.sequence);
@@ -240,23 +251,16 @@ impl ReadSet {
 
     /// Returns whether a used key or page may have changed between the snapshots of the requests that confirmed them.
     async fn has_change_between_reads(&self) -> Result<bool, RequestError> {
-        let sequences = self.list_used_sequences();
-        let (Some(&Some(mut after)), Some(&Some(last_sequence))) = (sequences.first(), sequences.last())
-        else {
+        let mut positions = self.positions.clone();
+        let (Some(mut after), Some(&last)) = (positions.pop_first(), positions.last()) else {
             return Ok(false);
         };
         // The feed shows an expiry only when the key is removed, which can be later.
         let expiry_ms =
             self.find_min_expiry_ms(self.iter_used_pages().flat_map(|page| &page.content.entries));
-        while after < last_sequence {
-            let limit = (last_sequence - after).min(FEED_PAGE_EVENT_COUNT) as u32;
-            let request = ChangesRequest {
-                after: Some(after),
-                limit,
-                wait_ms: 0,
-                prefix: None,
-                ..ChangesRequest::default()
-            };
+        while after.sequence < last.sequence {
+            let limit = (last.sequence - after.sequence).min(FEED_PAGE_EVENT_COUNT) as u32;
+            let request = ChangesRequest { limit, ..ChangesRequest::default() }.with_position(after);
             let page = match self.database.get_changes(request).await {
                 Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
                     return Ok(true);
@@ -272,9 +276,13 @@ impl ReadSet {
             {
                 return Ok(true);
             }
-            after = page.next_after;
+            for event in &page.events {
+                positions.remove(&event.get_position());
+            }
+            after = page.position;
         }
-        Ok(false)
+        // A snapshot that the feed has not passed belongs to another history.
+        Ok(!positions.is_empty())
     }
 
     /// Reads the used keys again, and discards the used pages that have changed, in one round trip.

@@ -350,20 +350,21 @@ async fn feed_resumes_after_a_failover_and_ends_when_trimmed() {
     let client = cluster.connect_client(|_| {}).await;
     let feed = client.get_database("game").watch_changes(None, None);
     let items = tokio::spawn(feed.map_ok(|event| event.versionstamp.sequence).collect::<Vec<_>>());
-    let build_page = |after: u64, next_after: u64| {
-        let build_event = |sequence| FeedEvent {
-            versionstamp: Versionstamp { sequence, term: 1 },
-            time_ms: 0,
-            changes: Vec::new(),
-        };
-        Ok(Response::Changes(ChangesResponse {
-            events: (after + 1..=next_after).map(build_event).collect(),
-            next_after,
-        }))
+    let build_event = |sequence| FeedEvent {
+        versionstamp: Versionstamp { sequence, term: 1 },
+        time_ms: 5,
+        changes: Vec::new(),
     };
-    let receive_poll = async |cluster: &mut MockCluster, expected_after| {
+    let build_page = |after: u64, next_after: u64| {
+        let events = (after + 1..=next_after).map(build_event).collect();
+        Ok(Response::Changes(ChangesResponse::new(build_event(after).get_position(), events)))
+    };
+    let receive_poll = async |cluster: &mut MockCluster, expected_after: Option<u64>| {
         let attempt = cluster.receive_attempt().await;
-        assert!(matches!(&attempt.operation, Operation::Changes(request) if request.after == expected_after));
+        let expected = expected_after.map(|after| build_event(after).get_position());
+        assert!(
+            matches!(&attempt.operation, Operation::Changes(request) if request.get_position() == expected)
+        );
         attempt
     };
     receive_poll(&mut cluster, None).await.send_result(build_page(10, 10));

@@ -41,7 +41,7 @@ impl MockDatabase {
                 let events = Vec::from_iter(
                     self.serial.feed.iter().skip(*after as usize).take(*limit as usize).cloned(),
                 );
-                Ok(Response::Changes(ChangesResponse { next_after: after + events.len() as u64, events }))
+                Ok(Response::Changes(ChangesResponse::new((*after).into(), events)))
             }
             _ => panic!("unexpected operation {operation:?}"),
         }

@@ -469,7 +469,7 @@ async fn list_after_a_range_deletion_depends_only_on_nearby_keys() {
 /// Keys 0 and 1000 are written at sequence number 1, after the first read, and both expire at sequence number 2.
 #[tokio::test]
 async fn validation_in_several_parts_notices_an_expiry_that_the_feed_does_not_show_yet() {
-    use kuroshio_proto::{ChangesResponse, Operation, ReadResponse, Response};
+    use kuroshio_proto::{ChangesResponse, FeedPosition, Operation, ReadResponse, Response};
     let (mut cluster, mut sequences) = (MockCluster::start(1, None), [0, 1, 1, 2].into_iter());
     cluster.answer_attempts(move |attempt| {
         let Operation::Read(request) = &attempt.operation else {
@@ -478,8 +478,7 @@ async fn validation_in_several_parts_notices_an_expiry_that_the_feed_does_not_sh
                 time_ms: 2,
                 changes: Vec::new(),
             };
-            return attempt
-                .send_result(Ok(Response::Changes(ChangesResponse { events: vec![event], next_after: 2 })));
+            return attempt.send_result(Ok(Response::Changes(ChangesResponse::new(1.into(), vec![event]))));
         };
         let (sequence, versionstamp) = (sequences.next().unwrap_or(2), Versionstamp { sequence: 1, term: 1 });
         let entry = Entry { key: key![0], value: Value::Int(1), versionstamp, expires_at_ms: Some(2) };
@@ -491,6 +490,7 @@ async fn validation_in_several_parts_notices_an_expiry_that_the_feed_does_not_sh
         attempt.send_result(Ok(Response::Read(ReadResponse {
             sequence,
             time_ms: sequence,
+            position: FeedPosition::from_event(Versionstamp { sequence, term: 1 }, sequence),
             entries,
             ranges: Vec::new(),
         })));

@@ -200,7 +200,7 @@ impl Kuroshio for GrpcApi {
         let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
             let (first_page, subscription) =
-                self.0.open_subscription(session, &name, changes.after, changes.prefix).await?;
+                self.0.open_subscription(session, &name, changes.get_position(), changes.prefix).await?;
             let later_pages = stream::try_unfold(subscription, |mut subscription| async move {
                 let Some(page) = subscription.receive_page().await else { return Ok(None) };
                 Ok(Some((encode_page(page.map_err(convert_to_status)?).await, subscription)))

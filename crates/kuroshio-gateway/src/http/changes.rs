@@ -1,6 +1,6 @@
 //! The change feed, as pages and as server-sent events.
 //!
-//! A stream has one message per event, whose `id` is its sequence number, so that a client resumes with
+//! A stream has one message per event, whose `id` is its position, so that a client resumes with
 //! `Last-Event-ID` on any node. If the URL does not state the start position, the stream begins with a `position`
 //! message: a client that reconnected before its first event would otherwise start at a later `now`.
 //! A final error is the last message, with the type `error`.
@@ -20,7 +20,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use kuroshio_json::{ErrorReply, ToJson, parse_json};
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
-use kuroshio_proto::{ChangesRequest, InvalidRequest, Key, RequestError};
+use kuroshio_proto::{ChangesRequest, FeedPosition, InvalidRequest, Key, RequestError};
 use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters};
@@ -66,20 +66,19 @@ pub async fn get_changes(
             format_events(first_page).await
         } else {
             // Some clients ignore the `id` of a message without data.
-            wrap_chunk(format!("event: position\nid: {0}\ndata: {0}\n\n", first_page.next_after).into())
+            let position = first_page.position;
+            wrap_chunk(format!("event: position\nid: {position}\ndata: {}\n\n", position.sequence).into())
         };
         return Ok((headers, stream_events(first_chunks, subscription)).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
-    let mut request = ChangesRequest {
-        after,
-        limit,
-        wait_ms: parameters.wait_ms.unwrap_or(0),
-        prefix,
-        ..ChangesRequest::default()
-    };
-    if after.is_none() && request.wait_ms > 0 {
-        request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
+    let wait_ms = parameters.wait_ms.unwrap_or(0);
+    let mut request = ChangesRequest { limit, wait_ms, prefix, ..ChangesRequest::default() };
+    if let Some(position) = after {
+        request = request.with_position(position);
+    } else if wait_ms > 0 {
+        let position = service.poll_changes(session.clone(), &name, request.clone()).await?.position;
+        request = request.with_position(position);
     }
     let page = service.poll_changes(session, &name, request).await?;
     match format_page(page, PageFormat::Document).await {
@@ -92,10 +91,10 @@ pub async fn get_changes(
 }
 
 /// Returns `None` for `now`.
-fn parse_position(field: &str, text: &str) -> Result<Option<u64>, InvalidRequest> {
-    let sequence = (text != "now").then(|| text.parse()).transpose();
-    sequence.map_err(|_| {
-        InvalidRequest::new(format!("{field} is {text:.32}, expected a sequence number or `now`"))
+fn parse_position(field: &str, text: &str) -> Result<Option<FeedPosition>, InvalidRequest> {
+    let position = (text != "now").then(|| text.parse()).transpose();
+    position.map_err(|_| {
+        InvalidRequest::new(format!("{field} is {text:.64}, expected a position, a sequence number or `now`"))
     })
 }
 
@@ -123,7 +122,7 @@ fn wrap_chunk(chunk: Bytes) -> Chunks {
 
 async fn format_events(page: FeedPage) -> Chunks {
     if page.events.is_empty() {
-        return wrap_chunk(format!(": after {}\n\n", page.next_after).into());
+        return wrap_chunk(format!(": after {}\n\n", page.position.sequence).into());
     }
     match format_page(page, PageFormat::EventStream).await {
         PageText::Complete(text, reservation) => wrap_chunk(reservation.hold_buffer(text)),

@@ -33,7 +33,7 @@ pub struct PageWriter {
 }
 
 pub async fn format_page(page: FeedPage, format: PageFormat) -> PageText {
-    const FRAMING_BYTES: usize = 48;
+    const FRAMING_BYTES: usize = 64;
     convert_result(page.reservation.get_size_bytes(), move || {
         let size_bytes: Option<usize> =
             page.events.iter().map(|event| Some(event.get_json_text()?.len() + FRAMING_BYTES)).sum();
@@ -74,7 +74,7 @@ impl PageWriter {
                 return false;
             }
             if self.change_index == 0 && !is_document {
-                write!(output, "id: {}\ndata: ", shared.event.versionstamp.sequence)
+                write!(output, "id: {}\ndata: ", shared.event.get_position())
                     .expect("writing to a Vec cannot fail");
             } else if self.change_index == 0 && self.event_index > 0 {
                 output.push(b',');
@@ -95,7 +95,9 @@ impl PageWriter {
         }
         if is_document {
             output.extend_from_slice(br#"],"next_after":"#);
-            self.page.next_after.write_json(output);
+            self.page.position.sequence.write_json(output);
+            output.extend_from_slice(br#","position":"#);
+            self.page.position.write_json(output);
             output.push(b'}');
         }
         true

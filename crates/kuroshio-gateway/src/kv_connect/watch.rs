@@ -1,4 +1,4 @@
-//! Watches: a strong read of the keys, then their changes from the feed, starting at the read's sequence number.
+//! Watches: a strong read of the keys, then their changes from the feed, starting at the read's position.
 //!
 //! Each frame is one snapshot, and has the entry of every key, because Deno presents `changed: false` as an absent
 //! key. A watch lasts indefinitely, so it caches only small values, and reads the keys again if a frame needs a large
@@ -22,7 +22,7 @@ use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput,
 use futures::{StreamExt, stream};
 use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
-    Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError, Unknown, UnknownReason,
+    Entry, FeedEvent, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown, UnknownReason,
 };
 use prost::Message;
 use tokio::time::Instant;
@@ -67,7 +67,7 @@ pub(super) async fn watch_keys(
         states: Vec::new(),
         cache_reservation: key_reservation.create_sibling(),
         _key_reservation: key_reservation,
-        read_sequence: 0,
+        read_position: FeedPosition::default(),
         window,
         readiness,
     };
@@ -82,7 +82,7 @@ pub(super) async fn watch_keys(
         }
     })?;
     let first_frame = watcher.encode_frame(reservation).await?;
-    let subscription = PageStream::new(&service, session, &name, watcher.read_sequence, None);
+    let subscription = PageStream::new(&service, session, &name, watcher.read_position, None);
     let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
     // A client starts a watch only for a consumer that waits, so the first frame needs no admission.
     let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {
@@ -148,8 +148,8 @@ struct Watcher {
     /// Covers the entries that `states` keeps between frames.
     cache_reservation: Reservation,
     _key_reservation: Reservation,
-    /// The sequence number of the last read. `states` already includes the events up to it.
-    read_sequence: u64,
+    /// The position of the last read. `states` already includes the events up to it.
+    read_position: FeedPosition,
     /// `None` with HTTP/1.1, where a watch has its own connection.
     window: Option<Arc<SendWindow>>,
     readiness: Arc<ReadinessCache>,
@@ -164,7 +164,7 @@ impl Watcher {
             self.service.read_entries(&self.session, &self.database, request, &mut read_reservation).await?;
         reservation.resize_to(read_reservation.get_size_bytes())?;
         self.states = snapshot.entries.into_iter().map(KeyState::from).collect();
-        self.read_sequence = snapshot.sequence;
+        self.read_position = snapshot.position;
         Ok(())
     }
 
@@ -203,7 +203,8 @@ impl Watcher {
 
     /// Advances `states` to the last of the consecutive `events`. Returns whether a key was written or has expired.
     fn apply_events<'a>(&mut self, events: impl DoubleEndedIterator<Item = &'a FeedEvent> + Clone) -> bool {
-        let newest_first = events.rev().take_while(|event| event.versionstamp.sequence > self.read_sequence);
+        let newest_first =
+            events.rev().take_while(|event| event.versionstamp.sequence > self.read_position.sequence);
         let Some(time_ms) = newest_first.clone().next().map(|event| event.time_ms) else { return false };
         let mut is_changed = false;
         for (key, state) in self.keys.iter().zip(&mut self.states) {

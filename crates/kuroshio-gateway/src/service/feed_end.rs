@@ -4,7 +4,7 @@
 //! after the leader has named the end of the feed, in reply to a request that started after the poll.
 
 use kuroshio_catalog::AuthorizedDatabase;
-use kuroshio_proto::{ChangesRequest, RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{ChangesRequest, FeedPosition, RequestError, Unknown, UnknownReason};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -17,21 +17,21 @@ pub struct FeedEnd(Mutex<Option<Confirmation>>);
 #[derive(Clone, Copy)]
 struct Confirmation {
     start_time: Instant,
-    sequence: u64,
+    position: FeedPosition,
 }
 
 impl FeedEnd {
-    /// Returns a sequence number that was the latest of `database` at some time after `min_time`.
-    pub async fn fetch_sequence(
+    /// Returns a position that was the latest of `database` at some time after `min_time`.
+    pub async fn fetch_position(
         &self,
         service: &Service,
         database: &AuthorizedDatabase,
         min_time: Instant,
-    ) -> Result<u64, RequestError> {
+    ) -> Result<FeedPosition, RequestError> {
         let fetch = async {
             let mut latest = self.0.lock().await;
             if let Some(confirmation) = latest.filter(|confirmation| confirmation.start_time > min_time) {
-                return Ok(confirmation.sequence);
+                return Ok(confirmation.position);
             }
             let (start_time, mut reservation) = (Instant::now(), service.budget.create_reservation(None));
             let request = ChangesRequest {
@@ -41,9 +41,9 @@ impl FeedEnd {
                 prefix: None,
                 ..ChangesRequest::default()
             };
-            let sequence = service.fetch_changes(database, request, &mut reservation).await?.next_after;
-            *latest = Some(Confirmation { start_time, sequence });
-            Ok(sequence)
+            let position = service.fetch_changes(database, request, &mut reservation).await?.position;
+            *latest = Some(Confirmation { start_time, position });
+            Ok(position)
         };
         timeout(service.request_timeout, fetch).await.map_err(|_| {
             let message =

@@ -1,7 +1,7 @@
 //! One upstream poll per database, shared by all subscribers that have caught up.
 //!
 //! A tail is a task that long-polls a database's feed and keeps a bounded window of the newest events. The
-//! window is gapless. A subscriber whose position lies outside it reads from the shard itself, so a slow
+//! window is gapless. A subscriber whose position it does not hold reads from the shard itself, so a slow
 //! subscriber costs the others nothing. The task ends when it has had no subscriber for `LINGER_DURATION` or when a poll fails.
 //! It also ends if the budget of all tails has no room for its newest page.
 //!
@@ -16,7 +16,7 @@ use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_catalog::{Access, AuthorizedDatabase, Grant, Incarnation};
 use kuroshio_json::write_event_part;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
-use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute, Value};
+use kuroshio_proto::{ChangesRequest, FeedEvent, FeedPosition, FencedRoute, Value};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -81,11 +81,11 @@ impl SharedEvent {
     }
 }
 
-/// The events with the sequence numbers `start_after + 1 ..= get_last_sequence()`.
+/// The consecutive events that follow `start`.
 pub struct EventWindow {
     /// The confirmed revision of the database before the first poll, or `None` if the catalog had no such database.
     revision: Option<u64>,
-    start_after: u64,
+    start: FeedPosition,
     events: VecDeque<Arc<SharedEvent>>,
     size_bytes: usize,
     /// Twice `size_bytes`, because events also keep their JSON form.
@@ -97,18 +97,30 @@ pub struct EventWindow {
 
 impl EventWindow {
     pub fn get_last_sequence(&self) -> u64 {
-        self.start_after + self.events.len() as u64
+        self.start.sequence + self.events.len() as u64
     }
 
-    /// Returns whether the event that follows `after` is in the window or will enter it.
-    pub fn can_deliver_after(&self, after: u64) -> bool {
-        !self.has_failed && after >= self.start_after
+    /// Returns the position after the first `event_count` events.
+    fn get_position(&self, event_count: usize) -> FeedPosition {
+        event_count.checked_sub(1).map_or(self.start, |index| self.events[index].event.get_position())
     }
 
-    /// Returns the events that follow `after`, or `None` if it lies outside the window or the tail has failed.
-    pub fn get_events_after(&self, after: u64) -> Option<impl Iterator<Item = &Arc<SharedEvent>>> {
-        let is_inside = self.can_deliver_after(after) && after <= self.get_last_sequence();
-        is_inside.then(|| self.events.range((after - self.start_after) as usize..))
+    fn get_end(&self) -> FeedPosition {
+        self.get_position(self.events.len())
+    }
+
+    /// Returns whether the tail runs, and has yet to reach `position`.
+    pub fn is_behind(&self, position: FeedPosition) -> bool {
+        !self.has_failed && self.get_last_sequence() < position.sequence
+    }
+
+    /// Returns the events that follow `after`, or `None` if the window lacks that position or the tail has failed.
+    pub fn get_events_after(&self, after: FeedPosition) -> Option<impl Iterator<Item = &Arc<SharedEvent>>> {
+        let index = after.sequence.checked_sub(self.start.sequence)? as usize;
+        let is_inside = !self.has_failed
+            && index <= self.events.len()
+            && self.get_position(index).matches_position(after);
+        is_inside.then(|| self.events.range(index..))
     }
 
     /// Appends a page, and drops earlier events as far as the budget requires. An empty page, which follows
@@ -130,7 +142,7 @@ impl EventWindow {
         while self.size_bytes > max_size_bytes && self.events.len() > min_event_count {
             let oldest = self.events.pop_front().expect("events is not empty");
             self.size_bytes -= oldest.get_size_bytes();
-            self.start_after += 1;
+            self.start = oldest.event.get_position();
         }
     }
 }
@@ -184,19 +196,20 @@ impl Service {
 
     /// Returns the tail of the database `name`, and starts one if it has none. The shard has just reported that
     /// no event follows `after`.
-    pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<EventWindow> {
+    pub(super) fn join_tail(
+        self: &Arc<Self>,
+        name: &Arc<str>,
+        after: FeedPosition,
+    ) -> watch::Receiver<EventWindow> {
         let revision = self.get_cached_revision(name);
         let mut tails = self.feed_tails.windows.lock();
-        // A tail that a subscriber started beyond the end of the feed is useless to others, and is replaced.
-        let is_premature = |window: &EventWindow| window.events.is_empty() && window.start_after > after;
-        let is_usable = |window: &EventWindow| window.revision >= revision && !is_premature(window);
-        if let Some(tail) = tails.get(name).filter(|tail| is_usable(&tail.borrow())) {
+        if let Some(tail) = tails.get(name).filter(|tail| tail.borrow().revision >= revision) {
             return tail.subscribe();
         }
         let reservation = self.feed_tails.budget.create_reservation(None);
         let window = EventWindow {
             revision,
-            start_after: after,
+            start: after,
             events: VecDeque::new(),
             size_bytes: 0,
             reservation,
@@ -217,14 +230,9 @@ impl Service {
                 sleep_until(time).await;
             }
             let start_time = Instant::now();
-            let after = Some(window.borrow().get_last_sequence());
-            let request = ChangesRequest {
-                after,
-                limit: STREAM_PAGE_EVENT_COUNT,
-                wait_ms,
-                prefix: None,
-                ..ChangesRequest::default()
-            };
+            let request =
+                ChangesRequest { limit: STREAM_PAGE_EVENT_COUNT, wait_ms, ..ChangesRequest::default() }
+                    .with_position(window.borrow().get_end());
             let mut reservation = self.budget.create_reservation(None);
             let mut can_continue = false;
             let source = self.locate_tail_source(&name, window.borrow().revision);
@@ -255,7 +263,7 @@ impl Service {
                 drop(tails);
                 return window.send_modify(|window| {
                     window.has_failed = true;
-                    (window.start_after, window.size_bytes) = (window.get_last_sequence(), 0);
+                    (window.start, window.size_bytes) = (window.get_end(), 0);
                     window.events = VecDeque::new();
                     window.reservation.release_bytes(window.reservation.get_size_bytes());
                 });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kuroshio_proto::{Key, RequestError, UnknownReason};
+use kuroshio_proto::{FeedPosition, Key, RequestError, UnknownReason};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,8 +29,8 @@ enum FetchState {
 pub struct PageStream {
     service: Arc<Service>,
     session: Session,
-    /// The `next_after` of the latest page.
-    position: u64,
+    /// The end of the latest page.
+    position: FeedPosition,
     /// `None` after the end.
     state: Option<FetchState>,
 }
@@ -40,7 +40,7 @@ impl From<Subscription> for PageStream {
         Self {
             service: subscription.service.clone(),
             session: subscription.session.clone(),
-            position: subscription.build_empty_page().next_after,
+            position: subscription.build_empty_page().position,
             state: Some(FetchState::Idle(Box::new(subscription))),
         }
     }
@@ -52,7 +52,7 @@ impl PageStream {
         service: &Arc<Service>,
         session: Session,
         name: &str,
-        after: u64,
+        after: FeedPosition,
         prefix: Option<Key>,
     ) -> Self {
         Subscription::new_stream(service, session, name, after, prefix).into()
@@ -70,7 +70,7 @@ impl PageStream {
             .require_membership()
             .and_then(|()| self.service.refresh_session(&mut self.session))
         {
-            Ok(()) => Some(result.inspect(|page| self.position = page.next_after)),
+            Ok(()) => Some(result.inspect(|page| self.position = page.position)),
             Err(error) => (!error.reason.is_retryable()).then(|| Err(error.into())),
         }
     }
@@ -99,7 +99,7 @@ impl PageStream {
                 let reservation = self.service.create_stream_reservation(&self.session);
                 (
                     FetchState::Pending(task),
-                    Ok(FeedPage { events: Vec::new(), next_after: self.position, reservation }),
+                    Ok(FeedPage { events: Vec::new(), position: self.position, reservation }),
                 )
             }
         };

@@ -114,8 +114,7 @@ impl StreamPager {
         let events = response.events.into_iter().map(SharedEvent::new);
         let events = take_page_events(events, compute_max_page_bytes(&reservation));
         let omitted_count = fetched_count - events.len();
-        let mut page =
-            FeedPage { events, next_after: response.next_after - omitted_count as u64, reservation };
+        let mut page = FeedPage::new(response.position, events, reservation);
         page.reservation.resize_to(page.get_size_bytes())?;
         self.mean_event_bytes =
             page.get_size_bytes().checked_div(page.events.len()).or(self.mean_event_bytes);

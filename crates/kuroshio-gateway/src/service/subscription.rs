@@ -10,7 +10,8 @@ use std::time::Duration;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError, Unknown, UnknownReason,
+    ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, Key, KeyRange, RequestError, Unknown,
+    UnknownReason,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -29,12 +30,22 @@ pub struct FeedPage {
     /// The events, without the changes that the subscriber's prefix excludes.
     pub events: Vec<Arc<SharedEvent>>,
     /// The position after the last event.
-    pub next_after: u64,
+    pub position: FeedPosition,
     /// Has about the size of `events`. The page's encoding takes it over.
     pub reservation: Reservation,
 }
 
 impl FeedPage {
+    /// Returns the page of `events`, which is at `position` if there are none.
+    pub(super) fn new(
+        position: FeedPosition,
+        events: Vec<Arc<SharedEvent>>,
+        reservation: Reservation,
+    ) -> Self {
+        let position = events.last().map_or(position, |shared| shared.event.get_position());
+        Self { events, position, reservation }
+    }
+
     pub(super) fn get_size_bytes(&self) -> usize {
         self.events.iter().map(|event| event.get_size_bytes()).sum()
     }
@@ -51,7 +62,7 @@ impl FeedPage {
             Err(shared) => shared.event.clone(),
         };
         let events = self.events.into_iter().map(unshare_event).collect();
-        (ChangesResponse { events, next_after: self.next_after }, self.reservation)
+        (ChangesResponse::new(self.position, events), self.reservation)
     }
 }
 
@@ -62,7 +73,7 @@ pub(super) struct Subscription {
     name: Arc<str>,
     /// The database of that name to which `after` belongs. `None` before the first page.
     incarnation: Option<Incarnation>,
-    after: u64,
+    after: FeedPosition,
     limit: u32,
     /// Applied by the gateway, because only the size of an unfiltered page shows whether it is the last.
     key_range: Option<KeyRange>,
@@ -83,7 +94,7 @@ impl Service {
     ) -> Result<FeedPage, RequestError> {
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
-        let Some(after) = request.after.filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
+        let Some(after) = request.get_position().filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
             let database = self.resolve_feed(&session, name).await?;
             let page = self.fetch_page(&session, &database, request).await;
             self.verify_session(&session)?;
@@ -114,10 +125,10 @@ impl Service {
         request: ChangesRequest,
     ) -> Result<FeedPage, RequestError> {
         let mut reservation = self.create_reservation(session);
-        let ChangesResponse { events, next_after } =
+        let ChangesResponse { events, position, .. } =
             self.fetch_changes(database, request, &mut reservation).await?;
         let mut page =
-            FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), next_after, reservation };
+            FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), position, reservation };
         page.reservation.resize_to(page.get_size_bytes())?;
         Ok(page)
     }
@@ -128,17 +139,15 @@ impl Service {
         self: &Arc<Self>,
         session: Session,
         name: &str,
-        after: Option<u64>,
+        after: Option<FeedPosition>,
         prefix: Option<Key>,
     ) -> Result<(FeedPage, PageStream), RequestError> {
-        let limit = STREAM_PAGE_EVENT_COUNT;
-        let request =
-            ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone(), ..ChangesRequest::default() };
+        let request = ChangesRequest { prefix: prefix.clone(), ..ChangesRequest::default() };
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
         let Some(after) = after else {
             let page = self.poll_changes(session.clone(), name, request).await?;
-            let subscription = Subscription::new_stream(self, session, name, page.next_after, prefix);
+            let subscription = Subscription::new_stream(self, session, name, page.position, prefix);
             return Ok((subscription.build_empty_page(), subscription.into()));
         };
         let mut subscription = Subscription::new_stream(self, session, name, after, prefix);
@@ -154,7 +163,7 @@ impl Subscription {
         service: &Arc<Service>,
         session: Session,
         name: &str,
-        after: u64,
+        after: FeedPosition,
         prefix: Option<Key>,
     ) -> Self {
         let pager = Some(StreamPager::default());
@@ -165,7 +174,7 @@ impl Subscription {
         service: &Arc<Service>,
         session: Session,
         name: &str,
-        after: u64,
+        after: FeedPosition,
         limit: u32,
         prefix: Option<Key>,
     ) -> Self {
@@ -195,7 +204,7 @@ impl Subscription {
         self.service.refresh_session(&mut self.session)?;
         self.session.authorize_access(&self.name, Access::Read)?;
         let mut page = result?;
-        self.after = page.next_after;
+        self.after = page.position;
         if let Some(range) = &self.key_range {
             page.events.iter_mut().for_each(|event| filter_changes(event, range));
         }
@@ -211,26 +220,48 @@ impl Subscription {
         Ok(database)
     }
 
-    async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
-        let start_time = Instant::now();
-        self.resolve_feed().await?;
-        let after = self.after;
+    /// Returns the tail if it holds the subscriber's position, or will reach it.
+    async fn take_current_tail(
+        &mut self,
+        start_time: Instant,
+    ) -> Result<Option<watch::Receiver<EventWindow>>, RequestError> {
+        let (database, after) = (self.resolve_feed().await?, self.after);
         let tail =
             self.tail.take().filter(|tail| self.service.is_tail_usable(&self.session, &self.name, tail));
-        let mut tail = match tail.filter(|tail| tail.borrow().can_deliver_after(after)) {
+        let Some(mut tail) = tail else { return Ok(None) };
+        if tail.borrow().is_behind(after) {
+            // The tail's next page is usually under way, but only the leader can tell that `after` exists.
+            let feed_end = tail.borrow().feed_end.clone();
+            let end = tokio::select! {
+                _ = tail.wait_for(|window| !window.is_behind(after)) => None,
+                end = Box::pin(feed_end.fetch_position(&self.service, &database, start_time)) => Some(end?),
+            };
+            if end.is_some_and(|end| end.sequence > after.sequence || end.matches_position(after)) {
+                return Ok(Some(tail));
+            }
+        }
+        let has_position = tail.borrow().get_events_after(after).is_some();
+        Ok(has_position.then_some(tail))
+    }
+
+    async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+        let start_time = Instant::now();
+        let mut tail = match self.take_current_tail(start_time).await? {
             Some(tail) => tail,
             None => {
                 let (page, is_short) = self.fetch_page(0).await?;
                 if page.events.is_empty() {
-                    self.service.join_tail(&self.name, after)
+                    self.service.join_tail(&self.name, page.position)
                 } else {
                     // On a busy database no page is empty, so a short page also means "caught up".
-                    self.tail = is_short.then(|| self.service.join_tail(&self.name, page.next_after));
+                    self.tail = is_short.then(|| self.service.join_tail(&self.name, page.position));
                     return Ok(page);
                 }
             }
         };
-        let is_ready = |window: &EventWindow| window.has_failed || window.get_last_sequence() > after;
+        let after = self.after;
+        let is_ready =
+            |window: &EventWindow| window.has_failed || window.get_last_sequence() > after.sequence;
         // After a timeout, the window yields an empty page.
         drop(timeout_at(deadline, tail.wait_for(is_ready)).await);
         let mut page = self.copy_page(&tail.borrow());
@@ -239,9 +270,9 @@ impl Subscription {
             // The database may have moved during the wait.
             let database = self.resolve_feed().await?;
             let feed_end = tail.borrow().feed_end.clone();
-            let last_sequence =
-                Box::pin(feed_end.fetch_sequence(&self.service, &database, start_time)).await?;
-            page = page.filter(|_| last_sequence <= after);
+            let end = Box::pin(feed_end.fetch_position(&self.service, &database, start_time)).await?;
+            page =
+                page.filter(|_| end.matches_position(after)).map(|page| FeedPage { position: end, ..page });
         }
         let page = page.filter(|_| self.service.is_tail_usable(&self.session, &self.name, &tail));
         self.tail = Some(tail);
@@ -261,13 +292,8 @@ impl Subscription {
 
     /// Returns the next page from the shard, and whether it ends at the end of the feed.
     async fn fetch_page(&mut self, wait_ms: u32) -> Result<(FeedPage, bool), RequestError> {
-        let request = ChangesRequest {
-            after: Some(self.after),
-            limit: self.limit,
-            wait_ms,
-            prefix: None,
-            ..ChangesRequest::default()
-        };
+        let request = ChangesRequest { limit: self.limit, wait_ms, ..ChangesRequest::default() }
+            .with_position(self.after);
         let database = self.resolve_feed().await?;
         let Self { service, session, pager, .. } = self;
         let Some(pager) = pager else {
@@ -286,7 +312,7 @@ impl Subscription {
         let max_page_bytes =
             if self.pager.is_some() { compute_max_page_bytes(&empty_page.reservation) } else { usize::MAX };
         let events = take_page_events(events.cloned(), max_page_bytes);
-        Some(FeedPage { next_after: self.after + events.len() as u64, events, ..empty_page })
+        Some(FeedPage::new(self.after, events, empty_page.reservation))
     }
 
     pub(super) fn build_empty_page(&self) -> FeedPage {
@@ -294,7 +320,7 @@ impl Subscription {
             Some(_) => self.service.create_stream_reservation(&self.session),
             None => self.service.create_reservation(&self.session),
         };
-        FeedPage { events: Vec::new(), next_after: self.after, reservation }
+        FeedPage { events: Vec::new(), position: self.after, reservation }
     }
 }
 

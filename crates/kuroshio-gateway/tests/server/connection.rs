@@ -299,7 +299,7 @@ async fn shutdown_answers_requests_in_flight_and_ends_streams_cleanly() {
 
     gateway.shutdown.cancel();
     for stream in streams {
-        assert!(stream.text().await.unwrap().starts_with("event: position\nid: 0\n"));
+        assert!(stream.text().await.unwrap().starts_with("event: position\nid: 0-0-0000\n"));
     }
     upload.write_all(br#"{"request_id": "a"}"#).await.unwrap();
     assert!(read_raw_response(&mut upload).await.contains(r#""status":"committed""#));

@@ -119,6 +119,7 @@ async fn stream_is_not_read_beyond_its_bound_of_unsent_results() {
     const VALUE_BYTES: usize = 64 << 10;
     /// 64 MiB hold slightly fewer than 1,024 results.
     const READ_COUNT: usize = 1100;
+    const POSITION_BYTES: usize = 20;
     let gateway = TestGateway::start().await;
     gateway.set_key(json!(["a"]), &"x".repeat(VALUE_BYTES)).await;
     gateway.cluster.set_paused(true);
@@ -143,7 +144,7 @@ async fn stream_is_not_read_beyond_its_bound_of_unsent_results() {
     }
     let unreceived_count = READ_COUNT - resumption_bytes.expect("the commit was read") / VALUE_BYTES;
     assert!((1019..=1026).contains(&unreceived_count), "unreceived_count is {unreceived_count}");
-    assert_eq!(received_bytes / VALUE_BYTES, READ_COUNT);
+    assert_eq!(received_bytes / (VALUE_BYTES + POSITION_BYTES), READ_COUNT);
     assert_eq!(replies.trailers().await.unwrap().unwrap()["grpc-status"], "0");
 }
 

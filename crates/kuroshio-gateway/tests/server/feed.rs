@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kuroshio_gateway::GatewayLimits;
-use kuroshio_proto::Operation;
+use kuroshio_proto::{FeedPosition, Operation};
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value as Json, json};
 
@@ -39,10 +39,10 @@ impl EventStream {
 
     async fn read_event(&mut self, expected_sequence: u64) -> Json {
         let (first_line, event) = self.read_message().await.unwrap();
-        assert_eq!(
-            (first_line, &event["sequence"]),
-            (format!("id: {expected_sequence}"), &json!(expected_sequence))
-        );
+        let position: FeedPosition = first_line.strip_prefix("id: ").unwrap().parse().unwrap();
+        let versionstamp = event["versionstamp"].as_str().unwrap().parse().unwrap();
+        assert_eq!(position, FeedPosition::from_event(versionstamp, event["time_ms"].as_u64().unwrap()));
+        assert_eq!((position.sequence, &event["sequence"]), (expected_sequence, &json!(expected_sequence)));
         event
     }
 }
@@ -55,13 +55,53 @@ fn count_polls(gateway: &TestGateway) -> usize {
     gateway.cluster.count_operations(|operation| matches!(operation, Operation::Changes(_)))
 }
 
+async fn fetch_position(gateway: &TestGateway) -> FeedPosition {
+    let (_, reply) = gateway.post_json("/v1/databases/game/read", json!({})).await;
+    reply["position"].as_str().unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn foreign_position_is_refused_without_waiting_whether_or_not_a_tail_runs() {
+    for has_tail in [false, true] {
+        let gateway = TestGateway::start().await;
+        let mut stream = None;
+        if has_tail {
+            stream = Some(EventStream::open(request_changes(&gateway, "after=0")).await);
+            wait_for_tail(&gateway).await;
+        }
+        let mut foreign_positions = vec![FeedPosition::from(3)];
+        for sequence in 1..=2 {
+            let query = format!("after={}&wait_ms=60000", fetch_position(&gateway).await);
+            gateway.set_key(json!(["a"]), "x").await;
+            join_all(stream.iter_mut().map(|stream| stream.read_event(sequence))).await;
+            let mut position = fetch_position(&gateway).await;
+            assert_eq!(
+                fetch_json(request_changes(&gateway, &query)).await.1["position"],
+                position.to_string()
+            );
+            position.history_id.time_ms -= 1;
+            foreign_positions.push(position);
+        }
+        for position in foreign_positions {
+            let stream_request = request_changes(&gateway, "after=0").header("accept", "text/event-stream");
+            for request in [
+                request_changes(&gateway, &format!("after={position}")),
+                request_changes(&gateway, &format!("after={position}&wait_ms=60000")),
+                stream_request.header("last-event-id", position.to_string()),
+            ] {
+                let (status, reply) = fetch_json(request.timeout(Duration::from_secs(30))).await;
+                assert_eq!((status, &reply["oldest_sequence"]), (410, &json!(1)), "{position}: {reply}");
+            }
+        }
+        gateway.set_key(json!(["a"]), "x").await;
+        join_all(stream.iter_mut().map(|stream| stream.read_event(3))).await;
+    }
+}
+
 #[tokio::test]
 async fn subscribers_that_have_caught_up_share_one_poll() {
     const SUBSCRIBER_COUNT: usize = 100;
     let gateway = TestGateway::start().await;
-    // A position beyond the end of the feed must not disturb the others.
-    let _premature = EventStream::open(request_changes(&gateway, "after=1000")).await;
-    wait_until("the first tail polls", async || count_polls(&gateway) >= 3).await;
     let mut streams =
         join_all((0..SUBSCRIBER_COUNT).map(|_| EventStream::open(request_changes(&gateway, "after=0"))))
             .await;
@@ -153,11 +193,15 @@ async fn stream_resumes_from_last_event_id_and_filters_by_prefix() {
 async fn stream_after_now_that_reconnects_before_its_first_event_misses_none() {
     let gateway = TestGateway::start().await;
     gateway.set_key(json!(["old"]), "x").await;
+    let position = fetch_position(&gateway).await;
     let mut request = request_changes(&gateway, "after=now");
     for _ in 0..2 {
         let mut stream = EventStream::open(request).await;
-        assert_eq!(stream.response.chunk().await.unwrap().unwrap(), "event: position\nid: 1\ndata: 1\n\n");
-        request = request_changes(&gateway, "after=now").header("last-event-id", "1");
+        assert_eq!(
+            stream.response.chunk().await.unwrap().unwrap(),
+            format!("event: position\nid: {position}\ndata: 1\n\n")
+        );
+        request = request_changes(&gateway, "after=now").header("last-event-id", position.to_string());
     }
     gateway.set_key(json!(["new"]), "x").await;
     EventStream::open(request).await.read_event(2).await;
@@ -168,7 +212,10 @@ async fn long_poll_after_now_waits_for_the_next_event() {
     let gateway = TestGateway::start().await;
     gateway.set_key(json!(["old"]), "x").await;
     let (_, page) = fetch_json(request_changes(&gateway, "after=now&wait_ms=1000")).await;
-    assert_eq!(page, json!({"events": [], "next_after": 1}));
+    assert_eq!(
+        page,
+        json!({"events": [], "next_after": 1, "position": fetch_position(&gateway).await.to_string()})
+    );
     let write_repeatedly = async {
         loop {
             gateway.set_key(json!(["new"]), "x").await;
@@ -255,7 +302,7 @@ async fn long_poll_on_a_stopping_gateway_gets_an_empty_page_only_from_the_leader
         if is_paused {
             assert_eq!(reply["reason"], "unavailable");
         } else {
-            assert_eq!(reply, json!({"events": [], "next_after": 0}));
+            assert_eq!(reply, json!({"events": [], "next_after": 0, "position": "0-0-0000"}));
         }
     }
 }
@@ -266,7 +313,7 @@ async fn long_polls_share_the_confirmation_of_their_empty_pages() {
     let start_time = Instant::now();
     let polls = (0..100).map(|_| fetch_json(request_changes(&gateway, "after=0&wait_ms=1000")));
     for reply in join_all(polls).await {
-        assert_eq!(reply, (200, json!({"events": [], "next_after": 0})));
+        assert_eq!(reply, (200, json!({"events": [], "next_after": 0, "position": "0-0-0000"})));
     }
     let confirmation_count = gateway.cluster.count_operations(
         |operation| matches!(operation, Operation::Changes(request) if request.after.is_none()),

@@ -49,6 +49,9 @@ async fn parts_form_the_same_events_in_a_poll_and_in_a_stream() {
     let messages = text.split("\n\n").filter_map(|message| message.split_once("\ndata: "));
     let (ids, events): (Vec<_>, Vec<_>) =
         messages.map(|(id, data)| (id, data.parse::<Json>().unwrap())).unzip();
-    assert_eq!(ids, ["id: 1", "id: 2", "id: 3"]);
+    assert_eq!(
+        Vec::from_iter(ids.iter().map(|id| id.split_once('-').unwrap().0)),
+        ["id: 1", "id: 2", "id: 3"]
+    );
     assert!(page["events"] == json!(events));
 }

@@ -179,8 +179,7 @@ impl ClusterClient for LocalCluster {
                 && !database.is_system()
                 && changes.after == Some(event.versionstamp.sequence - 1)
             {
-                let page =
-                    ChangesResponse { events: vec![event.clone()], next_after: event.versionstamp.sequence };
+                let page = ChangesResponse::new(0.into(), vec![event.clone()]);
                 let result = codec::encode(&OperationResult::Ok(Response::Changes(page)));
                 sink.deliver_results(vec![Delivery::new(tag, result)]);
                 continue;
@@ -215,8 +214,15 @@ impl ClusterClient for LocalCluster {
             }
             let (pipeline, ..) = state.pipelines.entry(shard).or_insert_with(|| {
                 let (store, budget) = (Arc::new(MemoryStore::default()), NodeBudget::new(4 << 30));
-                let pipeline =
-                    Pipeline::new(shard, TERM, store.clone(), budget, PipelineConfig::default(), now);
+                let pipeline = Pipeline::new(
+                    shard,
+                    TERM,
+                    TERM as u16,
+                    store.clone(),
+                    budget,
+                    PipelineConfig::default(),
+                    now,
+                );
                 (pipeline, Applier::new(shard), store)
             });
             pipeline.set_quorum_time(now.wall_ms);

@@ -133,11 +133,11 @@ async fn stream_of_a_silent_shard_has_keep_alives_and_ends_after_the_revocation(
     let open_stream = async |token: &str| {
         let headers = [(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())].into_iter().collect();
         let session = service.open_session(&headers, &Default::default()).await.unwrap();
-        PageStream::new(&service, session, "game", 0, None)
+        PageStream::new(&service, session, "game", 0.into(), None)
     };
     let receive_position = async |stream: &mut PageStream| {
         let result = timeout(WAIT_TIMEOUT, stream.receive_page()).await.unwrap().unwrap();
-        result.map(|page| page.next_after).map_err(|error| error.to_string())
+        result.map(|page| page.position.sequence).map_err(|error| error.to_string())
     };
     let (mut valid_stream, mut revoked_stream) = (open_stream(ADMIN_TOKEN).await, open_stream(&token).await);
     gateway.set_key(json!([0]), "first").await;

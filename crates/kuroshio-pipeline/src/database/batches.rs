@@ -243,8 +243,7 @@ impl Database {
     ) -> Result<(), StorageError> {
         let mut batch = self.unresolved_batches.pop_front().expect("the caller found a batch");
         let predecessor = DatabasePosition::from(&self.evaluated);
-        let first_versionstamp =
-            Versionstamp { sequence: predecessor.sequence + 1, term: context.term as u16 };
+        let first_versionstamp = Versionstamp { sequence: predecessor.sequence + 1, term: context.epoch_id };
         let mut resolved = ResolvedBatch::new(
             first_versionstamp,
             batch.header.time_ms,
@@ -525,18 +524,18 @@ impl Database {
                         purge_suffix,
                         ..TimedRecords::default()
                     },
-                    feed_trimmed_sequence: header.sequence,
                     request_floor_ms: contents.request_floor_ms,
                     oldest_request_time_ms: contents.oldest_request_time_ms,
                     move_log_bytes: contents.move_log_bytes,
                     ..Contents::default()
                 };
+                contents.set_trimmed_position(header.get_position());
             }
             FinalEffect::SequenceGap => {
                 let [start, end] = [contents.feed_trimmed_sequence, header.sequence]
                     .map(|sequence| (sequence + 1).to_be_bytes());
                 append_write((Section::FeedTrim, &start, Some(&end)), &mut resolved.other_writes);
-                (contents.feed_trimmed_sequence, contents.feed_trimmed_time_ms) = (header.sequence, None);
+                contents.set_trimmed_position(header.get_position());
                 (contents.feed_bytes, contents.oldest_feed_time_ms) = (0, None);
             }
             FinalEffect::Trim(Some(plan)) => {

@@ -5,13 +5,13 @@
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{ChangesResponse, RequestId, Response, ShardReply, Unknown, UnknownReason};
+use kuroshio_proto::{ChangesResponse, FeedPosition, RequestId, Response, ShardReply, UnknownReason};
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::commit_read::PendingRead;
 use crate::context::{Context, PollKey};
-use crate::feed::{FeedRead, Selection};
+use crate::feed::{FeedRead, Selection, encode_position_refusal, get_first_required_sequence};
 use crate::format::descriptor::DatabaseState;
 use crate::gate::{
     Query, QueryKind, Waiter, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
@@ -135,21 +135,22 @@ impl Database {
             QueryKind::Read { .. } if is_active && is_ready_read => {
                 return self.start_read(query, attempt, context);
             }
-            QueryKind::Changes { request, deadline_us, .. } if is_active => match request.after {
-                Some(after) if (trimmed_sequence..header.sequence).contains(&after) => {
+            QueryKind::Changes { request, deadline_us, .. } if is_active => match request.get_position() {
+                Some(after) if (trimmed_sequence..header.sequence).contains(&after.sequence) => {
                     let (limit, selection) = (request.limit, Selection::new(request.prefix.as_ref()));
                     return self.read_feed(query, after, limit, selection, context);
                 }
-                Some(after) if after < trimmed_sequence => encode_feed_trimmed(after, trimmed_sequence + 1),
+                Some(after) if !after.matches_position(header.get_position()) => {
+                    encode_position_refusal(after, trimmed_sequence, header.sequence)
+                }
                 Some(_) if context.now.monotonic_us < *deadline_us => {
                     let key = (*deadline_us, context.gate.get_arrival_number(&query.waiter));
                     context.poll_timers.insert((key, self.id));
                     self.long_polls.insert(key, Query { is_confirmed: false, ..query });
                     return Ok(());
                 }
-                after => {
-                    let response =
-                        ChangesResponse { events: Vec::new(), next_after: after.unwrap_or(header.sequence) };
+                _ => {
+                    let response = ChangesResponse::new(header.get_position(), Vec::new());
                     encode_result(&Ok(Response::Changes(response)))
                 }
             },
@@ -193,21 +194,22 @@ impl Database {
     fn read_feed(
         &mut self,
         query: Query,
-        after: u64,
+        after: FeedPosition,
         limit: u32,
         selection: Selection,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let last_sequence = self.committed.header.sequence.min(after.saturating_add(limit.into()));
-        let applied_sequence = self.applied.header.sequence;
+        let last_sequence = self.committed.header.sequence.min(after.sequence.saturating_add(limit.into()));
+        let (applied, first_sequence) =
+            (self.applied.header.get_position(), get_first_required_sequence(after));
         let batches = &self.evaluated_batches;
-        let first_index = batches.partition_point(|batch| batch.descriptor.header.sequence <= after);
+        let first_index = batches.partition_point(|batch| batch.descriptor.header.sequence < first_sequence);
         let last_index = batches.partition_point(|batch| batch.descriptor.header.sequence < last_sequence);
         let unapplied_records: Vec<Bytes> = (first_index..(last_index + 1).min(self.committed_batch_count))
             .map(|index| batches[index].feed_record.clone())
             .filter(|record| !record.is_empty())
             .collect();
-        let stored_event_count = applied_sequence.min(last_sequence).saturating_sub(after) as usize;
+        let stored_event_count = applied.sequence.min(last_sequence).saturating_sub(after.sequence) as usize;
         let read_count = stored_event_count
             + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
         let QueryKind::Changes { request, .. } = &query.kind else {
@@ -218,7 +220,8 @@ impl Database {
             after,
             last_sequence,
             selection,
-            applied_sequence,
+            trimmed: self.committed.contents.get_trimmed_position(),
+            applied,
             unapplied_records,
             limit,
             suspended: None,
@@ -261,13 +264,4 @@ fn encode_outdated_revision(revision: u64) -> Bytes {
     let message =
         format!("the shard has revision {revision} of the database, expected the catalog's later one");
     encode_unknown(UnknownReason::Unavailable, message)
-}
-
-fn encode_feed_trimmed(after: u64, oldest_sequence: u64) -> Bytes {
-    let message = format!("after is {after}, but the oldest retained event is {oldest_sequence}");
-    let unknown = Unknown {
-        oldest_sequence: Some(oldest_sequence),
-        ..Unknown::new(UnknownReason::FeedTrimmed, message)
-    };
-    encode_result(&Err(unknown.into()))
 }

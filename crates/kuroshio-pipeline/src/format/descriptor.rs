@@ -1,8 +1,8 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
 use kuroshio_proto::{
-    DatabaseId, DatabaseSettings, DatabaseStatus, Forwarding, MoveStatus, REVISIONS_PER_INCARNATION,
-    RequestId, Residence, codec,
+    DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId, MoveStatus,
+    REVISIONS_PER_INCARNATION, RequestId, Residence, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub(crate) struct Header {
     pub sequence: u64,
     /// The commit time of `sequence`. It changes only together with `sequence`.
     pub time_ms: u64,
+    /// The id of the epoch that issued `sequence`, or 0 if it is unknown.
+    pub epoch_id: u16,
     /// A UUIDv7 with an earlier time and no record is never executed. It never decreases.
     pub horizon_ms: u64,
     /// No recorded UUIDv7 carries this time or a later one.
@@ -52,6 +54,11 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub fn get_position(&self) -> FeedPosition {
+        let Self { sequence, time_ms, epoch_id, .. } = *self;
+        FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id } }
+    }
+
     pub fn is_active(&self) -> bool {
         self.state == DatabaseState::Active && self.get_forwarding().is_none()
     }
@@ -129,8 +136,8 @@ pub(crate) struct Contents {
     pub preset_sequences: PresetSequences,
     /// The commit time of the event `feed_trimmed_sequence`, if `max_feed_bytes` trimmed it before its retention ended.
     pub feed_early_trim_time_ms: Option<u64>,
-    /// The commit time of the event `feed_trimmed_sequence`, by which a backup that ends there identifies its history.
-    pub feed_trimmed_time_ms: Option<u64>,
+    /// The history of the event `feed_trimmed_sequence`.
+    pub feed_trimmed_history_id: HistoryId,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -165,6 +172,15 @@ impl TimedRecords {
 }
 
 impl Contents {
+    /// Returns the oldest position that the feed serves.
+    pub fn get_trimmed_position(&self) -> FeedPosition {
+        FeedPosition { sequence: self.feed_trimmed_sequence, history_id: self.feed_trimmed_history_id }
+    }
+
+    pub fn set_trimmed_position(&mut self, position: FeedPosition) {
+        (self.feed_trimmed_sequence, self.feed_trimmed_history_id) = (position.sequence, position.history_id);
+    }
+
     /// Returns the growth above `max_size_bytes`, which may have been raised since the last bundle.
     pub fn get_excess_growth_bytes(&self, max_size_bytes: u64) -> u64 {
         self.excess_growth_bytes.min(self.size_bytes.saturating_sub(max_size_bytes))
@@ -248,7 +264,8 @@ impl Descriptor {
             revision: self.header.revision,
             move_count: self.header.move_generation,
             min_next_time_ms: 0,
-            feed_trimmed_time_ms: self.contents.feed_trimmed_time_ms,
+            feed_trimmed_time_ms: Some(self.contents.feed_trimmed_history_id.time_ms)
+                .filter(|&time_ms| time_ms > 0),
             is_deleted: self.header.state == DatabaseState::Deleted,
             settings: Box::new(self.header.settings.clone()),
         }

@@ -7,7 +7,7 @@
 
 use std::borrow::Cow;
 
-use kuroshio_proto::{Versionstamp, codec, prefetch_memory};
+use kuroshio_proto::{FeedPosition, Versionstamp, codec, prefetch_memory};
 use kuroshio_storage::StorageError;
 
 use super::row::Row;
@@ -73,6 +73,11 @@ impl<'a> FeedRecordReader<'a> {
     /// Returns the versionstamp of the next event, or `None` at the end of the record.
     pub fn peek_versionstamp(&self) -> Option<Versionstamp> {
         (!self.reader.0.is_empty()).then_some(self.next_versionstamp)
+    }
+
+    /// Returns the position after the record's event `sequence`.
+    pub fn get_position(&self, sequence: u64) -> FeedPosition {
+        FeedPosition::from_event(Versionstamp { sequence, ..self.next_versionstamp }, self.time_ms)
     }
 
     /// Visits the key and the encoded row of each change of the next event.

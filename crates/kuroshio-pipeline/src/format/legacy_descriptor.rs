@@ -34,7 +34,7 @@ pub(super) fn read_legacy_descriptor(
         contents.preset_sequences = PresetSequences::UNKNOWN;
     }
     if version >= 4 {
-        contents.feed_trimmed_time_ms = reader.read_value()?;
+        contents.feed_trimmed_history_id.time_ms = reader.read_value::<Option<u64>>()?.unwrap_or(0);
     }
     if version >= 5 {
         header.loss_count = reader.read_value()?;
@@ -86,7 +86,7 @@ mod tests {
             assert_eq!(contents.timed_records.uncounted_sequence, if version >= 2 { 28 } else { 12 });
             assert_eq!(contents.preset_sequences == PresetSequences::UNKNOWN, version < 3);
             assert_eq!(contents.feed_early_trim_time_ms, (version >= 3).then_some(29));
-            assert_eq!(contents.feed_trimmed_time_ms, (version >= 4).then_some(30));
+            assert_eq!(contents.feed_trimmed_history_id.time_ms, if version >= 4 { 30 } else { 0 });
             assert_eq!(header.loss_count, if version >= 5 { 31 } else { 0 });
             assert!(Descriptor::decode_record(&record[..record.len() - 1]).is_err());
 

@@ -23,7 +23,7 @@ impl Sequencer {
         control: Box<(u64, Option<DatabaseSettings>, Query)>,
         cut: &mut Cut<'_>,
     ) -> CutStep {
-        let (batch, term) = (&mut cut.batch, cut.context.term);
+        let (batch, epoch_id) = (&mut cut.batch, cut.context.epoch_id);
         // Retries would otherwise take one batch each, and could arrive faster than batches commit.
         if is_revision_obsolete(&self.header, control.0) {
             batch.outputs.push(GatedOutput::Status(control.2));
@@ -31,7 +31,7 @@ impl Sequencer {
         }
         // The shard has lost the deletion, because it resumed from old disks.
         if control.1.is_some() && self.header.is_active_predecessor(control.0) {
-            batch.final_effect = self.change_state(self.header.revision + 1, None, batch.time, term);
+            batch.final_effect = self.change_state(self.header.revision + 1, None, batch.time, epoch_id);
             return CutStep::Requeue(Input::Control(control));
         }
         let (revision, settings, query) = *control;
@@ -40,7 +40,7 @@ impl Sequencer {
             self.header.loss_count = cut.context.get_loss_count();
         }
         let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
-        batch.final_effect = self.change_state(revision, settings, batch.time, term);
+        batch.final_effect = self.change_state(revision, settings, batch.time, epoch_id);
         if cut.database == DatabaseId::CATALOG && min_sequence > self.header.sequence {
             self.header.sequence = min_sequence;
             batch.final_effect = FinalEffect::SequenceGap;
@@ -81,14 +81,14 @@ impl Sequencer {
         requested_id: Option<u64>,
         is_next_revision: bool,
         time: BatchTime,
-        term: u64,
+        epoch_id: u16,
     ) -> Option<u64> {
         let current_id = self.header.settings.load_id;
         if current_id.is_none() || current_id == requested_id {
             return requested_id;
         }
         let horizon_ms = match requested_id.map(LoadEnd::from_load_id) {
-            Some(Some(end)) if end.term == term as u16 => u64::from(end.horizon_s) * 1000,
+            Some(Some(end)) if end.term == epoch_id => u64::from(end.horizon_s) * 1000,
             Some(_) => return requested_id,
             None if is_next_revision => time.commit_ms,
             // The shard has lost the revision that ended the load, and possibly a part of the load.
@@ -104,7 +104,7 @@ impl Sequencer {
         revision: u64,
         settings: Option<DatabaseSettings>,
         time: BatchTime,
-        term: u64,
+        epoch_id: u16,
     ) -> FinalEffect {
         let was_active = self.header.is_active();
         let is_next_revision = revision == self.header.revision + 1;
@@ -112,7 +112,7 @@ impl Sequencer {
         self.header.state = if settings.is_some() { DatabaseState::Active } else { DatabaseState::Deleted };
         match settings {
             Some(settings) if was_active => {
-                let load_id = self.change_load_id(settings.load_id, is_next_revision, time, term);
+                let load_id = self.change_load_id(settings.load_id, is_next_revision, time, epoch_id);
                 let initial_sequence = self.header.settings.initial_sequence;
                 self.header.settings = DatabaseSettings { initial_sequence, load_id, ..settings };
                 FinalEffect::None
@@ -124,7 +124,7 @@ impl Sequencer {
                 FinalEffect::Creation
             }
             None if was_active => {
-                self.issue_versionstamp(time.commit_ms, term);
+                self.issue_versionstamp(time.commit_ms, epoch_id);
                 self.is_paused = true;
                 FinalEffect::Deletion
             }

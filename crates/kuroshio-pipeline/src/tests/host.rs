@@ -75,7 +75,7 @@ impl Host {
         let (replica, now) =
             (Replica::new(store), Now { monotonic_us: 0, wall_ms: START_MS, ..Now::default() });
         let mut pipeline =
-            Pipeline::new(SHARD, 1, replica.store.clone(), budget.clone(), config.clone(), now);
+            Pipeline::new(SHARD, 1, 1, replica.store.clone(), budget.clone(), config.clone(), now);
         pipeline.set_quorum_time(now.wall_ms);
         Self {
             pipeline,
@@ -202,7 +202,7 @@ impl Host {
         self.barriers.clear();
         self.unreported_count = 0;
         let (store, budget, config) = (self.replica.store.clone(), self.budget.clone(), self.config.clone());
-        let mut pipeline = Pipeline::new(SHARD, self.term, store, budget, config, self.now);
+        let mut pipeline = Pipeline::new(SHARD, self.term, self.term as u16, store, budget, config, self.now);
         pipeline.set_quorum_time(self.now.wall_ms);
         let (waiters, _) = std::mem::replace(&mut self.pipeline, pipeline).end_epoch();
         waiters.into_iter().map(|address| address.token).collect()

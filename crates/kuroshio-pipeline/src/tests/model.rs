@@ -241,15 +241,28 @@ impl Simulation {
             }
             730..780 => Operation::Lookup(id),
             780..920 => Operation::Read(generator.generate_read()),
-            920..985 => Operation::Changes(ChangesRequest {
-                after: generator.generate_optional(0.9, |generator| {
-                    model.descriptor.header.sequence.saturating_sub(generator.choose_value(&[0, 0, 1, 7, 60]))
-                }),
-                limit: generator.choose_value(&[1, 5, 1000]),
-                wait_ms: generator.choose_value(&[0, 300, 60_000]),
-                prefix: generator.generate_optional(0.3, Generator::generate_prefix),
-                ..ChangesRequest::default()
-            }),
+            920..985 => {
+                let head = model.descriptor.header.sequence;
+                let after = generator.generate_optional(0.9, |generator| {
+                    (head + 1).saturating_sub(generator.choose_value(&[0, 1, 1, 1, 2, 8, 61]))
+                });
+                let event = after.and_then(|after| model.events.get(&after));
+                let own_id = event.map_or(HistoryId::UNKNOWN, |event| event.get_position().history_id);
+                let foreign_ids = [
+                    HistoryId { time_ms: own_id.time_ms * 2, ..own_id },
+                    HistoryId { epoch_id: own_id.epoch_id * 2, ..own_id },
+                ];
+                let valid_ids = [HistoryId::UNKNOWN, own_id];
+                let history_ids = generator.choose_value(&[valid_ids, valid_ids, valid_ids, foreign_ids]);
+                Operation::Changes(ChangesRequest {
+                    after,
+                    history_id: generator.choose_value(&history_ids),
+                    limit: generator.choose_value(&[1, 5, 1000]),
+                    wait_ms: generator.choose_value(&[0, 300, 60_000]),
+                    prefix: generator.generate_optional(0.3, Generator::generate_prefix),
+                    ..ChangesRequest::default()
+                })
+            }
             985..993 => Operation::Describe,
             choice => {
                 model.revision += u64::from(generator.random.random_bool(0.8));
@@ -583,6 +596,13 @@ impl Model {
                 is_strong
             }
             (Operation::Changes(request), Ok(Response::Changes(response))) => {
+                let positions = request.get_position().into_iter().chain([response.position]);
+                for position in positions {
+                    assert!(
+                        position.sequence <= header.sequence && !self.is_position_foreign(position),
+                        "position is {position}"
+                    );
+                }
                 self.check_changes(pending, request, response, time_ms);
                 response.events.is_empty()
             }
@@ -616,9 +636,11 @@ impl Model {
                 }
                 (UnknownReason::FeedTrimmed, Operation::Changes(request)) => {
                     let trimmed_sequence = unknown.oldest_sequence.unwrap() - 1;
-                    assert!(request.after.unwrap() < trimmed_sequence);
+                    let after = request.get_position().unwrap();
+                    let is_absent = after.sequence < trimmed_sequence || self.is_position_foreign(after);
+                    assert!(is_absent || after.sequence > pending.sequence, "after is {after}");
                     assert!(trimmed_sequence <= self.descriptor.contents.feed_trimmed_sequence);
-                    false
+                    !is_absent
                 }
                 _ => panic!("unexpected reply {unknown:?} to {operation:?}"),
             },
@@ -626,9 +648,17 @@ impl Model {
         }
     }
 
+    fn is_position_foreign(&self, position: FeedPosition) -> bool {
+        position.history_id != HistoryId::UNKNOWN
+            && self.events.get(&position.sequence).is_some_and(|event| event.get_position() != position)
+    }
+
     fn check_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
         let state = &self.states[&response.sequence];
         assert_eq!(response.time_ms, state.time_ms);
+        if let Some(event) = self.events.get(&response.sequence) {
+            assert_eq!(response.position, event.get_position());
+        }
         assert_eq!(
             response.entries,
             request.keys.iter().map(|key| state.get_entry(key).cloned()).collect::<Vec<_>>()

@@ -95,7 +95,7 @@ impl Replica {
             self.step_down(reason);
             return Ok(());
         }
-        leader.start_pipeline(&mut self.context);
+        leader.start_pipeline(&mut self.context, &mut self.random);
         self.serve_held_requests();
 
         let (Some(leader), context) = (self.role.as_leader_mut(), &mut self.context) else { return Ok(()) };

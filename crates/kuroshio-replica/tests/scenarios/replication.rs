@@ -136,7 +136,7 @@ fn assert_revision_is_checked(cluster: &mut Cluster, index: usize) {
             wait_ms: 0,
             prefix: None,
             min_revision,
-            max_result_bytes: None,
+            ..ChangesRequest::default()
         };
         [build_eventual_read(min_revision), Operation::Changes(changes)]
             .map(|operation| cluster.send_request(index, &operation))

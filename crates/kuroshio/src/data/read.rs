@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use kuroshio_backup::FAILOVER_DELAY;
 use kuroshio_client::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_client::{
-    Change, ChangesRequest, Consistency, Entry, FeedEvent, Key, KeyRange, RangeRead, ReadRequest,
-    RequestError, UnknownReason,
+    Change, ChangesRequest, Consistency, Entry, FeedEvent, FeedPosition, Key, KeyRange, RangeRead,
+    ReadRequest, RequestError, UnknownReason,
 };
 use kuroshio_json::parse_json;
 
@@ -60,9 +60,9 @@ pub struct WatchArguments {
     /// Omits the changes of keys that do not extend this JSON array.
     #[arg(value_parser = parse_key)]
     prefix: Option<Key>,
-    /// Start after this sequence number [default: the latest]
-    #[arg(long, value_name = "SEQUENCE")]
-    after: Option<u64>,
+    /// Start after this position or sequence number [default: the latest]
+    #[arg(long, value_name = "POSITION")]
+    after: Option<FeedPosition>,
     /// End after this many events, including those without changes.
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
@@ -128,13 +128,21 @@ fn format_change(event: &FeedEvent, change: &Change) -> String {
     format!("{sequence}  {time}  {}  {value}", format_text(&change.key))
 }
 
+/// Returns the JSON form of `event`, with its position as a further field.
+fn format_event(event: &FeedEvent) -> String {
+    let mut text = format_text(event);
+    text.insert_str(text.len() - 1, &format!(r#","position":"{}""#, event.get_position()));
+    text
+}
+
 pub async fn run_watch(
     WatchArguments { database, prefix, after, limit, common }: WatchArguments,
 ) -> Result<()> {
     let connection = common.connect_with_failover(&database).await?;
     let wait_ms = FAILOVER_DELAY.as_millis() as u32 / 2;
-    let mut request =
-        ChangesRequest { after, limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, ..ChangesRequest::default() };
+    let request =
+        ChangesRequest { limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, ..ChangesRequest::default() };
+    let mut request = after.into_iter().fold(request, ChangesRequest::with_position);
     let mut remaining_count = limit.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let page = match connection.get_changes(&request).await {
@@ -149,13 +157,13 @@ pub async fn run_watch(
         };
         for event in page.events.iter().take(remaining_count) {
             if common.json {
-                print_lines([format_text(event)])?;
+                print_lines([format_event(event)])?;
             } else {
                 print_lines(event.changes.iter().map(|change| format_change(event, change)))?;
             }
             remaining_count -= 1;
         }
-        request.after = Some(page.next_after);
+        request = request.with_position(page.position);
     }
     Ok(())
 }

@@ -110,7 +110,7 @@ async fn fail_stage_with_speculated_bundles(stage: Stage) {
         ledger.check_ledger().await;
         if is_in_flight {
             let discarded_term = durable_commit.versionstamp.term;
-            let reused_stamp = commits.iter().find(|commit| commit.versionstamp.term <= discarded_term);
+            let reused_stamp = commits.iter().find(|commit| commit.versionstamp.term == discarded_term);
             return assert_eq!(reused_stamp, None, "a stamp of the discarded epoch was returned");
         }
     }

@@ -40,8 +40,10 @@ async fn unread_event_streams_leave_memory_to_the_reads_and_streams_of_their_tok
             text.extend(chunk);
         }
     }
-    let ids =
-        str::from_utf8(&text).unwrap().lines().filter_map(|line| line.strip_prefix("id: ")?.parse().ok());
+    let ids = str::from_utf8(&text)
+        .unwrap()
+        .lines()
+        .filter_map(|line| line.strip_prefix("id: ")?.split_once('-')?.0.parse().ok());
     assert_eq!(ids.collect::<Vec<u32>>(), Vec::from_iter(1..=EVENT_COUNT));
 
     for _ in 0..20 {

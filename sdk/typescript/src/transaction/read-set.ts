@@ -66,6 +66,8 @@ export class ReadSet {
   #runCount = 0;
   /** The earliest expiry of the keys that `refreshReads` last read. */
   #minExpiryMs = Infinity;
+  /** The sequence numbers of the snapshots that it read, by position. */
+  #snapshots = new Map<string, bigint>();
 
   constructor(
     private readonly database: Database,
@@ -125,6 +127,7 @@ export class ReadSet {
     return {
       states: entries.map(({ entry, sequence }, index) => [keys[index]!, convertToState(entry), sequence] as const),
       minExpiryMs: findMinExpiryMs(entries.map(({ entry }) => entry)),
+      snapshots: new Map(results.map(({ position, sequence }) => [position, sequence])),
       tokens: results.flatMap(({ ranges, sequence }) => ranges.map(({ rangeToken }) => ({ rangeToken, sequence }))),
     };
   }
@@ -219,8 +222,9 @@ export class ReadSet {
 
   /** Returns whether a used key or page may have changed between the snapshots of the requests that confirmed them. */
   async #hasChangeBetweenReads(): Promise<boolean> {
-    const sequences = [...this.#listUsedSequences()].sort((left, right) => Number(left! - right!));
-    const [pages, lastSequence] = [listUsed(this.#pages), sequences.at(-1) ?? 0n];
+    const [first, ...later] = [...this.#snapshots].sort(([, left], [, right]) => Number(left - right));
+    if (!first || later.length === 0) return false;
+    const [pages, lastSequence, unpassedSnapshots] = [listUsed(this.#pages), later.at(-1)![1], new Map(later)];
     const isUsed = (key: Key) =>
       this.#keys.get(formatKey(key))?.isUsed || pages.some(([, { content }]) => isKeyInPage(content, key));
     // The feed shows an expiry only when the key is removed, which can be later.
@@ -229,14 +233,16 @@ export class ReadSet {
       this.#minExpiryMs,
     );
     try {
-      for (let after = sequences[0] ?? 0n; after < lastSequence;) {
-        const limit = Math.min(Number(lastSequence - after), FEED_PAGE_EVENT_COUNT);
-        const { events, nextAfter } = await this.database.getChanges({ after, limit });
+      for (let [after, sequence] = first; sequence < lastSequence;) {
+        const limit = Math.min(Number(lastSequence - sequence), FEED_PAGE_EVENT_COUNT);
+        const { events, position, nextAfter } = await this.database.getChanges({ after, limit });
         if (events.length === 0 || events.some(({ changes }) => changes.some(({ key }) => isUsed(key)))) return true;
         if (events.at(-1)!.timeMs >= expiryMs) return true;
-        after = nextAfter;
+        for (const event of events) unpassedSnapshots.delete(event.position);
+        [after, sequence] = [position, nextAfter];
       }
-      return false;
+      // A snapshot that the feed has not passed belongs to another history.
+      return unpassedSnapshots.size > 0;
     } catch (error) {
       if (error instanceof RequestError && error.reason === "feed_trimmed") return true;
       throw error;
@@ -256,7 +262,7 @@ export class ReadSet {
       states.map(([key]) => key),
       ranges,
     );
-    this.#minExpiryMs = current.minExpiryMs;
+    [this.#minExpiryMs, this.#snapshots] = [current.minExpiryMs, current.snapshots];
     for (const state of current.states) this.recordState(...state);
     const getPageSequence = (index: number, page: Page) =>
       current.tokens[index]?.rangeToken === page.rangeToken ? current.tokens[index].sequence : undefined;

@@ -219,7 +219,7 @@ impl Connection for MemoryCluster {
                 (Fault::WrongFeedEvent, Some(index)) => events[index].changes.clear(),
                 _ => {}
             }
-            Ok(ChangesResponse { events, next_after })
+            Ok(ChangesResponse { events, next_after, position: next_after.into() })
         })
     }
 }

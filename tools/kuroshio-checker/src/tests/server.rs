@@ -100,7 +100,7 @@ impl SerialServer {
         if let Some(prefix) = &request.prefix {
             events.iter_mut().for_each(|event| event.changes.retain(|change| change.key.starts_with(prefix)));
         }
-        ChangesResponse { next_after: after + events.len() as u64, events }
+        ChangesResponse::new(self.database.get_position(after), events)
     }
 }
 

@@ -321,7 +321,7 @@ fn empty_page_must_not_miss_an_acknowledged_event() {
                 prefix: None,
                 ..ChangesRequest::default()
             };
-            let result = Ok(Response::Changes(ChangesResponse { events: Vec::new(), next_after: after }));
+            let result = Ok(Response::Changes(ChangesResponse::new(after.into(), Vec::new())));
             history.calls.push(Call { operation: Operation::Changes(request), result, ..history.calls[3] });
         })
     };

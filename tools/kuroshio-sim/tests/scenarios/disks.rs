@@ -112,7 +112,8 @@ fn commits_resume_in_a_new_epoch_while_the_old_leader_has_a_stalled_disk() {
     for is_transferring in [false, true] {
         let mut scenario = Scenario::start(|_| {});
         scenario.start_load();
-        let term = scenario.get_status(A).term;
+        let operation = scenario.build_increment();
+        let term = expect_commit(scenario.call_operation(A, &operation)).versionstamp.term;
         scenario.simulation.stall_log(A, 6 * SECOND);
         if is_transferring {
             scenario.simulation.transfer_leadership(scenario.shard, C);
@@ -120,7 +121,7 @@ fn commits_resume_in_a_new_epoch_while_the_old_leader_has_a_stalled_disk() {
         scenario.simulation.run_for(2 * SECOND);
         assert_ne!(scenario.get_status(A).role, Role::Leader);
         let operation = scenario.build_increment();
-        assert!(u64::from(expect_commit(scenario.call_operation(A, &operation)).versionstamp.term) > term);
+        assert_ne!(expect_commit(scenario.call_operation(A, &operation)).versionstamp.term, term);
         assert!(scenario.finish().term_change_count > 0);
     }
 }

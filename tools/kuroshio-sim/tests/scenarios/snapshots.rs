@@ -87,7 +87,7 @@ fn versionstamps_increase_after_the_newest_key_and_all_its_records_are_removed()
     scenario.simulation.end_faults();
     let commit = scenario.commit_mutations(vec![build_add(key!["gold"], 1)]);
     assert_eq!(commit.versionstamp.sequence, deletion.versionstamp.sequence + 1);
-    assert!(commit.versionstamp.term > deletion.versionstamp.term);
+    assert_ne!(commit.versionstamp.term, deletion.versionstamp.term);
     scenario.finish();
 }
 
