@@ -131,7 +131,8 @@ impl CatalogClient {
         bytes
     }
 
-    pub(crate) fn generate_random_below(&self, bound: u64) -> u64 {
+    /// Returns a random number in `0..bound`.
+    pub fn generate_random_below(&self, bound: u64) -> u64 {
         u64::from_le_bytes(self.generate_random_bytes()) % bound
     }
 

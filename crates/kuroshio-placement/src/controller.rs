@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use futures::future;
 use kuroshio_catalog::{
-    Author, Record, RegionalDatabase, ShardRecord, ShardState, Topology, commit_fenced_records,
-    get_control_shard,
+    Author, Record, RegionalDatabase, ShardState, Topology, commit_fenced_records, get_control_shard,
 };
 use kuroshio_proto::{
-    DatabaseId, MIN_SKIPPED_TERM_COUNT, Operation, RegionId, RequestError, Response, Route, ShardId,
-    ShardOperation, ShardStatus, Unknown, UnknownReason,
+    DatabaseId, Operation, RegionId, RequestError, Response, Route, ShardId, ShardOperation, ShardStatus,
+    Unknown, UnknownReason,
 };
 
 use super::Placement;
@@ -18,7 +17,7 @@ use super::hysteresis::Hysteresis;
 use super::inventory::Inventory;
 use super::liveness::Liveness;
 use super::planner::{Observation, Plan, list_foreign_shards, plan_round, requires_remote_reports};
-use super::shard_ids::iter_resumed_indexes;
+use super::shard_ids::allocate_index;
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,7 +89,7 @@ impl Placement<'_> {
         Ok(())
     }
 
-    fn read_time_ms(&self) -> u64 {
+    pub(super) fn read_time_ms(&self) -> u64 {
         self.catalog.get_client().get_cluster().read_clock().monotonic_us / 1000
     }
 
@@ -160,23 +159,16 @@ impl Placement<'_> {
         future::join_all(calls).await.into_iter().flatten().collect()
     }
 
-    /// Replaces the planner's consecutive ids of the new shards among `records` if the catalog has skipped terms, because it
-    /// may then have lost the shards with those ids. If its term is unknown, the new shards are left to a later round.
-    async fn assign_shard_ids(&self, topology: &Topology, records: &mut Vec<Record>) {
-        let is_new = |shard: &ShardRecord| !topology.shards.contains_key(&shard.id);
-        if !records.iter().any(|record| matches!(record, Record::Shard(shard) if is_new(shard))) {
-            return;
-        }
-        let statuses = self.call_shards([(ShardId::CATALOG, ShardOperation::Describe)].into_iter()).await;
-        let catalog_term = statuses.get(&ShardId::CATALOG).map(|status| status.term);
-        if catalog_term.is_some_and(|term| term < MIN_SKIPPED_TERM_COUNT) {
-            return;
-        }
-        let mut free_ids = (catalog_term.into_iter().flat_map(iter_resumed_indexes))
-            .map(|index| ShardId::new(self.node.get_region(), index))
-            .filter(|id| !topology.shards.contains_key(id));
+    /// Replaces the planner's provisional ids of the new shards among `records`.
+    fn assign_shard_ids(&self, topology: &Topology, region: RegionId, records: &mut Vec<Record>) {
+        let mut used_indexes =
+            topology.iter_region_shards(region).map(|shard| shard.id.get_index()).collect();
         records.retain_mut(|record| match record {
-            Record::Shard(shard) if is_new(shard) => free_ids.next().map(|id| shard.id = id).is_some(),
+            Record::Shard(shard) if !topology.shards.contains_key(&shard.id) => {
+                let random_number = self.catalog.get_client().generate_random_below(u64::MAX);
+                let index = allocate_index(&mut used_indexes, random_number);
+                index.map(|index| shard.id = ShardId::new(region, index)).is_some()
+            }
             _ => true,
         });
     }
@@ -194,7 +186,7 @@ impl Placement<'_> {
             tracing::info!(name, %shard, ?result, "moving a database");
         });
         future::join_all(moves).await;
-        self.assign_shard_ids(topology, &mut plan.records).await;
+        self.assign_shard_ids(topology, region, &mut plan.records);
         if plan.records.is_empty() {
             return Ok(());
         }

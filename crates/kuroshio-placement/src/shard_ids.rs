@@ -1,38 +1,46 @@
-//! The indexes of the shards that are founded after the catalog may have lost commits.
+//! The ids of the shards that a controller founds.
+//!
+//! They are random, because a catalog that has resumed from old disks may have lost the shards with the next consecutive ids, and
+//! cannot always know that. A node assigns a shard to a router by its id modulo the number of routers, so the residue is not random.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// Consecutive indexes stay below this range, and the planner's provisional ones fit above it.
-const RESUMED_INDEXES: Range<u16> = 4096..64_000;
-/// The distance between the first indexes of consecutive terms. Those of any 4,096 consecutive terms are at least 14 apart.
-const INDEXES_PER_TERM: u64 = 383;
+/// The founding shards' indexes are below this range, and the planner's provisional ones fit above it.
+const RANDOM_INDEXES: Range<u16> = 4096..64_000;
+/// The shards of a region are even over any number of routers that divides this.
+const RESIDUE_COUNT: u16 = 8;
 
-/// Iterates over the indexes for new shards in the order of their use. The first one depends on `catalog_term`, which each
-/// resumption raises by a random number. The others follow it, so the shards of a term use a node's routers in turn.
-pub(crate) fn iter_resumed_indexes(catalog_term: u64) -> impl Iterator<Item = u16> {
-    let index_count = RESUMED_INDEXES.len() as u64;
-    let offset = catalog_term % index_count * INDEXES_PER_TERM % index_count;
-    let first_index = RESUMED_INDEXES.start + offset as u16;
-    (first_index..RESUMED_INDEXES.end).chain(RESUMED_INDEXES.start..first_index)
+/// Adds a free index with the least frequent residue to `used_indexes`, and returns it. `random_number` selects among those.
+pub(crate) fn allocate_index(used_indexes: &mut BTreeSet<u16>, random_number: u64) -> Option<u16> {
+    let count_uses =
+        |residue: &u16| used_indexes.iter().filter(|&index| index % RESIDUE_COUNT == *residue).count();
+    let residue = (0..RESIDUE_COUNT).min_by_key(count_uses)?;
+    let free_indexes: Vec<_> = RANDOM_INDEXES
+        .filter(|index| index % RESIDUE_COUNT == residue && !used_indexes.contains(index))
+        .collect();
+    let index = free_indexes[random_number.checked_rem(free_indexes.len() as u64)? as usize];
+    used_indexes.insert(index);
+    Some(index)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]
-    fn terms_within_one_skip_start_with_disjoint_indexes() {
-        let indexes: BTreeSet<_> =
-            (1024..1024 + 4096).flat_map(|term| iter_resumed_indexes(term).take(14)).collect();
-        assert_eq!(indexes.len(), 4096 * 14);
+    fn indexes_are_distinct_and_even_over_the_routers() {
+        let mut used_indexes = BTreeSet::from([1, 2, 3, 9]);
+        (0..60).for_each(|_| assert!(allocate_index(&mut used_indexes, 7).is_some()));
+        for router_index in 0..8 {
+            assert_eq!(used_indexes.iter().filter(|&index| index % 8 == router_index).count(), 8);
+        }
     }
 
     #[test]
-    fn every_term_can_use_every_index() {
-        for term in [1024, 1964, u64::MAX] {
-            assert!(BTreeSet::from_iter(iter_resumed_indexes(term)).into_iter().eq(RESUMED_INDEXES));
-        }
+    fn equal_catalogs_allocate_another_index_for_each_random_number() {
+        let indexes: BTreeSet<_> =
+            (0..500).map(|number| allocate_index(&mut [1, 2, 3].into(), number)).collect();
+        assert_eq!(indexes.len(), 500);
     }
 }
