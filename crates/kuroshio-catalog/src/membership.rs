@@ -73,9 +73,20 @@ fn get_named_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeReco
 impl MembershipChange {
     /// Returns the records to write, which are none if `topology` already reflects the change.
     pub fn plan_records(&self, topology: &Topology) -> Result<Vec<Record>, RequestError> {
+        // An image of the catalog's only voter names no other node, so it would resume alone and without the later commits.
+        let require_several_nodes = |records: Vec<Record>| {
+            match topology.nodes.len() {
+            1 if !records.is_empty() => Err(build_conflict(
+                "the cluster has 1 node and cannot grow, because an earlier image of that node would resume without the \
+                 others; found a cluster of 3 nodes, and copy the databases with `kuroshio backup` and `kuroshio restore`"
+                    .into(),
+            )),
+            _ => Ok(records),
+        }
+        };
         match self {
-            Self::AddRegion(region) => plan_region(topology, region),
-            Self::AddNode(definition) => plan_node(topology, definition),
+            Self::AddRegion(region) => plan_region(topology, region).and_then(require_several_nodes),
+            Self::AddNode(definition) => plan_node(topology, definition).and_then(require_several_nodes),
             Self::DrainNode(name) => plan_draining(topology, get_named_node(topology, name)?, true),
             Self::ResumeNode(name) => plan_draining(topology, get_named_node(topology, name)?, false),
             Self::RemoveNode(name) => {
@@ -282,7 +293,7 @@ mod tests {
 
     #[test]
     fn id_of_a_removed_node_is_not_used_again() {
-        let mut topology = build_topology(&[1]);
+        let mut topology = build_topology(&[1, 1]);
         let add_node = AddNode(define_node("new", "region-0"));
         for change in [&add_node, &DrainNode("new".into()), &RemoveNode("new".into()), &add_node] {
             apply_change(&mut topology, change);
@@ -295,7 +306,7 @@ mod tests {
 
     #[test]
     fn region_with_the_id_of_a_lost_one_gets_no_node() {
-        let mut topology = build_topology(&[1]);
+        let mut topology = build_topology(&[3]);
         let add_node = |region| {
             let lost_node_ids = [NodeId::new(RegionId(1), 0)].into();
             AddNode(NodeDefinition { lost_node_ids, ..define_node("new", region) })
@@ -337,7 +348,7 @@ mod tests {
 
     #[test]
     fn region_whose_nodes_never_ran_can_be_retired() {
-        let mut topology = build_topology(&[1]);
+        let mut topology = build_topology(&[3]);
         apply_change(&mut topology, &AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![7.0] }));
         apply_change(&mut topology, &AddNode(define_node("first", "new")));
         apply_change(&mut topology, &RetireRegion("new".into()));

@@ -285,7 +285,7 @@ impl Topology {
         if shards.is_empty() {
             self.require_enough_regions(survive)?;
             return Err(InvalidRequest::new(format!(
-                "home_region {:?} has no shard with survive \"{survive}\" yet; it gets one once its nodes run",
+                "home_region {:?} has no shard with survive \"{survive}\" yet; it gets one once 2 of its nodes run",
                 self.get_region_name(home_region)
             )));
         }

@@ -6,10 +6,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_catalog::{Catalog, Freshness, ReplicaAction, ShardRecord, ShardState, Topology};
+use kuroshio_catalog::{
+    Catalog, Freshness, ReplicaAction, ShardRecord, ShardState, Topology, get_control_shard,
+};
+use kuroshio_placement::list_watermark_regions;
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{
-    CatalogView, OpeningCause, Placement, Replica, ReplicaConfig, Timing, get_opening_cause,
+    CatalogView, OpeningCause, Placement, RemoteWatermarkPolicy, Replica, ReplicaConfig, Timing,
+    get_opening_cause,
 };
 use kuroshio_storage::{RecoveredShard, StorageError};
 
@@ -27,6 +31,8 @@ pub struct TopologyView {
     pub freshness: Freshness,
     /// The shards of the specification. Their records are stable before they have had a leader.
     pub initial_shards: Arc<BTreeSet<ShardId>>,
+    /// Whether the host runs the placement, which writes and reads the remote watermarks.
+    pub has_remote_watermarks: bool,
 }
 
 impl TopologyView {
@@ -38,13 +44,31 @@ impl TopologyView {
             is_from_catalog: catalog.is_ready(),
             topology: catalog.get_topology(),
             initial_shards: Arc::new(catalog.get_spec().shards.iter().map(|shard| shard.id).collect()),
+            has_remote_watermarks: true,
         }
     }
 
     /// Returns the view of a host that runs no catalog, and whose `topology` is current.
     pub fn from_topology(topology: Arc<Topology>) -> Self {
         let initial_shards = Arc::new(topology.shards.keys().copied().collect());
-        Self { topology, is_from_catalog: true, freshness: Freshness::Catalog, initial_shards }
+        Self {
+            topology,
+            is_from_catalog: true,
+            freshness: Freshness::Catalog,
+            initial_shards,
+            has_remote_watermarks: false,
+        }
+    }
+
+    fn select_remote_watermark_policy(&self, shard: ShardId) -> RemoteWatermarkPolicy {
+        let spans_regions = self.topology.shards.get(&shard).is_some_and(ShardRecord::spans_regions);
+        if !self.has_remote_watermarks || list_watermark_regions(&self.topology, shard).is_empty() {
+            RemoteWatermarkPolicy::NotKept
+        } else if spans_regions || shard == get_control_shard(shard.get_region()) {
+            RemoteWatermarkPolicy::Attempted
+        } else {
+            RemoteWatermarkPolicy::Required
+        }
     }
 
     fn build_catalog_view(&self, shard: ShardId) -> CatalogView {
@@ -57,6 +81,9 @@ impl TopologyView {
             failure_domains: record
                 .map_or_else(Vec::new, |record| self.topology.list_failure_domains(record)),
             has_commits: record.is_some_and(ShardRecord::is_founded) && !self.initial_shards.contains(&shard),
+            requires_second_voter: record
+                .is_some_and(|record| !record.is_founded() || record.members.len() > 1),
+            remote_watermark_policy: self.select_remote_watermark_policy(shard),
             awaited_catalog_nodes: match is_catalog || self.freshness == Freshness::Catalog {
                 true => Vec::new(),
                 false => self.topology.list_replica_peers(ShardId::CATALOG, None),

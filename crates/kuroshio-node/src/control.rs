@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::future::{self, BoxFuture};
 use kuroshio_core::{ShardInput, TopologyView, sample_databases};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, ShardId};
+use kuroshio_proto::{DiskId, EntryPosition, ShardId};
 use kuroshio_replica::Role;
 use tokio::sync::oneshot;
 
@@ -69,6 +69,21 @@ impl PlacementHost for Node {
 
     fn get_disk(&self) -> DiskId {
         self.directory.get_disk()
+    }
+
+    fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)> {
+        let reports = self.core.list_shard_reports().into_iter();
+        reports.filter_map(|(shard, report)| Some((shard, report.status.led_position?))).collect()
+    }
+
+    fn list_recovering_shards(&self) -> Vec<ShardId> {
+        let reports = self.core.list_shard_reports().into_iter();
+        reports.filter(|(_, report)| report.status.role == Role::Recovering).map(|(shard, _)| shard).collect()
+    }
+
+    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>) {
+        let call = ShardInput::from_call(move |replica, _| replica.handle_remote_watermark(position));
+        self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

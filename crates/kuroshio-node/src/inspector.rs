@@ -8,7 +8,7 @@ use kuroshio_core::CommitStatus;
 use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{NodeId, Now, ShardId};
-use kuroshio_replica::{ReplicaStatus, Role};
+use kuroshio_replica::{MissingEvidence, ReplicaStatus, Role};
 
 use crate::activity::{ActivityWindow, read_memory_bytes};
 use crate::node::Node;
@@ -39,6 +39,8 @@ impl ReplicaReport {
             is_ready: status.is_ready,
             waiting_for: list_names(&status.waiting_for),
             lacks_commits: status.lacks_commits,
+            missing_evidence: status.missing_evidence,
+            lacks_second_voter: status.lacks_second_voter,
             unhealthy_members: list_names(&status.unhealthy_members),
             domain_deficit,
             last_entry: (status.last_term, status.last_index),
@@ -52,6 +54,13 @@ impl ReplicaReport {
         let suffix = if self.lacks_commits { ", and this node's disk lacks commits of it" } else { "" };
         match &self.leader {
             _ if self.is_ready => None,
+            _ if self.missing_evidence == Some(MissingEvidence::Confirmation) => Some(format!(
+                "shard {shard} is {role}, and the other of its 2 voters has lost its replica; if this node runs on the disk \
+                 that it last used, run `kuroshio force-recovery --confirm-current-disks`"
+            )),
+            _ if self.missing_evidence == Some(MissingEvidence::RemoteWatermark) => Some(format!(
+                "shard {shard} is {role} and waits for its remote watermark from a control shard{suffix}"
+            )),
             _ if !self.waiting_for.is_empty() => {
                 Some(format!("shard {shard} is {role} and waits for {}{suffix}", self.waiting_for.join(", ")))
             }

@@ -47,7 +47,7 @@ pub use config::*;
 pub use credentials::CredentialsDigest;
 pub use data_directory::{DataDirectory, DiskOwner};
 pub use faults::{Faults, Stage};
-pub use kuroshio_replica::OVERRIDE_LIFETIME;
+pub use kuroshio_replica::{MissingEvidence, OVERRIDE_LIFETIME};
 pub use log_output::{flush_before_exit, start_log_output};
 pub use server::run_node;
 pub use shutdown::listen_for_stop_signal;

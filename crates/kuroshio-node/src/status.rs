@@ -8,6 +8,7 @@ use kuroshio_catalog::{
     DeficitReport, RegionSpec, describe_domain_deficits, describe_region_limit, get_control_shard,
 };
 use kuroshio_proto::{RegionId, ShardId};
+use kuroshio_replica::MissingEvidence;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::describe_lead;
@@ -99,6 +100,10 @@ pub struct ReplicaReport {
     pub waiting_for: Vec<String>,
     /// Whether its log ends before an entry that is known to be committed, as on an old or empty disk.
     pub lacks_commits: bool,
+    /// What the recovery lacks apart from `waiting_for`.
+    pub missing_evidence: Option<MissingEvidence>,
+    /// Whether a leader refuses commits, because it is the only voter.
+    pub lacks_second_voter: bool,
     /// On a leader, the names of the nodes whose replicas do not answer or have not caught up.
     pub unhealthy_members: Vec<String>,
     /// On a leader, a zone or region whose loss would leave no majority of the voters.
@@ -280,6 +285,11 @@ impl ClusterStatus {
                 problems.push(format!("{name}: the link to {} is down: {cause}", link.peer));
             }
             for replica in &status.replicas {
+                if replica.lacks_second_voter {
+                    let shard = &replica.shard;
+                    problems
+                        .push(format!("{name}: shard {shard} refuses commits until it has a second voter"));
+                }
                 for member in &replica.unhealthy_members {
                     unhealthy_shards.entry(member).or_default().push(&replica.shard);
                 }

@@ -13,6 +13,7 @@ mod hysteresis;
 mod inventory;
 mod liveness;
 mod planner;
+mod remote_watermarks;
 mod report;
 mod shard_ids;
 
@@ -21,8 +22,10 @@ use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
 use kuroshio_catalog::Catalog;
-use kuroshio_proto::{DatabaseId, DiskId, InvalidRequest, NodeId, ShardId};
+use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, InvalidRequest, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+
+pub use self::remote_watermarks::list_watermark_regions;
 
 /// The fraction of a hot rate, or of a large size, that is not worth a move.
 const NEGLIGIBLE_LOAD_FRACTION: f64 = 1.0 / 24.0;
@@ -141,6 +144,15 @@ pub trait PlacementHost: Send + Sync {
 
     /// Measures the node, and restarts the request counts.
     fn sample_node(&self) -> BoxFuture<'_, NodeSample>;
+
+    /// Returns the shards that the node leads, each with its last committed entry.
+    fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)>;
+
+    /// Returns the shards whose replicas on the node have not recovered since their start.
+    fn list_recovering_shards(&self) -> Vec<ShardId>;
+
+    /// Passes the remote watermark to the replica of `shard`. `position` is `None` if no control shard has answered.
+    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>);
 }
 
 /// What the tasks of placement share.
@@ -163,5 +175,6 @@ pub async fn run_placement(
     let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
     let control = future::join(placement.run_control_shard_founding(), placement.run_controller());
     let comparison = catalog.run_shard_comparison(|shard| placement.host.is_shard_leader(shard));
-    future::join4(reporting, control, catalog.run_confirmation(node), comparison).await;
+    let watermarks = future::join(placement.run_watermark_writer(), placement.run_watermark_reader());
+    future::join5(reporting, control, catalog.run_confirmation(node), comparison, watermarks).await;
 }

@@ -96,3 +96,12 @@ impl DatabaseId {
         self.0 < Self::FIRST_TENANT.0
     }
 }
+
+/// Identifies an entry of a shard's log. The order is Raft's "at least as up to date".
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryPosition {
+    /// The Raft term of the entry's author.
+    pub term: u64,
+    /// The log index.
+    pub index: u64,
+}

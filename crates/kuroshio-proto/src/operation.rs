@@ -191,10 +191,6 @@ pub struct DatabaseStatus {
 /// shows its incarnation.
 pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
-/// The fewest terms that a replica skips after an override, or after a start without its watermark. A shard with a lower
-/// term has had neither.
-pub const MIN_SKIPPED_TERM_COUNT: u64 = 1024;
-
 /// The terms that a replica skips when it continues without committed entries at the operator's request. Elections never
 /// use that many, so the quotient of a term by this number counts the accepted losses of its shard.
 pub const TERMS_PER_ACCEPTED_LOSS: u64 = 1 << 32;

@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub membership: Membership,
     /// See `CatalogView::failure_domains`.
     pub failure_domains: Vec<Vec<NodeId>>,
+    /// See `CatalogView::requires_second_voter`.
+    pub requires_second_voter: bool,
     pub writes: WriteQueue,
     pub store: Store,
     pub detector: FailureDetector,
@@ -60,6 +62,11 @@ impl Context {
 
     pub fn is_voter(&self) -> bool {
         self.membership.has_voter(self.raft.id)
+    }
+
+    /// Returns whether a commit would be on one disk, although the shard is meant to have several.
+    pub fn lacks_second_voter(&self) -> bool {
+        self.membership.voters.len() == 1 && (self.requires_second_voter || self.membership.target.len() > 1)
     }
 
     pub fn list_member_nodes(&self) -> Vec<NodeId> {

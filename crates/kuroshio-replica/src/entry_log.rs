@@ -3,6 +3,7 @@
 //! The index holds the term and the size of every retained entry, and the content of a suffix that includes
 //! every unapplied entry. Older content is read from the disk when a follower needs it.
 
+pub(crate) use kuroshio_proto::EntryPosition;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -13,13 +14,6 @@ use crate::membership::Membership;
 
 /// The disk space of an entry, as a multiple of its size: the log, the history, the rows and their compaction.
 pub(crate) const ENTRY_SPACE_FACTOR: u64 = 4;
-
-/// Identifies an entry. The order is Raft's "at least as up to date".
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EntryPosition {
-    pub term: u64,
-    pub index: u64,
-}
 
 const KIND_EMPTY: u8 = 0;
 const KIND_DATA: u8 = 1;

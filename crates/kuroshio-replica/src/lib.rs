@@ -50,5 +50,5 @@ pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
 pub use message::{OpeningCause, OutgoingMessage, get_opening_cause};
 pub use outbox::{MessagePriority, ReplicaOutput};
-pub use replica::{OVERRIDE_LIFETIME, Replica, ReplicaMetrics, ReplicaStatus, Role};
-pub use watermark::{CatalogView, Placement, Watermark};
+pub use replica::{MissingEvidence, OVERRIDE_LIFETIME, Replica, ReplicaMetrics, ReplicaStatus, Role};
+pub use watermark::{CatalogView, Placement, RemoteWatermarkPolicy, Watermark};

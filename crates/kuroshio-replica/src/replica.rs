@@ -34,7 +34,7 @@ use self::follower_reads::FollowerReads;
 use self::handover::{Handover, RequestOutage};
 use self::lifecycle::Lifecycle;
 use self::log_monitor::LogMonitor;
-pub use self::recovery::OVERRIDE_LIFETIME;
+pub use self::recovery::{MissingEvidence, OVERRIDE_LIFETIME};
 use self::recovery::{Recovery, RollbackGuard};
 use self::requests::Requests;
 use self::snapshot_receiver::IncomingSnapshot;

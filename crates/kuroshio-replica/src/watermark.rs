@@ -72,6 +72,18 @@ impl Placement {
     }
 }
 
+/// How long a recovery that needs the remote watermark waits for it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum RemoteWatermarkPolicy {
+    /// No other shard keeps one.
+    #[default]
+    NotKept,
+    /// For the result of one read, because the shards that keep it may wait for this one, or fail in a way that it must survive.
+    Attempted,
+    /// For an answer. After an override, the result of one read suffices.
+    Required,
+}
+
 /// What the host's copy of the catalog implies for one replica.
 #[derive(Debug, Clone, Default)]
 pub struct CatalogView {
@@ -81,6 +93,10 @@ pub struct CatalogView {
     pub failure_domains: Vec<Vec<NodeId>>,
     /// Whether the record proves that the shard has committed an entry.
     pub has_commits: bool,
+    /// Whether the shard must refuse tenants' commits while it has one voter, even if its target has no other.
+    pub requires_second_voter: bool,
+    /// The use of the remote watermark.
+    pub remote_watermark_policy: RemoteWatermarkPolicy,
     /// The nodes of the catalog's shard, until it has confirmed that the copy is not older than this process.
     pub awaited_catalog_nodes: Vec<NodeId>,
     /// Whether the host drops the requests of other nodes for this shard, because it has no copy.

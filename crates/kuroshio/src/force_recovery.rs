@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use kuroshio_client::ClusterFile;
-use kuroshio_node::{NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
+use kuroshio_node::{MissingEvidence, NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
 use kuroshio_proto::ShardId;
 
@@ -30,7 +30,7 @@ pub struct ForceRecoveryArguments {
         long,
         value_name = "NODE,...",
         value_delimiter = ',',
-        required_unless_present = "accept_data_loss"
+        required_unless_present_any = ["confirm_current_disks", "accept_data_loss"]
     )]
     absent: Vec<String>,
     /// State that no waiting node runs on an old copy of its disk. Without it, nothing changes.
@@ -87,7 +87,7 @@ fn lists_voter(answers: &[NodeAnswer], replica: &ReplicaReport, name: &String) -
 fn may_accept_loss(answers: &[NodeAnswer], shard: &str, name: &String, survivor: &String) -> Option<bool> {
     let replica = find_replica(answers, name, shard)?;
     let knows_survivor = lists_voter(answers, replica, survivor);
-    // With a waiver alone, one of more than two voters only regains its vote. So does one of two that has
+    // With an override alone, one of more than two voters only regains its vote. So does one of two that has
     // `survivor` as a learner, because it asks that learner and finds the newer log.
     let cannot_continue_alone = replica.voters.len() > 2 || replica.learners.contains(survivor);
     (knows_survivor
@@ -301,10 +301,57 @@ async fn require_no_peer_answer(
     Ok(())
 }
 
+/// Returns the nodes' answers once their restarted replicas have tried to read the remote watermarks, which may show old disks.
+async fn fetch_answers(client: &AdminClient<'_>) -> Vec<NodeAnswer> {
+    let start_time = Instant::now();
+    loop {
+        let answers = client.fetch_cluster_status().await.nodes;
+        let is_reading =
+            |replica: &ReplicaReport| replica.missing_evidence == Some(MissingEvidence::FirstRead);
+        if !answers.iter().flat_map(iter_replicas).any(is_reading) || start_time.elapsed() >= ELECTION_TIMEOUT
+        {
+            return answers;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Names the waiting nodes that have restarted. Only those can run on an image of their machine.
+fn describe_risk(answers: &[NodeAnswer], waiting_shards: &BTreeMap<String, Vec<String>>) -> Option<String> {
+    let restarted_nodes = answers.iter().filter(|answer| {
+        waiting_shards.contains_key(&answer.name)
+            && iter_replicas(answer).any(|replica| replica.role == "recovering")
+    });
+    let names: Vec<_> = restarted_nodes.map(|answer| &*answer.name).collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "Risk: nothing proves that the disks of {} are current. If one of these machines was restored from an image, the \
+             override loses the later commits that no reachable watermark shows.",
+            names.join(", ")
+        )
+    })
+}
+
+/// Waits while a running node may become the second voter of a resumed shard. Returns the shards that still have only one.
+async fn wait_for_second_voters(client: &AdminClient<'_>, mut answers: Vec<NodeAnswer>) -> Vec<String> {
+    let start_time = Instant::now();
+    loop {
+        let leaders: Vec<_> =
+            answers.iter().flat_map(iter_replicas).filter(|replica| replica.lacks_second_voter).collect();
+        let mut members =
+            leaders.iter().flat_map(|leader| leader.unhealthy_members.iter().chain(&leader.learners));
+        if !members.any(|name| has_answered(&answers, name)) || start_time.elapsed() >= ELECTION_TIMEOUT {
+            return leaders.into_iter().map(|leader| leader.shard.clone()).collect();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        answers = client.fetch_cluster_status().await.nodes;
+    }
+}
+
 async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let cluster = load_cluster_file(&arguments.cluster)?;
     let client = AdminClient::new(&cluster)?;
-    let answers = client.fetch_cluster_status().await.nodes;
+    let answers = fetch_answers(&client).await;
     for name in &arguments.absent {
         // A node with an old disk may wait for one that has left the cluster since.
         ensure!(
@@ -330,10 +377,13 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         );
     }
     let absent_names = match arguments.absent.is_empty() {
-        true => "missing commits".into(),
+        true => "lost replicas or missing commits".into(),
         false => arguments.absent.join(", "),
     };
     ensure!(!waiting_shards.is_empty(), "no reachable node waits for {absent_names}");
+    if let Some(description) = describe_risk(&answers, &waiting_shards) {
+        print_message!("{description}");
+    }
     if (arguments.accept_data_loss || !outdated_shards.is_empty())
         && let Some(description) = describe_lost_routes(&answers, &arguments.absent)
     {
@@ -364,6 +414,13 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         print_message!(
             "Shards {} have resumed without node {name}, which has an outdated membership. If it does not become \
              ready, erase it like an absent node.",
+            shards.join(", ")
+        );
+    }
+    let shards = wait_for_second_voters(&client, answers.clone()).await;
+    if !shards.is_empty() {
+        print_message!(
+            "Shards {} have 1 voter. They serve reads, and refuse commits until a second node has caught up.",
             shards.join(", ")
         );
     }
@@ -449,7 +506,7 @@ mod tests {
     }
 
     #[test]
-    fn one_of_two_voters_gets_a_waiver_only_if_the_survivor_is_its_learner() {
+    fn one_of_two_voters_gets_an_override_only_if_the_survivor_is_its_learner() {
         let mut answers = [build_answer(1, &["n0", "n1"]), build_answer(2, &["n0", "n1", "n2"])];
         assert_eq!(may_accept_loss(&answers, SHARD, &"n1".into(), &"n2".into()), None);
         answers[0].status.as_mut().unwrap().replicas[0].learners = vec!["n2".into()];

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, run_program, wait_until};
+use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, wait_until};
 use futures::future::join_all;
 use kuroshio_catalog::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_client::{
@@ -304,6 +304,18 @@ async fn added_region_hosts_databases_and_completes_region_survival() {
     let (port, _reservation) = reserve_base_port();
     for (index, zone) in (0..).zip(["a", "b", "c"]) {
         cluster.add_node(&format!("lunar-{zone}"), "lunar", zone, port + index).await;
+        if index == 0 {
+            wait_until("the first node is ready", async || cluster.is_node_ready("lunar-a").await).await;
+            // Its controller has had several rounds by then.
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let definition = Some(serde_json::json!({"home_region": "lunar"}));
+            let (status, reply) =
+                cluster.send_request("lunar-a", "PUT", "/v1/databases/early", definition).await;
+            assert!(
+                status == 400 && reply.to_string().contains("once 2 of its nodes run"),
+                "{status} {reply}"
+            );
+        }
     }
     // The catalog, 3 shards in each region, and one region-survivable shard in each.
     let is_complete = |topology: &Topology| {
@@ -354,6 +366,7 @@ async fn resumed_catalog_gets_later_nodes_shards_and_regions_from_a_copy() {
         std::fs::remove_dir_all(cluster.get_log_path(name).with_file_name("watermarks")).unwrap();
         cluster.restart_node(name);
     }
+    cluster.accept_data_loss(&names).await;
 
     let actual: Topology = wait_until("a resumed node has the further shard", async || {
         cluster.get_json(&names[0], "/v1/cluster").await.filter(is_shard_founded)
@@ -394,7 +407,7 @@ async fn assert_distinct_shard_ids(resumption: Resumption) {
     let get_watermark_directory =
         |cluster: &TestCluster, name| cluster.get_log_path(name).with_file_name("watermarks");
     let get_watermark_image = |name| image_directory.join(format!("{name}-watermarks"));
-    // A node that is killed before it has stored its first watermarks skips terms.
+    // The images must include the first watermarks.
     tokio::time::sleep(Duration::from_secs(2)).await;
     join_all(names.iter().map(|name| cluster.kill_node(name))).await;
     for name in &names {
@@ -404,10 +417,6 @@ async fn assert_distinct_shard_ids(resumption: Resumption) {
     }
     cluster.wait_until_ready().await;
     let lost_ids = found_shards(&mut cluster, "first", ports[0].0).await;
-    let later: Topology =
-        wait_until("the topology is read", async || cluster.get_json(&names[0], "/v1/cluster").await).await;
-    let indexes = Vec::from_iter(later.shards.keys().map(|id| usize::from(id.get_index())));
-    assert_eq!(indexes, Vec::from_iter(0..indexes.len()), "expected consecutive ids before the resumption");
 
     join_all(names.iter().map(String::as_str).chain(["first"]).map(|name| cluster.kill_node(name))).await;
     for name in &names {
@@ -422,15 +431,11 @@ async fn assert_distinct_shard_ids(resumption: Resumption) {
         }
         cluster.restart_node(name);
     }
-    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    if resumption == Resumption::AcceptedLoss {
+        cluster.accept_data_loss(&names).await;
+    }
     for name in &names {
-        wait_until("the node is ready", async || {
-            if resumption == Resumption::AcceptedLoss {
-                run_program(&["force-recovery", &cluster_flag, "--accept-data-loss"]);
-            }
-            cluster.is_node_ready(name).await
-        })
-        .await;
+        wait_until("the node is ready", async || cluster.is_node_ready(name).await).await;
     }
     let ids = found_shards(&mut cluster, "second", ports[1].0).await;
     assert!(ids.is_disjoint(&lost_ids), "the new shards are {ids:?}, and the lost ones {lost_ids:?}");
@@ -442,9 +447,7 @@ async fn resumed_catalog_does_not_reuse_the_id_of_a_shard_that_no_running_node_k
     assert_distinct_shard_ids(Resumption::DeletedWatermarks).await;
 }
 
-/// A known issue: see `journal/bugs/open/resumed-catalog-reuses-shard-id.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "and the lost ones")]
 async fn catalog_on_machine_images_does_not_reuse_a_shard_id() {
     assert_distinct_shard_ids(Resumption::MachineImages).await;
 }

@@ -26,6 +26,8 @@ pub enum RarePath {
     JointMembership,
     MembershipImposed,
     SoleVoterForced,
+    SurvivorConfirmed,
+    MachineImageRefused,
     ProposalOutsideFaultModel,
     LogCompacted,
     LogReadForFollower,

@@ -37,6 +37,8 @@ pub(crate) struct Environment {
     pub coverage: Coverage,
     /// The probability that a fault closely follows a replica's change of role, members or install state.
     pub transition_fault_probability: f64,
+    /// Whether an operator confirms the disk of each restarted survivor of two voters.
+    pub confirms_disks: bool,
 }
 
 impl Environment {
@@ -57,6 +59,7 @@ impl Environment {
             fault_model: FaultModel::default(),
             coverage: Coverage::default(),
             transition_fault_probability: 0.0,
+            confirms_disks: false,
             random,
             config,
         }

@@ -26,6 +26,7 @@ mod executor;
 mod fault;
 mod handle;
 mod lasting_fault;
+mod machine_image;
 mod network;
 mod node;
 mod placement;

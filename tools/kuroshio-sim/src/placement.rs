@@ -14,6 +14,7 @@ use kuroshio_placement::PlacementConfig;
 use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route, ShardId};
 use rand::Rng;
 
+use crate::machine_image::simulate_machine_image;
 use crate::node::Node;
 use crate::random::{Draw, Random};
 use crate::{DatabaseClient, Load, LoadOptions, RarePath, Simulation, SimulationConfig};
@@ -412,6 +413,9 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
         simulation.start_fault_schedule();
         simulation.run_for(Duration::from_millis(random.random_range(500..=5_000)));
         simulation.end_faults();
+    }
+    if regions.len() >= 2 {
+        simulate_machine_image(simulation, random.choose_value(&regions), random);
     }
     let topology = simulation.wait_until_placed();
     // No node is destroyed yet, and no change that the catalog accepts removes a necessary domain.

@@ -243,15 +243,20 @@ fn short_failures_of_the_control_shard_do_not_postpone_a_repair() {
     assert_eq!(list_dead_nodes(&mut simulation), [failed_node]);
 }
 
+/// Returns the first shard that a cluster of 3 nodes has founded since its start, once any node knows of it.
+fn find_later_shard(simulation: &Simulation) -> Option<ShardId> {
+    let mut catalogs = simulation.list_nodes().into_iter().filter_map(|node| simulation.get_catalog(node));
+    catalogs
+        .find_map(|catalog| catalog.get_topology().shards.keys().copied().find(|shard| shard.get_index() > 3))
+}
+
 #[test]
 fn founding_whose_founder_is_destroyed_is_abandoned() {
     let mut simulation = start_cluster(&[3], build_fast_placement());
     simulation.wait_until_placed();
-    let (founder, shard) = (simulation.join_node(HOME, "zone-0"), ShardId::new(HOME, 4));
-    let controller = simulation.find_leader(get_control_shard(HOME)).unwrap();
-    simulation.wait_until("the shard is recorded", |simulation| {
-        simulation.get_catalog(controller).unwrap().get_topology().shards.contains_key(&shard)
-    });
+    let founder = simulation.join_node(HOME, "zone-0");
+    simulation.wait_until("the shard is recorded", |simulation| find_later_shard(simulation).is_some());
+    let shard = find_later_shard(&simulation).unwrap();
     simulation.destroy_node(founder);
     let topology = simulation.wait_until_placed();
     assert_eq!(topology.shards[&shard].state, ShardState::Abandoned);
@@ -266,8 +271,8 @@ fn founding_whose_founder_is_destroyed_is_abandoned() {
 
 #[test]
 fn founder_is_destroyed_at_every_step_of_a_founding() {
-    let shard = ShardId::new(HOME, 4);
     let describe_founding = |simulation: &Simulation| -> Vec<u64> {
+        let Some(shard) = find_later_shard(simulation) else { return Vec::new() };
         let statuses =
             simulation.list_nodes().into_iter().filter_map(|node| simulation.get_status(shard, node));
         statuses.flat_map(|status| [status.role as u64, status.term, status.commit_index]).collect()

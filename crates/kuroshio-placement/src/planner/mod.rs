@@ -134,6 +134,11 @@ pub(super) fn requires_remote_reports(
         || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
 }
 
+/// Returns whether `shard` is the control shard of an added region, and has only its founder. It must get no database.
+fn awaits_second_member(shard: &ShardRecord) -> bool {
+    shard.id == get_control_shard(shard.id.get_region()) && shard.state == ShardState::Founding
+}
+
 /// Returns whether the members of `shard` lack a failure domain that the active nodes have.
 fn has_avoidable_deficit(topology: &Topology, shard: &ShardRecord) -> bool {
     topology.find_domain_deficit(shard, &shard.members).is_some_and(|deficit| deficit.is_avoidable())
@@ -216,7 +221,7 @@ struct Planner<'a> {
     departing_nodes: BTreeSet<NodeId>,
     /// The shards that have a leader, no pending work and no change in this round.
     changeable_shards: BTreeSet<ShardId>,
-    /// The index of the region's last shard. The controller replaces the next ones if the catalog may have lost shards.
+    /// The index of the region's last shard. The next ones are provisional, and the controller replaces them.
     last_shard_index: u16,
     plan: Plan,
 }
@@ -434,6 +439,7 @@ impl<'a> Planner<'a> {
         } else if status.revision == shard.revision
             && shard.state != ShardState::Stable
             && !has_departing_node
+            && !awaits_second_member(shard)
         {
             self.write_shard(ShardRecord {
                 state: ShardState::Stable,

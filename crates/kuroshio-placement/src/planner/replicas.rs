@@ -211,7 +211,9 @@ impl Planner<'_> {
                 continue;
             }
             let addition = (shard.members.len() < REPLICA_COUNT).then_some(None);
-            let replacement = old_members.into_iter().chain(addition).find_map(|old_member| {
+            // The replacement of a single member would leave the shard on one disk.
+            let old_members = old_members.into_iter().filter(|_| shard.members.len() > 1);
+            let replacement = old_members.chain(addition).find_map(|old_member| {
                 let mut members = list_other_members(shard, old_member);
                 let candidates = self.find_candidates(shard, &members)?;
                 members.push(candidates.nodes[0]);
@@ -411,8 +413,16 @@ impl Planner<'_> {
         }
         let active_count =
             self.topology.iter_region_nodes(self.region).filter(|node| node.is_active()).count();
-        let required_count =
-            if survive == Survive::Zone { active_count.clamp(1, REPLICA_COUNT) } else { REPLICA_COUNT };
+        // Only a region whose databases are already on a single node founds further shards on it.
+        let control_shard = self.topology.shards.get(&get_control_shard(self.region));
+        let is_single_node =
+            control_shard.is_some_and(|shard| shard.is_founded() && shard.members.len() == 1);
+        let min_count = if is_single_node { 1 } else { 2 };
+        let required_count = if survive == Survive::Zone {
+            active_count.clamp(min_count, REPLICA_COUNT)
+        } else {
+            REPLICA_COUNT
+        };
         (shard.members.len() >= required_count && !has_avoidable_deficit(self.topology, &shard))
             .then_some(shard)
     }

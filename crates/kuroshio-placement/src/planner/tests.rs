@@ -421,10 +421,12 @@ fn shard_without_a_leader_or_a_spare_node_is_left_alone() {
 
 #[test]
 fn single_node_grows_to_three_replicas_and_founders_have_their_reported_disks() {
-    let mut model = Model::new(&[1]);
+    let mut model = Model::new(&[1, 1]);
     let nodes = [NodeId(0), model.add_node("zone-1", 1), model.add_node("zone-2", 1)];
     model.run_until_stable();
-    assert_eq!(nodes.map(|node| model.count_replicas(node)), [4; 3]);
+    // The other region has the catalog's third replica.
+    assert_eq!(nodes.map(|node| model.count_replicas(node)).iter().sum::<usize>(), 11);
+    assert!(model.topology.iter_region_shards(HOME).all(|shard| shard.members.len() == 3));
     assert!(nodes.iter().all(|&node| model.count_leaders(node) >= 1));
     let founders = &model.topology.shards[&ShardId::new(HOME, 3)].founders;
     assert!(founders.len() == 3 && founders.iter().all(|(node, disk)| disk.0 == u64::from(node.0) + 1000));

@@ -12,16 +12,21 @@
 //!    there is no leader.
 //! 5. One of two voters also repeats the round while there is no leader, to learn whether the other is lost.
 //! 6. Watermarks and the catalog add conditions for disks that are older than the answers can show (`rollback`).
+//! 7. A round that lacks a voter or a local watermark needs further evidence of the disk's age (`evidence`).
 
+mod evidence;
+mod overrides;
 mod rollback;
 mod survivor;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
-use kuroshio_proto::{NodeId, Now};
+use kuroshio_proto::NodeId;
 use rand::Rng;
 
+pub use self::evidence::MissingEvidence;
+pub use self::overrides::OVERRIDE_LIFETIME;
+use self::overrides::Override;
 pub(super) use self::rollback::RollbackGuard;
 use crate::Replica;
 use crate::entry_log::EntryPosition;
@@ -31,9 +36,6 @@ use crate::role::RoleState;
 
 /// A nonce that is forgotten only costs one more election.
 const REMEMBERED_NONCE_COUNT: usize = 64;
-
-/// The time for which an override waits for its round. A command that has failed must not act later.
-pub const OVERRIDE_LIFETIME: Duration = Duration::from_secs(7);
 
 struct Answer {
     identity: Identity,
@@ -51,7 +53,7 @@ struct Round {
     lost_voter: Option<Address>,
     /// The replicas whose own `Recover` was answered during this round.
     requesters: BTreeSet<ReplicaId>,
-    /// Whether the operator has accepted the loss of what lost or waived members committed without this replica.
+    /// Whether the operator has accepted the loss of what lost or overridden members committed without this replica.
     accepts_data_loss: bool,
 }
 
@@ -73,69 +75,24 @@ pub(super) struct Recovery {
     completed_us: u64,
     /// The rounds that were completed since there was last a leader.
     leaderless_round_count: u32,
-    /// The nodes whose answer the operator has waived.
-    waived_nodes: BTreeSet<NodeId>,
-    /// Set from an override until a round is complete.
-    override_end_us: Option<u64>,
+    /// The nodes whose answers an override has made unnecessary.
+    overridden_nodes: BTreeSet<NodeId>,
+    latest_override: Option<Override>,
     answered_nonces: VecDeque<u64>,
     /// The time of the last new nonce.
     answered_us: Option<u64>,
 }
 
 impl Replica {
-    /// Completes the recovery without an answer from the nodes in `absent`. If this replica's disk is an old
-    /// copy, commits that only it and an absent node had acknowledged are lost. If the absent node is the other of
-    /// two voters and cannot have committed without this replica, this replica becomes the sole voter.
-    pub fn force_recovery(&mut self, now: Now, absent: &[NodeId]) {
-        self.context.update_time(now);
-        let absent_voter = self.find_other_voter().filter(|voter| absent.contains(&voter.node));
-        if absent_voter.is_some() && self.get_leader().is_none() {
-            self.begin_round(absent_voter);
-        }
-        if self.recovery.round.is_some() {
-            tracing::warn!(shard = %self.context.config.shard, ?absent, "the operator waived answers to Recover");
-            self.recovery.waived_nodes.extend(absent);
-            self.recovery.override_end_us = Some(now.monotonic_us + OVERRIDE_LIFETIME.as_micros() as u64);
-        }
-    }
-
-    /// Like [`Self::force_recovery`], but a voter without a leader also continues if its log lacks committed entries,
-    /// or if lost replicas and the nodes in `absent` may have committed without it. Those commits are lost.
-    pub fn accept_data_loss(&mut self, now: Now, absent: &[NodeId]) {
-        self.context.update_time(now);
-        let is_waiting = self.get_leader().is_none() && self.context.is_voter();
-        if is_waiting && self.lacks_commits() {
-            self.waive_missing_commits();
-            self.begin_round(None);
-        } else if is_waiting && self.recovery.round.is_none() {
-            self.begin_round(None);
-        }
-        self.force_recovery(now, absent);
-        if let Some(round) = &mut self.recovery.round {
-            round.accepts_data_loss = is_waiting;
-        }
-    }
-
-    fn expire_override(&mut self) {
-        let now_us = self.context.clock.now.monotonic_us;
-        if self.recovery.override_end_us.take_if(|end_us| now_us >= *end_us).is_some() {
-            self.recovery.waived_nodes.clear();
-            self.recovery.round.iter_mut().for_each(|round| round.accepts_data_loss = false);
-            if self.get_leader().is_none() {
-                self.require_missing_commits();
-            }
-        }
-    }
-
     pub(super) fn begin_recovery(&mut self) {
         self.role.enter_role(RoleState::Recovering(Default::default()));
         self.begin_round(None);
     }
 
     fn begin_round(&mut self, lost_voter: Option<Address>) {
-        // With two voters a waiver makes this one the sole voter, so it applies to a single round.
+        // With two voters an override makes this one the sole voter, so it applies to a single round.
         if self.find_other_voter().is_some() {
-            self.recovery.waived_nodes.clear();
+            self.recovery.overridden_nodes.clear();
         }
         let nonce = self.random.random();
         let (answers, request_times_us, requesters) = Default::default();
@@ -233,9 +190,9 @@ impl Replica {
     /// Returns the nodes whose answer the current round still needs.
     pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(round) = &self.recovery.round else { return Vec::new() };
-        let is_waived = |voter: Address| self.recovery.waived_nodes.contains(&voter.node);
+        let is_overridden = |voter: Address| self.recovery.overridden_nodes.contains(&voter.node);
         let is_present = |voter: Address| {
-            voter.id == self.context.raft.id || is_waived(voter) || round.has_answer_from(voter)
+            voter.id == self.context.raft.id || is_overridden(voter) || round.has_answer_from(voter)
         };
         // A node that has lost its replica counts as an answer, unless a majority has: then the shard has either
         // lost its quorum or moved to other nodes, whose leader readmits this replica.
@@ -254,7 +211,7 @@ impl Replica {
         let learners = even_memberships.flat_map(|membership| &membership.learners);
         awaited_nodes.extend(
             learners
-                .filter(|&&learner| learner.node != self.context.config.node && !is_waived(learner))
+                .filter(|&&learner| learner.node != self.context.config.node && !is_overridden(learner))
                 .map(|learner| learner.node)
                 .filter(|node| !round.answers.contains_key(node)),
         );
@@ -275,7 +232,7 @@ impl Replica {
             let is_forced = self.recovery.round.as_ref().is_some_and(|round| round.accepts_data_loss);
             if has_leader || (is_log_current && !is_forced && self.find_other_voter().is_none()) {
                 self.recovery.round = None;
-                self.recovery.waived_nodes.clear();
+                self.recovery.overridden_nodes.clear();
             } else if self.recovery.round.is_none()
                 && idle_us
                     >= (6 * timing.election_timeout_us)
@@ -287,7 +244,9 @@ impl Replica {
         self.advance_survivor();
         let awaited_nodes = self.list_awaited_nodes();
         let is_complete = awaited_nodes.is_empty()
-            && self.recovery.round.as_ref().is_some_and(|round| !self.is_membership_superseded(round))
+            && self.recovery.round.as_ref().is_some_and(|round| {
+                !self.is_membership_superseded(round) && !self.awaits_remote_watermark(round)
+            })
             && self.get_awaited_catalog_nodes().is_empty();
         let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
         else {
@@ -299,13 +258,17 @@ impl Replica {
             return membership.iter().for_each(|membership| self.impose_membership(membership));
         }
         for node in awaited_nodes {
+            // After a power loss, this replica could not use a replacement version that follows an unsynced membership.
+            let is_lost = round.lost_voter.is_some_and(|voter| voter.node == node);
+            if is_lost && !self.context.writes.is_durable() {
+                continue;
+            }
             if round
                 .request_times_us
                 .get(&node)
                 .is_none_or(|sent_us| time_us - sent_us >= timing.retransmit_timeout_us)
             {
                 round.request_times_us.insert(node, time_us);
-                let is_lost = round.lost_voter.is_some_and(|voter| voter.node == node);
                 let replacement_version = is_lost.then(|| self.context.history.get_latest().version + 1);
                 let is_founded = self.context.get_last_position().index > 0;
                 let request = Recover { nonce: round.nonce, first_version, replacement_version, is_founded };
@@ -333,7 +296,7 @@ impl Replica {
             self.process_raft_changes();
         }
         self.recovery.minimum_position = minimum_position;
-        self.recovery.override_end_us = None;
+        self.complete_override();
         if self.role.is_recovering() {
             self.role.enter_role(RoleState::new_follower());
         }

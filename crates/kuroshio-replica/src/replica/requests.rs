@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use kuroshio_proto::{
-    Flow, IncomingRequest, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest,
-    Shortage, Unknown, UnknownReason,
+    Flow, IncomingRequest, MoveStep, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply,
+    ShardRequest, Shortage, Unknown, UnknownReason,
 };
 use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, TurnBudget, Verdict};
 
@@ -39,6 +39,19 @@ fn is_flow_ready(leader: Option<&Leader>, Flow { database, class }: Flow) -> boo
     let pipeline = leader.and_then(|leader| leader.get_pipeline());
     !matches!(class, RequestClass::Commit | RequestClass::Cancel)
         || pipeline.is_some_and(|pipeline| pipeline.has_bundle_capacity(database))
+}
+
+/// Returns whether `operation` stores an outcome that a client relies on.
+fn stores_outcome(operation: &Operation) -> bool {
+    let is_sequenced =
+        |operation: &Operation| matches!(operation, Operation::Commit { .. } | Operation::Cancel { .. });
+    match operation {
+        Operation::Move { step: MoveStep::WriteChunk(_), .. } => true,
+        Operation::Forwarded { operation, .. } => {
+            Operation::decode_request(operation).as_ref().is_ok_and(is_sequenced)
+        }
+        operation => is_sequenced(operation),
+    }
 }
 
 static REFUSAL: LazyLock<ShardReply> = LazyLock::new(|| {
@@ -87,6 +100,18 @@ impl Replica {
         self.requests.turn_budget.charge_cost(estimate_cost_us(&request));
         let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
         match request.into_operation() {
+            // The addition of a second voter may need commits to the system databases.
+            Ok(operation)
+                if self.context.lacks_second_voter()
+                    && !route.database.is_system()
+                    && stores_outcome(&operation) =>
+            {
+                let message = format!("shard {} has 1 voter, expected at least 2 for a commit", route.shard);
+                self.context
+                    .outbox
+                    .replies
+                    .push((address, build_unknown_reply(UnknownReason::Unavailable, message)));
+            }
             Ok(Operation::Shard(operation)) => {
                 leader.handle_shard_operation(&mut self.context, address, operation)
             }

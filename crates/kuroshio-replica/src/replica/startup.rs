@@ -195,6 +195,7 @@ impl Replica {
             history,
             membership: Membership::default(),
             failure_domains: Vec::new(),
+            requires_second_voter: false,
             metrics: Default::default(),
             writes: Default::default(),
         };

@@ -1,13 +1,13 @@
 //! What a replica reports to its host.
 
 use kuroshio_pipeline::{DatabaseLoad, PipelineMetrics};
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{EntryPosition, NodeId};
 use raft::StateRole;
 
-use crate::Replica;
 use crate::leader::Leader;
 use crate::membership::{Address, list_nodes};
 use crate::role::RoleState;
+use crate::{MissingEvidence, Replica};
 
 /// The part that a replica plays in its shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,6 +54,10 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     /// Whether the log ends before an entry that a watermark shows to be committed.
     pub lacks_commits: bool,
+    /// What the recovery lacks apart from `waiting_for`.
+    pub missing_evidence: Option<MissingEvidence>,
+    /// Whether a leader refuses tenants' commits, because it is the only voter.
+    pub lacks_second_voter: bool,
     /// On a leader, the members and target nodes that do not answer or have not caught up.
     pub unhealthy_members: Vec<NodeId>,
     /// On a leader, whether another voter could take over.
@@ -68,6 +72,8 @@ pub struct ReplicaStatus {
     pub last_term: u64,
     /// The highest index that is known to be committed.
     pub commit_index: u64,
+    /// On a leader, the position of that entry.
+    pub led_position: Option<EntryPosition>,
     /// The index of the last entry that the store reflects.
     pub applied_index: u64,
 }
@@ -190,6 +196,8 @@ impl Replica {
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
             lacks_commits: self.is_log_outdated(),
+            missing_evidence: self.find_missing_evidence(),
+            lacks_second_voter: leader.is_some() && self.context.lacks_second_voter(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),
             can_stop: self.can_stop(),
             has_successor: leader.and_then(|leader| leader.find_successor(&self.context, u64::MAX)).is_some(),
@@ -197,6 +205,7 @@ impl Replica {
             last_term: self.context.get_last_position().term,
             last_index: self.context.get_last_position().index,
             commit_index: self.context.raft.raft_log.committed,
+            led_position: leader.map(|_| self.context.get_commit_position()),
             applied_index: self.context.store.applied.index,
         }
     }

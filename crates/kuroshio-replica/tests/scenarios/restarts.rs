@@ -161,13 +161,14 @@ fn replica_that_has_applied_lost_commits_is_not_admitted() {
     cluster.restore_disk(1, old_disk);
     cluster.start_node(1);
     cluster.call_replica(1, |replica, now| replica.force_recovery(now, &[get_node_id(0)]));
+    cluster.set_members(1, &[0, 1, 2]).unwrap();
     cluster.run_for(10 * SECOND);
     cluster.commit_many(10);
     cluster.blocked_links.clear();
     cluster.wait_until(|cluster| cluster.get_status(0).role == Role::Joining);
     cluster.run_for(10 * SECOND);
-    assert_eq!(cluster.get_status(1).members, [get_node_id(1)]);
+    assert_eq!(cluster.get_status(1).members, [1, 2].map(get_node_id));
     cluster.erase_disk(0);
     cluster.start_node(0);
-    cluster.assert_convergence(&[0, 1]);
+    cluster.assert_convergence(&[0, 1, 2]);
 }

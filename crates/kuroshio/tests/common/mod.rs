@@ -215,6 +215,18 @@ impl TestCluster {
         }
     }
 
+    /// Repeats `force-recovery --accept-data-loss` until the nodes with `names` are ready.
+    pub async fn accept_data_loss(&self, names: &[String]) {
+        let cluster_flag = format!("--cluster={}", self.get_cluster_path().display());
+        for name in names {
+            wait_until(&format!("{name} is ready after the override"), async || {
+                run_program(&["force-recovery", &cluster_flag, "--accept-data-loss"]);
+                self.is_node_ready(name).await
+            })
+            .await;
+        }
+    }
+
     pub fn signal_node(&self, name: &str, signal: Signal) {
         send_signal(self.get_node(name).pid.unwrap(), signal);
     }

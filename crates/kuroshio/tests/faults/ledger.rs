@@ -170,9 +170,10 @@ impl TestCluster {
         self.file.nodes.iter().map(|node| node.name.clone()).collect()
     }
 
-    /// Returns the leader of the ledger and its two followers, in a cluster of three nodes.
+    /// Returns the leader of the ledger and its two followers, which must be the first three nodes.
     pub async fn list_roles(&self) -> [String; 3] {
         let (leader, mut names) = (self.find_leader(DATABASE_NAME).await, self.list_node_names());
+        names.truncate(3);
         names.sort_by_key(|name| *name != leader);
         names.try_into().unwrap()
     }

@@ -64,6 +64,10 @@ impl Scenario {
             std::fs::remove_dir_all(cluster.get_log_path(node).with_file_name("watermarks")).unwrap();
         })
         .await;
+        // Another region keeps the remote watermarks.
+        if self.cluster.file.regions.len() > 1 {
+            self.cluster.accept_data_loss(&self.old_nodes).await;
+        }
         self.cluster.wait_until_ready().await;
     }
 
@@ -295,12 +299,7 @@ async fn feed_refuses_a_position_of_the_history_whose_loss_is_accepted() {
                 .unwrap()
         })
         .await;
-    wait_until("the nodes are ready", async || {
-        scenario.run_command("force-recovery --accept-data-loss");
-        let nodes = scenario.old_nodes.iter();
-        !join_all(nodes.map(|node| scenario.cluster.is_node_ready(node))).await.contains(&false)
-    })
-    .await;
+    scenario.cluster.accept_data_loss(&scenario.old_nodes).await;
 
     for value in ["second", "third"] {
         scenario.write_value("game", value).await;
@@ -385,6 +384,9 @@ async fn lagging_survivor_repeats_no_lost_versionstamp() {
         scenario.cluster.is_node_ready(&scenario.gateway).await
     })
     .await;
+    let second_voter = &scenario.old_nodes[0];
+    kuroshio_verify::reset_directory(scenario.cluster.get_data_directory(second_voter)).unwrap();
+    scenario.cluster.restart_node(second_voter);
     // The survivor may lack the creation too.
     scenario.create_database("game", 0);
     let term = scenario.fetch_write_term("new").await;

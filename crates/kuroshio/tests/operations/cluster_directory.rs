@@ -17,7 +17,7 @@ impl Deployment {
         command
     }
 
-    fn run_in_directory(&self, directory: &str, arguments: &str) -> Output {
+    pub fn run_in_directory(&self, directory: &str, arguments: &str) -> Output {
         self.build_cluster_command(directory, arguments).output().unwrap()
     }
 
@@ -36,19 +36,21 @@ impl Deployment {
         assert_success(&Command::new("cp").arg("-a").args(paths).output().unwrap());
     }
 
-    /// Runs a step of a rotation, and lets `n0` load the files whose names do not start with `skipped_prefix`.
+    /// Runs a step of a rotation, and lets the founders load the files whose names do not start with `skipped_prefix`.
     async fn rotate_and_reload(&self, arguments: &str, skipped_prefix: &str) {
         assert_success(&self.run_in_directory("cluster", &format!("rotate {arguments}")));
-        for name in ["authority.crt", "node.crt", "node.key", "gateway.crt", "gateway.key", "spec.json"] {
-            if !name.starts_with(skipped_prefix) {
-                let source_path = self.resolve_path(&format!("cluster/nodes/n0/{name}"));
-                fs::copy(source_path, self.get_machine_directory(0).join(name)).unwrap();
+        for index in (0..).take_while(|&index| self.get_machine_directory(index).exists()) {
+            for name in ["authority.crt", "node.crt", "node.key", "gateway.crt", "gateway.key", "spec.json"] {
+                if !name.starts_with(skipped_prefix) {
+                    let source_path = self.resolve_path(&format!("cluster/nodes/n{index}/{name}"));
+                    fs::copy(source_path, self.get_machine_directory(index).join(name)).unwrap();
+                }
             }
+            let count_reloads = || self.read_log(index).matches("reloaded the certificates").count();
+            let reload_count = count_reloads();
+            self.signal_node(index, Signal::HUP);
+            wait_until("the node has reloaded", async || count_reloads() > reload_count).await;
         }
-        let count_reloads = || self.read_log(0).matches("reloaded the certificates").count();
-        let reload_count = count_reloads();
-        self.signal_node(0, Signal::HUP);
-        wait_until("the node has reloaded", async || count_reloads() > reload_count).await;
     }
 
     async fn rotate_secret(&self, secret: &str) {
@@ -70,13 +72,13 @@ impl Deployment {
     }
 }
 
-async fn start_single_node() -> Deployment {
+pub async fn start_single_node() -> Deployment {
     let mut deployment = Deployment::found_cluster(&["east"], "");
     deployment.start_cluster().await;
     deployment
 }
 
-fn format_addition(client_port: u16) -> String {
+pub fn format_addition(client_port: u16) -> String {
     format!(
         "add-node added --region=east --zone=z1 --host=127.0.0.1 --client-port={client_port} --peer-port={} \
          --core-count=1 --memory-mib=512",
@@ -86,21 +88,24 @@ fn format_addition(client_port: u16) -> String {
 
 #[tokio::test]
 async fn concurrent_commands_both_take_effect() {
-    let mut deployment = Deployment::found_cluster(&["east"], "config.testing.fsync_delay_ms = 200.0");
+    let mut deployment =
+        Deployment::found_cluster(&["east", "west"], "config.testing.fsync_delay_ms = 200.0");
     deployment.start_cluster().await;
     let (port, _reservation) = reserve_base_port();
     let children = [format_addition(port), "rotate admin-token prepare".into()]
         .map(|arguments| deployment.build_cluster_command("cluster", &arguments).spawn().unwrap());
     children.into_iter().for_each(|child| assert_success(&child.wait_with_output().unwrap()));
 
-    assert_eq!(deployment.load_cluster_file().nodes.len(), 2);
+    assert_eq!(deployment.load_cluster_file().nodes.len(), 3);
     let founding = fs::read_to_string(deployment.resolve_path("cluster/founding.json")).unwrap();
     assert!(founding.contains("\"next\""), "the new admin token is lost");
 }
 
 #[tokio::test]
 async fn earlier_copy_of_the_directory_neither_skips_a_node_nor_revives_a_secret() {
-    let (deployment, (port, _reservation)) = (start_single_node().await, reserve_base_port());
+    let (mut deployment, (port, _reservation)) =
+        (Deployment::found_cluster(&["east", "west"], ""), reserve_base_port());
+    deployment.start_cluster().await;
     for step in ["prepare", "switch", "finish"] {
         deployment.copy_cluster_directory(step);
         deployment.rotate_and_reload(&format!("admin-token {step}"), "none").await;

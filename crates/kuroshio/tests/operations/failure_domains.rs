@@ -4,7 +4,8 @@ use std::fs;
 
 use serde_json::{Value as Json, json};
 
-use crate::common::{TestCluster, WAIT_TIMEOUT, run_program, wait_until};
+use crate::cluster_directory::{format_addition, start_single_node};
+use crate::common::{TestCluster, WAIT_TIMEOUT, assert_failure, reserve_base_port, run_program, wait_until};
 use crate::deployment::{Deployment, assert_success};
 
 const DEFICIT_TEXT: &str = r#"the active nodes are in the zones ["a", "b"], expected at least 3 zones"#;
@@ -58,21 +59,23 @@ async fn cluster_in_two_zones_is_unhealthy_without_the_declaration() {
 
 #[tokio::test]
 async fn single_node_has_a_notice_until_its_region_gets_a_second_node() {
-    let mut deployment = Deployment::found_cluster(&["east"], "");
+    let mut deployment = Deployment::found_cluster(&["east", "west"], "");
     deployment.start_cluster().await;
     let text = String::from_utf8(deployment.run_client_command(&["status"]).stdout).unwrap();
     assert!(text.contains(r#"Notice: region east: the loss of zone "z0""#), "{text}");
 
-    let directory_flag = format!("--directory={}", deployment.resolve_path("cluster"));
-    // The deployment has reserved the ports after that of its node.
-    let url = deployment.load_cluster_file().nodes.remove(0).url;
-    let port: u16 = url.rsplit(':').next().unwrap().parse().unwrap();
-    let arguments = format!(
-        "cluster add-node n1 --region=east --zone=z1 --host=127.0.0.1 --client-port={} --peer-port={} \
-         --core-count=1 --memory-mib=512",
-        port + 1,
-        port + 2
-    );
-    assert_success(&run_program(&arguments.split(' ').chain([&*directory_flag]).collect::<Vec<_>>()));
+    let (port, _reservation) = reserve_base_port();
+    assert_success(&deployment.run_in_directory("cluster", &format_addition(port)));
     deployment.wait_for_problem(r#"zones ["z0", "z1"], expected at least 3 zones"#).await;
+}
+
+/// An image of the catalog's only voter would lead beside the later voters.
+#[tokio::test]
+async fn cluster_of_one_node_does_not_grow() {
+    let (deployment, (port, _reservation)) = (start_single_node().await, reserve_base_port());
+    for arguments in [&format_addition(port), "add-region west --rtt-ms=20"] {
+        assert_failure(&deployment.run_in_directory("cluster", arguments), "has 1 node and cannot grow");
+    }
+    assert_success(&deployment.run_client_command(&["status"]));
+    assert_success(&deployment.run_in_directory("cluster", "confirm"));
 }

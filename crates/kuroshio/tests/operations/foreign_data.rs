@@ -6,7 +6,8 @@ use std::process::Command;
 
 use kuroshio_client::Value;
 
-use crate::common::{reserve_base_port, run_program, wait_until};
+use crate::cluster_directory::format_addition;
+use crate::common::{reserve_base_port, wait_until};
 use crate::deployment::{Deployment, assert_success};
 use crate::load::{assert_committed, build_large_bundle, increment_counter, read_counter};
 
@@ -150,18 +151,12 @@ async fn foreign_replicas_of_an_earlier_version_are_refused_without_a_flushed_da
 
 #[tokio::test]
 async fn installation_over_another_node_of_the_cluster_is_refused() {
-    let mut deployment = start_node_with_commit().await;
-    let (port, _reservation) = reserve_base_port();
-    let flags = format!(
-        "--region=east --zone=z1 --host=127.0.0.1 --client-port={port} --peer-port={} --core-count=1 --memory-mib=512",
-        port + 1000
-    );
-    let directory = deployment.resolve_path("cluster");
-    let arguments =
-        ["cluster", "--directory", &directory, "add-node", "n1"].into_iter().chain(flags.split(' '));
-    assert_success(&run_program(&arguments.collect::<Vec<_>>()));
+    let (mut deployment, (port, _reservation)) =
+        (Deployment::found_cluster(&["east", "west"], ""), reserve_base_port());
+    deployment.start_cluster().await;
+    assert_success(&deployment.run_in_directory("cluster", &format_addition(port)));
     deployment.stop_node(0).await;
-    install_node(&deployment.resolve_path("cluster/nodes/n1"), &deployment, 0);
+    install_node(&deployment.resolve_path("cluster/nodes/added"), &deployment, 0);
     assert_refusal(&mut deployment, 0, &[], "holds the data of node").await;
     assert_refusal(
         &mut deployment,

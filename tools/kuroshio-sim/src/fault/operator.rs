@@ -4,14 +4,31 @@ use std::time::Duration;
 
 use kuroshio_core::ShardInput;
 use kuroshio_proto::{DatabaseId, NodeId, Now, Operation, Route, ShardId, ShardOperation};
-use kuroshio_replica::Replica;
+use kuroshio_replica::{MissingEvidence, Replica};
 
+use crate::environment::Environment;
 use crate::node::ProcessInput;
 use crate::random::Draw;
-use crate::{Simulation, TaskResult};
+use crate::{RarePath, Simulation, TaskResult};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Environment {
+    /// Confirms the disk of `node` until its replica of `shard` no longer waits for that. The operator does not examine the disk,
+    /// because within the fault model the other conditions of the survivor must suffice.
+    pub fn schedule_confirmation(&mut self, shard: ShardId, node: NodeId) {
+        let delay_us = self.random.draw_logarithmic(1_000..=1_000_000);
+        self.schedule_action(delay_us, move |simulation| {
+            let status = simulation.get_status(shard, node);
+            if status.is_some_and(|status| status.missing_evidence == Some(MissingEvidence::Confirmation)) {
+                simulation.environment.coverage.record_path(RarePath::SurvivorConfirmed);
+                simulation.force_recovery(shard, node, Vec::new());
+                simulation.environment.schedule_confirmation(shard, node);
+            }
+        });
+    }
+}
 
 impl Simulation {
     /// Sets the target members of `shard`, repeats the request until it is acknowledged, and then tells every

@@ -135,6 +135,7 @@ impl Simulation {
         let max_gap_us = random.choose_value(&[400_000, 1_200_000, 3_000_000]);
         let max_duration_us = random.choose_value(&[400_000, 2_000_000, *FAULT_DURATION_US.end()]);
         self.environment.transition_fault_probability = random.choose_value(&[0.0, 0.03, 0.1]);
+        self.environment.confirms_disks = true;
         tracing::info!(?kinds, max_gap_us, max_duration_us, "starting the faults");
         self.fault_schedule =
             Some(FaultSchedule { kinds, max_gap_us, max_duration_us, has_lasting_fault: false });
@@ -415,7 +416,7 @@ impl Simulation {
         Some(())
     }
 
-    /// An image of the catalog's sole voter names no node that could reveal its age.
+    /// An image of the catalog's sole voter names no node that could reveal its age. Only `set_members` can make such a catalog grow.
     fn permits_rollback(&mut self, node: NodeId) -> bool {
         self.permits_damage(node)
             && !(self.environment.auditor.iter_shards())

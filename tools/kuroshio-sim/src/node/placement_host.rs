@@ -1,11 +1,13 @@
 //! What the production controller sees of a simulated process.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt};
+use kuroshio_core::ShardInput;
 use kuroshio_placement::{NodeSample, PlacementHost};
-use kuroshio_proto::{DiskId, ShardId};
+use kuroshio_proto::{DiskId, EntryPosition, ShardId};
+use kuroshio_replica::Role;
 use parking_lot::Mutex;
 
 use super::{ProcessId, ProcessInput};
@@ -15,16 +17,31 @@ pub(crate) struct SimulatedPlacementHost {
     pub process: ProcessId,
     pub disk: DiskId,
     pub handle: ClusterHandle,
-    pub led_shards: Mutex<BTreeSet<ShardId>>,
+    /// The `role` and the `led_position` of each replica after its last turn.
+    pub replicas: Mutex<BTreeMap<ShardId, (Role, Option<EntryPosition>)>>,
 }
 
 impl PlacementHost for SimulatedPlacementHost {
     fn is_shard_leader(&self, shard: ShardId) -> bool {
-        self.led_shards.lock().contains(&shard)
+        matches!(self.replicas.lock().get(&shard), Some((Role::Leader, _)))
     }
 
     fn get_disk(&self) -> DiskId {
         self.disk
+    }
+
+    fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)> {
+        self.replicas.lock().iter().filter_map(|(&shard, &(_, position))| Some((shard, position?))).collect()
+    }
+
+    fn list_recovering_shards(&self) -> Vec<ShardId> {
+        let replicas = self.replicas.lock();
+        replicas.iter().filter(|(_, (role, _))| *role == Role::Recovering).map(|(&shard, _)| shard).collect()
+    }
+
+    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>) {
+        let call = ShardInput::from_call(move |replica, _| replica.handle_remote_watermark(position));
+        self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

@@ -14,9 +14,9 @@ use kuroshio_core::{
 };
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
-use kuroshio_placement::{NodeSample, ShardSample};
+use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_proto::{DiskId, NodeId, Now, RequestError, ShardId, UnknownReason};
-use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Role, Timing};
+use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Timing};
 use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
 use kuroshio_scheduler::RefusalQueue;
 use kuroshio_storage::{SegmentedStore, StorageError};
@@ -185,7 +185,7 @@ impl Process {
                 process: id,
                 disk: disk.id,
                 handle: environment.handle.clone(),
-                led_shards: Mutex::default(),
+                replicas: Mutex::default(),
             }),
             core,
             cpu: Cpu::new(config.core_count),
@@ -521,10 +521,7 @@ impl Process {
                 environment.draw_transition_fault(shard, self.id.node);
             }
         }
-        match host.status.role {
-            Role::Leader => self.placement_host.led_shards.lock().insert(shard),
-            _ => self.placement_host.led_shards.lock().remove(&shard),
-        };
+        self.placement_host.replicas.lock().insert(shard, (host.status.role, host.status.led_position));
         let deadline_us = host.shard_loop.get_next_deadline_us();
         let delay_us = self.convert_deadline(now, deadline_us);
         self.replicas.get_mut(&shard).expect("the replica has just run").set_timer(delay_us, environment);
@@ -605,7 +602,7 @@ impl Process {
         let host = self.replicas.remove(&shard).expect("the replica has just run");
         host.record_coverage(environment);
         environment.coverage.record_path(RarePath::ReplicaRemoved);
-        self.placement_host.led_shards.lock().remove(&shard);
+        self.placement_host.replicas.lock().remove(&shard);
         environment.fault_model.record_absence(shard, self.id, environment.auditor.get_shard(shard));
         let mut outputs = Outputs::default();
         self.core.close_shard(now, host.shard_loop, &mut outputs);
@@ -616,6 +613,7 @@ impl Process {
     fn load_view(&self, environment: &mut Environment) -> TopologyView {
         let founding_view = TopologyView::from_topology(environment.founding_topology.clone());
         let mut view = self.catalog.as_deref().map_or(founding_view, TopologyView::from_catalog);
+        view.has_remote_watermarks = environment.config.placement.is_some();
         for (&shard, record) in &environment.announced_shards {
             Arc::make_mut(&mut view.topology).shards.insert(shard, record.clone());
         }
@@ -634,7 +632,7 @@ impl Process {
         environment: &mut Environment,
     ) {
         let mut samples = Vec::new();
-        for &shard in self.placement_host.led_shards.lock().iter() {
+        for (shard, _) in self.placement_host.list_led_positions() {
             let (shard_sender, receiver) = oneshot::channel();
             let call = ShardInput::from_call(|replica, _| drop(shard_sender.send(sample_databases(replica))));
             self.core.send_shard_input(shard, call, outputs);

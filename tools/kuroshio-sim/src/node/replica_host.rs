@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use kuroshio_core::{ShardHandle, ShardInput, ShardLoop};
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{DatabaseId, Now, ReplyAddress, ShardReply};
-use kuroshio_replica::{MessagePriority, ReplicaOutput, ReplicaStatus, Role};
+use kuroshio_replica::{MessagePriority, MissingEvidence, ReplicaOutput, ReplicaStatus, Role};
 use kuroshio_routing::decode_result;
 use kuroshio_storage::StateStore;
 use rand::Rng;
@@ -211,6 +211,12 @@ impl ReplicaHost {
         }
         if previous.previous_voters.is_empty() && !status.previous_voters.is_empty() {
             environment.coverage.record_path(RarePath::JointMembership);
+        }
+        if environment.confirms_disks
+            && status.missing_evidence == Some(MissingEvidence::Confirmation)
+            && status.missing_evidence != previous.missing_evidence
+        {
+            environment.schedule_confirmation(self.handle.shard, self.process.node);
         }
         let get_phase =
             |status: &ReplicaStatus| (status.role, status.voters.len(), status.is_installing_snapshot);

@@ -1,16 +1,28 @@
 //! Shards without a quorum: when they resume unaided, when they need the operator, and why some must wait.
 
 use kuroshio_proto::{Consistency, NodeId, UnknownReason};
-use kuroshio_sim::{LinkFault, RollbackScope};
+use kuroshio_sim::{LinkFault, RollbackScope, Simulation};
 
+use crate::old_disks::assert_no_leader;
 use crate::restarts::{assert_unavailable, start_with_two_voters};
 use crate::scenario::*;
 
-/// Asserts that the shard has its 5 commits and accepts another, and that the `lost_nodes` rejoin with empty disks.
+/// Asserts that the shard has its 5 commits, and accepts another once the `lost_nodes` have started with empty disks.
 fn assert_resumed(mut scenario: Scenario, lost_nodes: &[NodeId]) {
+    assert_eq!(scenario.read_gold(), 5);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    for &node in lost_nodes {
+        simulation.erase_disk(node);
+        simulation.start_node(node);
+    }
+    let has_second_voter = |simulation: &Simulation| {
+        simulation
+            .find_leader(shard)
+            .is_some_and(|node| simulation.get_status(shard, node).unwrap().voters.len() > 1)
+    };
+    assert!(simulation.run_until(3 * SECOND, has_second_voter));
     scenario.commit_increments(1);
     assert_eq!(scenario.read_gold(), 6);
-    lost_nodes.iter().for_each(|&node| scenario.simulation.erase_disk(node));
     scenario.finish();
 }
 
@@ -47,7 +59,7 @@ fn last_leader_of_two_voters_needs_no_answer_from_a_learner() {
             true => scenario.simulation.force_recovery(scenario.shard, A, vec![B, C]),
             false => scenario.simulation.start_node(B),
         }
-        assert_resumed(scenario, &[]);
+        assert_resumed(scenario, is_forced.then_some(B).as_slice());
     }
 }
 
@@ -88,7 +100,7 @@ fn minority_continues_from_its_newest_log_only_if_the_operator_accepts_data_loss
         survivors.iter().for_each(|&node| simulation.accept_data_loss(shard, node, absent.clone()));
         survivors.iter().for_each(|&node| scenario.wait_for_status(node, |status| status.is_ready));
         scenario.simulation.start_node(SPARE);
-        assert_resumed_after_gap(scenario, &[]);
+        assert_resumed_after_gap(scenario, &[A]);
     }
 }
 
@@ -111,18 +123,18 @@ fn acceptance_of_data_loss_expires_unless_it_takes_effect() {
 
 /// The survivor cannot tell its disk from an image of its machine, after which the voters used further terms.
 #[test]
-fn waiver_skips_terms_but_no_sequence_numbers() {
+fn override_skips_terms_but_no_sequence_numbers() {
     let mut scenario = start_with_two_voters();
     let term = scenario.get_status(B).term;
     scenario.simulation.erase_disk(A);
     assert_unavailable(&mut scenario);
     scenario.simulation.force_recovery(scenario.shard, B, vec![A]);
     scenario.wait_for_leader_after(term + 1024);
-    assert_resumed(scenario, &[]);
+    assert_resumed(scenario, &[A]);
 }
 
 #[test]
-fn waiver_expires_unless_it_takes_effect() {
+fn override_expires_unless_it_takes_effect() {
     let mut scenario = start_with_dead_learner();
     scenario.simulation.cut_power(A);
     assert_unavailable(&mut scenario);
@@ -134,8 +146,62 @@ fn waiver_expires_unless_it_takes_effect() {
     assert_resumed(scenario, &[]);
 }
 
+/// The round of A is complete, but the other voters get their override only after that of A has expired.
 #[test]
-fn waiver_lets_one_of_two_voters_elect_the_learner_whose_promotion_it_lacks() {
+fn acceptance_of_data_loss_expires_without_a_leader() {
+    let mut scenario = Scenario::start(|_| {});
+    let images = [A, B, C].map(|node| (node, scenario.simulation.take_disk_image(node)));
+    scenario.commit_increments(5);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    simulation.run_for(2 * SECOND);
+    images
+        .into_iter()
+        .for_each(|(node, image)| simulation.roll_back_disk(node, image, RollbackScope::DataDisk));
+    simulation.end_faults();
+    simulation.run_for(SECOND);
+    for node in [A, B, C] {
+        simulation.accept_data_loss(shard, node, Vec::new());
+        assert_no_leader(simulation, shard);
+    }
+}
+
+/// B completes its round without any answer. Its vote would later elect C, which lacks the commits too.
+#[test]
+fn override_that_elects_no_leader_restores_the_restart_rule() {
+    let mut scenario = Scenario::start(|_| {});
+    let image = scenario.simulation.take_disk_image(B);
+    scenario.simulation.partition_nodes(&[C], LinkFault::Drop);
+    scenario.commit_increments(5);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    simulation.cut_power(A);
+    simulation.roll_back_disk(B, image, RollbackScope::Directory);
+    simulation.start_node(B);
+    simulation.run_for(SECOND);
+    simulation.force_recovery(shard, B, vec![A, C]);
+    assert_no_leader(simulation, shard);
+    simulation.heal_network();
+    assert_no_leader(simulation, shard);
+    simulation.start_node(A);
+    assert_resumed(scenario, &[]);
+}
+
+#[test]
+fn sole_survivor_serves_reads_and_commits_only_with_a_second_voter() {
+    let mut scenario = start_with_two_voters();
+    scenario.simulation.erase_disk(A);
+    assert_unavailable(&mut scenario);
+    scenario.simulation.force_recovery(scenario.shard, B, vec![A]);
+    assert_eq!(scenario.read_gold(), 5);
+    let increment = scenario.build_increment();
+    assert_eq!(expect_unknown(scenario.call_operation(SPARE, &increment)), UnknownReason::Unavailable);
+    scenario.simulation.start_node(C);
+    scenario.wait_for_status(C, |status| status.is_ready);
+    expect_commit(scenario.call_operation(SPARE, &increment));
+    scenario.finish();
+}
+
+#[test]
+fn override_lets_one_of_two_voters_elect_the_learner_whose_promotion_it_lacks() {
     let mut scenario = start_with_two_voters();
     scenario.simulation.start_node(C);
     scenario.wait_for_status(B, |status| status.members.contains(&C));
@@ -185,7 +251,7 @@ fn survivor_does_not_wait_for_a_lost_member_whose_removal_it_has_synced() {
 }
 
 #[test]
-fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_watermark_or_the_operator() {
+fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_watermark_or_an_accepted_loss() {
     for has_watermark in [true, false] {
         let mut scenario = Scenario::start(|_| {});
         scenario.commit_increments(5);
@@ -201,6 +267,8 @@ fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_waterm
             false => scenario.simulation.erase_disk(A),
         }
         scenario.simulation.end_faults();
+        assert_unavailable(&mut scenario);
+        scenario.simulation.force_recovery(scenario.shard, B, Vec::new());
         if has_watermark {
             assert_resumed(scenario, &[]);
         } else {

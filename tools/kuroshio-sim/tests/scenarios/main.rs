@@ -21,6 +21,7 @@ mod old_disks;
 mod overload;
 mod pending_creations;
 mod reads;
+mod remote_watermarks;
 mod repairs;
 mod restarts;
 mod retries;

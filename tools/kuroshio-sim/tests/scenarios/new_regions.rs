@@ -1,10 +1,11 @@
-//! An added region whose first node fails.
+//! An added region whose first node is alone or fails.
 
-use kuroshio_catalog::{MembershipChange, Survive, get_control_shard};
+use kuroshio_catalog::{DatabaseDefinition, MembershipChange, Survive, get_control_shard};
 use kuroshio_proto::{NodeId, RegionId};
 use kuroshio_sim::Simulation;
 
 use crate::repairs::start_placed_cluster;
+use crate::scenario::SECOND;
 
 pub fn drain_and_remove_node(simulation: &mut Simulation, node: NodeId) {
     let name = simulation.fetch_topology().get_node_name(node);
@@ -58,4 +59,25 @@ fn founder_that_fails_during_the_founding_is_replaced_after_its_removal() {
     simulation.change_membership(MembershipChange::RemoveNode(name)).unwrap();
     simulation.wait_until_placed();
     simulation.create_database("game", region, Survive::Zone);
+}
+
+#[test]
+fn region_gets_no_database_until_it_has_a_second_disk() {
+    let mut simulation = start_placed_cluster(&[3], 2_000);
+    let region = simulation.add_region(20.0);
+    simulation.join_node(region, "zone-0");
+    simulation.run_for(60 * SECOND);
+    let definition = DatabaseDefinition::new("game", "region-1");
+    let result = simulation.call_catalog(|catalog| {
+        let definitions = vec![definition.clone()];
+        async move { catalog.create_databases(definitions).await.map(drop) }
+    });
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("once 2 of its nodes run"), "{error}");
+
+    simulation.join_node(region, "zone-1");
+    simulation.run_for(20 * SECOND);
+    simulation.create_database("game", region, Survive::Zone);
+    let topology = simulation.fetch_topology();
+    assert!(topology.iter_region_shards(region).all(|shard| shard.members.len() == 2), "{topology:?}");
 }

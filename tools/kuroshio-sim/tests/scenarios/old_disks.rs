@@ -2,7 +2,7 @@
 
 use kuroshio_catalog::get_control_shard;
 use kuroshio_proto::{NodeId, RegionId, ShardId};
-use kuroshio_replica::Role;
+use kuroshio_replica::{MissingEvidence, Role};
 use kuroshio_sim::{DiskImage, LinkFault, RollbackScope, Simulation, SimulationConfig, build_fast_placement};
 
 use crate::scenario::*;
@@ -196,13 +196,20 @@ fn voter_reports_missing_commits_while_only_it_has_accepted_their_loss() {
     assert_eq!([A, B, C].map(|node| scenario.get_status(node).lacks_commits), [true; 3]);
 }
 
-/// A known issue: no running node has any evidence of the last 5 commits.
+/// No running node has any evidence of the last 5 commits.
 #[test]
-#[should_panic(expected = "committed prefix:")]
-fn new_machine_beside_an_image_of_a_whole_machine_loses_commits() {
+fn new_machine_beside_an_image_of_a_whole_machine_waits() {
     let (mut scenario, image) = stop_with_two_voters();
+    let current_image = scenario.simulation.take_disk_image(B);
     scenario.simulation.erase_disk(A);
-    scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+    for image in [image, current_image] {
+        scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+        scenario.simulation.end_faults();
+        assert_no_leader(&mut scenario.simulation, scenario.shard);
+        assert_eq!(scenario.get_status(B).missing_evidence, Some(MissingEvidence::Confirmation));
+    }
+    scenario.simulation.force_recovery(scenario.shard, B, Vec::new());
+    assert_eq!(scenario.read_gold(), 10);
     scenario.finish();
 }
 
@@ -258,6 +265,8 @@ fn voter_that_missed_the_override_does_not_replace_the_erased_survivor() {
     start_nodes(&mut scenario.simulation, &[A, B]);
     assert_no_leader(&mut scenario.simulation, scenario.shard);
     scenario.simulation.start_node(C);
+    scenario.wait_for_status(C, |status| status.missing_evidence == Some(MissingEvidence::Confirmation));
+    scenario.simulation.force_recovery(scenario.shard, C, Vec::new());
     scenario.simulation.wait_until_settled();
     assert_eq!(scenario.read_gold(), 15);
     scenario.finish();

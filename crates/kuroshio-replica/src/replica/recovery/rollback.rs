@@ -10,16 +10,17 @@
 
 use std::ops::Range;
 
-use kuroshio_proto::{MIN_SKIPPED_TERM_COUNT, NodeId, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
 use rand::Rng;
 
 use super::Round;
+use super::evidence::RemoteRead;
 use crate::entry_log::EntryPosition;
-use crate::{CatalogView, Placement, Replica, Watermark};
+use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
 
 /// More than the elections of a lost history, and far less than the 2^16 terms that versionstamps distinguish. The number
 /// is random, because the same disks may be resumed twice.
-const SKIPPED_TERM_COUNTS: Range<u64> = MIN_SKIPPED_TERM_COUNT..4096;
+const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
 /// It outlives the replica's ids.
 #[derive(Default)]
@@ -27,9 +28,11 @@ pub(in crate::replica) struct RollbackGuard {
     /// The newest position that another source than the log knows to be committed.
     committed_position: EntryPosition,
     /// The position up to which the operator has accepted the loss of commits.
-    waived_position: EntryPosition,
+    overridden_position: EntryPosition,
     /// Whether the replica started with a log but without a watermark, and has not completed a round since.
-    lacks_watermark: bool,
+    pub(super) lacks_watermark: bool,
+    pub(super) remote_policy: RemoteWatermarkPolicy,
+    pub(super) remote_read: RemoteRead,
     /// The newest record that the host or an answer has reported.
     pub placement: Placement,
     awaited_catalog_nodes: Vec<NodeId>,
@@ -57,15 +60,17 @@ impl Replica {
         }
         self.record_placement(view.placement);
         self.context.failure_domains = view.failure_domains;
+        self.context.requires_second_voter = view.requires_second_voter;
+        self.rollback_guard.remote_policy = view.remote_watermark_policy;
         self.rollback_guard.awaited_catalog_nodes = view.awaited_catalog_nodes;
         self.set_drops_peer_requests(view.drops_peer_requests);
     }
 
     /// Lets the replica continue although its log lacks committed entries. If it is elected, they are lost.
-    pub(super) fn waive_missing_commits(&mut self) {
+    pub(super) fn override_missing_commits(&mut self) {
         let (position, last) = (self.get_committed_position(), self.context.get_last_position());
         tracing::warn!(shard = %self.context.config.shard, ?position, ?last, "the operator accepts the loss of commits");
-        self.rollback_guard.waived_position = position;
+        self.rollback_guard.overridden_position = position;
         // The entries of the next term then exceed the watermarks of all nodes.
         self.adopt_term(position.term);
     }
@@ -79,11 +84,10 @@ impl Replica {
     }
 
     /// Skips the terms that a lost history may have used, so that a check of a lost versionstamp does not pass for another
-    /// write. Any override may lose commits, because no node can recognize an image of a whole machine.
+    /// write. Any override may lose commits, because the watermarks may lag or be unreachable.
     /// With `is_loss_accepted`, the term also makes the pipeline skip the lost sequence numbers.
     pub(super) fn skip_lost_terms(&mut self, is_loss_accepted: bool) {
-        if std::mem::take(&mut self.rollback_guard.lacks_watermark) || self.recovery.override_end_us.is_some()
-        {
+        if std::mem::take(&mut self.rollback_guard.lacks_watermark) || self.is_override_pending() {
             let term = self.context.raft.term
                 + self.random.random_range(SKIPPED_TERM_COUNTS)
                 + u64::from(is_loss_accepted) * TERMS_PER_ACCEPTED_LOSS;
@@ -92,7 +96,8 @@ impl Replica {
     }
 
     pub(super) fn require_missing_commits(&mut self) {
-        self.rollback_guard.waived_position = EntryPosition::default();
+        self.rollback_guard.overridden_position = EntryPosition::default();
+        self.recovery.minimum_position = self.recovery.minimum_position.max(self.get_required_position());
     }
 
     pub(super) fn record_committed_position(&mut self, position: EntryPosition) {
@@ -113,11 +118,11 @@ impl Replica {
 
     /// Returns the position that the log of the next leader must have reached.
     pub(super) fn get_required_position(&self) -> EntryPosition {
-        let RollbackGuard { committed_position, waived_position, .. } = self.rollback_guard;
-        if committed_position > waived_position { committed_position } else { EntryPosition::default() }
+        let RollbackGuard { committed_position, overridden_position, .. } = self.rollback_guard;
+        if committed_position > overridden_position { committed_position } else { EntryPosition::default() }
     }
 
-    /// Unlike [`Self::lacks_commits`], it ignores a waiver. The other voters may still need theirs.
+    /// Unlike [`Self::lacks_commits`], it ignores an override. The other voters may still need theirs.
     pub(in crate::replica) fn is_log_outdated(&self) -> bool {
         self.context.get_last_position() < self.rollback_guard.committed_position
     }
@@ -157,7 +162,7 @@ impl Replica {
         {
             nodes.extend(&latest.target);
             nodes.extend(placement.nodes.iter().filter(|_| placement.revision > latest.revision));
-            nodes.retain(|node| !self.recovery.waived_nodes.contains(node));
+            nodes.retain(|node| !self.recovery.overridden_nodes.contains(node));
         }
         nodes.retain(|node| *node != self.context.config.node && !round.answers.contains_key(node));
         nodes
@@ -169,7 +174,7 @@ impl Replica {
         let is_awaited = self.role.is_recovering()
             && latest.is_sole_voter(self.context.raft.id)
             && latest.target == [self.context.config.node]
-            && !nodes.iter().any(|node| self.recovery.waived_nodes.contains(node));
+            && !nodes.iter().any(|node| self.recovery.overridden_nodes.contains(node));
         if is_awaited { nodes } else { &[] }
     }
 }

@@ -6,8 +6,9 @@
 //!    such commits; those in the second cannot, because the lost id needs the survivor's answer before it acts again.
 //! 3. If all of them have their replicas and no voter among them has a newer log, the survivor holds every commit.
 //!    In a term above all of theirs, it appends a membership with the node's new id instead of the lost one.
+//!    A survivor that has restarted may run on an old image, so it first waits for the operator (`evidence`).
 //!
-//! The two then elect the survivor as usual, so every commit is still on two disks. Only if the operator has waived
+//! The two then elect the survivor as usual, so every commit is still on two disks. Only if the operator has overridden
 //! the other voter's answer does the survivor become the sole voter. So does the newest of any minority, if the operator
 //! accepts the loss of commits.
 
@@ -26,9 +27,13 @@ impl Replica {
         }
     }
 
-    /// Returns the other voter if its node has answered `round` with a replica that no membership includes.
+    /// Returns the other voter if its node has answered `round` with a replica that no membership includes, or is
+    /// absent in an override.
     fn find_lost_voter(&self, round: &Round) -> Option<Address> {
         let voter = self.find_other_voter()?;
+        if round.lost_voter == Some(voter) && self.recovery.overridden_nodes.contains(&voter.node) {
+            return Some(voter);
+        }
         let id = round.answers.get(&voter.node)?.identity.id;
         let mut memberships = self.iter_relevant_memberships(round);
         memberships.all(|membership| membership.find_member(id).is_none()).then_some(voter)
@@ -77,19 +82,15 @@ impl Replica {
             self.adopt_membership(self.context.history.get_latest().clone());
         }
         let Some(round) = &self.recovery.round else { return };
-        let absent_voter = self.find_other_voter().filter(|&voter| {
-            round.lost_voter == Some(voter) && self.recovery.waived_nodes.contains(&voter.node)
-        });
-        let Some(lost_voter) = self.find_lost_voter(round).or(absent_voter) else { return };
+        let Some(lost_voter) = self.find_lost_voter(round) else { return };
         if round.requesters.contains(&lost_voter.id) {
             // The node may have regained its disk after the answer.
             self.begin_round(None);
         } else if round.lost_voter != Some(lost_voter) {
             self.begin_round(Some(lost_voter));
-        } else if !self.is_membership_superseded(round)
-            && self.list_possible_voters(round).is_empty()
-            && self.holds_every_commit(round, lost_voter)
-            && let Some(membership) = self.plan_survivor_membership(round, lost_voter)
+        } else if !self.awaits_confirmation()
+            && !self.awaits_remote_watermark(round)
+            && let Some(membership) = self.plan_survivor_membership(round)
         {
             self.complete_round();
             self.impose_membership(&membership);
@@ -119,8 +120,15 @@ impl Replica {
             && self.context.get_last_position() >= self.find_newest_position(round)
     }
 
-    /// Returns `None` while the node of `lost_voter` answers, but has no id that the next membership can add.
-    fn plan_survivor_membership(&self, round: &Round, lost_voter: Address) -> Option<Membership> {
+    /// Returns the membership of step 3 if `round` permits it. It is `None` while the node of the lost voter answers, but has no
+    /// id that the next membership can add.
+    pub(super) fn plan_survivor_membership(&self, round: &Round) -> Option<Membership> {
+        let lost_voter = self.find_lost_voter(round).filter(|&voter| {
+            round.lost_voter == Some(voter)
+                && !self.is_membership_superseded(round)
+                && self.list_possible_voters(round).is_empty()
+                && self.holds_every_commit(round, voter)
+        })?;
         let mut membership = self.context.history.get_latest().clone();
         membership.version += 1;
         membership.voters.retain(|&voter| voter != lost_voter);

@@ -1,0 +1,147 @@
+//! Each shard's committed position, kept by control shards so that it outlasts a rollback of the shard's own machines.
+//!
+//! A leader writes it to the control shards of the home region and of one other region: once per interval while it changes, and
+//! at once in a new term, which follows every start of a voter. A node reads both for each replica that is recovering.
+//!
+//! The key has the shard and the term, and the value is the maximum of the indexes. So the last key of a shard holds its highest
+//! position, in whatever order the writes arrive.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future;
+use kuroshio_catalog::{RegionalDatabase, ShardRecord, Topology, get_control_shard};
+use kuroshio_proto::{
+    Bundle, CounterOperation, EntryPosition, Key, KeyPart, KeyRange, Mutation, Operation, Outcome, RangeRead,
+    ReadRequest, RegionId, RequestError, Response, ShardId, UnknownReason, Value,
+};
+
+use super::Placement;
+
+/// The interval at which a node looks for new terms and for recovering replicas.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// It covers an election and a round trip to any region.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The shards of one write. They fit in a bundle.
+const MAX_SHARD_COUNT: usize = 256;
+
+/// Returns the regions whose control shards keep the remote watermark of `shard`: its home and the preceding region, or for the
+/// first region the following one. The addition of a third region therefore changes none.
+pub fn list_watermark_regions(topology: &Topology, shard: ShardId) -> Vec<RegionId> {
+    let home = shard.get_region();
+    let is_founded =
+        |region| topology.shards.get(&get_control_shard(region)).is_some_and(ShardRecord::is_founded);
+    let iter_other_regions =
+        || topology.regions.keys().copied().filter(|&region| region != home && is_founded(region));
+    let other_region =
+        iter_other_regions().rfind(|&region| region < home).or_else(|| iter_other_regions().next());
+    let home = Some(home).filter(|&home| shard != get_control_shard(home) && is_founded(home));
+    home.into_iter().chain(other_region).collect()
+}
+
+fn build_key(shard: ShardId, term: u64) -> Key {
+    let [shard, term] = [shard.0.into(), term].map(|number| KeyPart::Bytes(number.to_be_bytes().into()));
+    Key::from_parts(&["watermark".into(), shard, term])
+}
+
+/// Returns the keys of `shard` whose term is below `end_term`.
+fn build_range(shard: ShardId, end_term: u64) -> KeyRange {
+    KeyRange { start: build_key(shard, 0), end: build_key(shard, end_term) }
+}
+
+impl Placement<'_> {
+    pub(super) async fn run_watermark_writer(&self) {
+        let client = self.catalog.get_client();
+        let mut written_positions: BTreeMap<(RegionId, ShardId), EntryPosition> = BTreeMap::new();
+        let mut next_write_ms = 0;
+        loop {
+            client.get_cluster().sleep_for(POLL_INTERVAL).await;
+            let (topology, time_ms) = (self.catalog.get_topology(), self.read_time_ms());
+            let is_due = time_ms >= next_write_ms;
+            if is_due {
+                next_write_ms = time_ms + u64::from(self.config.interval_ms);
+            }
+            let mut updates: BTreeMap<RegionId, Vec<_>> = BTreeMap::new();
+            let mut positions = self.host.list_led_positions();
+            // The founding of a control shard can be repeated under the same id.
+            positions.retain(|(shard, _)| topology.shards.get(shard).is_some_and(ShardRecord::is_founded));
+            for (shard, position) in positions {
+                for region in list_watermark_regions(&topology, shard) {
+                    let written = written_positions.get(&(region, shard)).copied().unwrap_or_default();
+                    let is_new_term = position.term > written.term;
+                    if is_new_term || (is_due && position > written) {
+                        updates.entry(region).or_default().push((shard, position, is_new_term));
+                    }
+                }
+            }
+            let writes = updates.iter().flat_map(|(&region, updates)| {
+                updates.chunks(MAX_SHARD_COUNT).map(move |updates| async move {
+                    self.write_watermarks(region, updates).await.then_some((region, updates))
+                })
+            });
+            for (region, updates) in future::join_all(Vec::from_iter(writes)).await.into_iter().flatten() {
+                written_positions
+                    .extend(updates.iter().map(|&(shard, position, _)| ((region, shard), position)));
+            }
+        }
+    }
+
+    /// Returns whether the write has committed. Each of `updates` tells whether its term is new.
+    async fn write_watermarks(&self, region: RegionId, updates: &[(ShardId, EntryPosition, bool)]) -> bool {
+        let mut mutations = Vec::new();
+        for &(shard, EntryPosition { term, index }, is_new_term) in updates {
+            let operation = CounterOperation::UnsignedMax(index);
+            mutations.push(Mutation::Counter { key: build_key(shard, term), operation, expiry: None });
+            mutations.extend(is_new_term.then(|| Mutation::DeleteRange { range: build_range(shard, term) }));
+        }
+        let (client, route) = (self.catalog.get_client(), RegionalDatabase::Reports.get_route(region));
+        let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
+        let result = client.get_cluster().call_operation(route, &commit, CALL_TIMEOUT).await;
+        // The controller of a new region creates the database only after an interval. The next poll repeats the write.
+        if matches!(&result, Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound)
+        {
+            _ = RegionalDatabase::Reports.create_database(client, region, CALL_TIMEOUT).await;
+        }
+        matches!(result, Ok(Response::Outcome(Outcome::Committed(_))))
+    }
+
+    pub(super) async fn run_watermark_reader(&self) {
+        loop {
+            let topology = &self.catalog.get_topology();
+            let lookups = self.host.list_recovering_shards().into_iter().map(|shard| async move {
+                let regions = list_watermark_regions(topology, shard).into_iter();
+                let positions =
+                    future::join_all(regions.map(|region| self.read_watermark(region, shard))).await;
+                self.host.deliver_remote_watermark(shard, positions.into_iter().flatten().max());
+            });
+            future::join_all(lookups).await;
+            self.catalog.get_client().get_cluster().sleep_for(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns `None` if the control shard of `region` does not answer.
+    async fn read_watermark(&self, region: RegionId, shard: ShardId) -> Option<EntryPosition> {
+        let ranges = vec![RangeRead {
+            range: build_range(shard, u64::MAX),
+            limit: 1,
+            reverse: true,
+            count_only: false,
+        }];
+        let read = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
+        let route = RegionalDatabase::Reports.get_route(region);
+        let entry =
+            match self.catalog.get_client().get_cluster().call_operation(route, &read, CALL_TIMEOUT).await {
+                Ok(Response::Read(mut response)) => response.ranges.pop()?.entries.pop(),
+                Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => None,
+                _ => return None,
+            };
+        let Some(entry) = entry else { return Some(EntryPosition::default()) };
+        match (entry.key.decode_parts().ok()?.pop()?, entry.value) {
+            (KeyPart::Bytes(term), Value::Int(index)) => Some(EntryPosition {
+                term: u64::from_be_bytes(term[..].try_into().ok()?),
+                index: index as u64,
+            }),
+            _ => None,
+        }
+    }
+}

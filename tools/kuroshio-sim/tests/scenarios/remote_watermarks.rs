@@ -1,0 +1,86 @@
+//! Images of whole machines on a majority of the voters, whose age only another shard knows.
+
+use kuroshio_catalog::get_control_shard;
+use kuroshio_proto::{NodeId, RegionId, ShardId};
+use kuroshio_replica::MissingEvidence;
+use kuroshio_sim::{DiskImage, LinkFault, RollbackScope, Simulation};
+
+use crate::old_disks::{assert_no_leader, kill_nodes, start_managed_cluster, start_nodes};
+use crate::scenario::*;
+
+const WEST: RegionId = RegionId(1);
+
+/// Stops the members of `shard`, and returns their images from before their last start.
+fn stop_members(simulation: &mut Simulation, shard: ShardId) -> [(NodeId, DiskImage); 3] {
+    let members: [_; 3] = simulation.fetch_topology().shards[&shard].members[..].try_into().unwrap();
+    kill_nodes(simulation, &members);
+    let images = members.map(|node| (node, simulation.take_disk_image(node)));
+    start_nodes(simulation, &members);
+    simulation.run_for(2 * SECOND);
+    kill_nodes(simulation, &members);
+    images
+}
+
+fn start_on_images(simulation: &mut Simulation, images: [(NodeId, DiskImage); 2]) -> [NodeId; 2] {
+    images.map(|(node, image)| {
+        simulation.roll_back_disk(node, image, RollbackScope::Directory);
+        simulation.start_node(node);
+        node
+    })
+}
+
+#[test]
+fn images_resume_neither_beside_a_new_machine_nor_after_an_override() {
+    for shard in [get_control_shard(WEST), ShardId::new(WEST, 2)] {
+        for is_forced in [false, true] {
+            let mut simulation = start_managed_cluster(&[3, 3]);
+            let [(lost_node, _), images @ ..] = stop_members(&mut simulation, shard);
+            let nodes = start_on_images(&mut simulation, images);
+            if is_forced {
+                nodes.into_iter().for_each(|node| simulation.force_recovery(shard, node, vec![lost_node]));
+            } else {
+                simulation.erase_disk(lost_node);
+                simulation.start_node(lost_node);
+            }
+            assert_no_leader(&mut simulation, shard);
+            assert_eq!(
+                nodes.map(|node| simulation.get_status(shard, node).unwrap().lacks_commits),
+                [true; 2]
+            );
+        }
+    }
+}
+
+#[test]
+fn recovery_beside_a_lost_voter_waits_for_a_control_shard_or_the_operator() {
+    for is_forced in [false, true] {
+        let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), ShardId::new(WEST, 2));
+        let members @ [lost_node, nodes @ ..] = stop_members(&mut simulation, shard).map(|(node, _)| node);
+        simulation.erase_disk(lost_node);
+        simulation.partition_nodes(&members, LinkFault::Drop);
+        for node in members {
+            simulation.start_node(node);
+            simulation.stall_replica(get_control_shard(WEST), node, 60 * SECOND);
+        }
+        assert_no_leader(&mut simulation, shard);
+        for node in nodes {
+            let missing_evidence = simulation.get_status(shard, node).unwrap().missing_evidence;
+            assert_eq!(missing_evidence, Some(MissingEvidence::RemoteWatermark));
+        }
+        match is_forced {
+            true => nodes.into_iter().for_each(|node| simulation.force_recovery(shard, node, Vec::new())),
+            false => simulation.heal_network(),
+        }
+        assert!(simulation.run_until(10 * SECOND, |simulation| simulation.find_leader(shard).is_some()));
+    }
+}
+
+#[test]
+fn isolated_region_recovers_beside_a_lost_voter() {
+    let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), ShardId::new(WEST, 2));
+    let members = stop_members(&mut simulation, shard).map(|(node, _)| node);
+    simulation.erase_disk(members[0]);
+    simulation.partition_nodes(&members, LinkFault::Drop);
+    start_nodes(&mut simulation, &members);
+    assert!(simulation.run_until(10 * SECOND, |simulation| simulation.find_leader(shard).is_some()));
+}
