@@ -435,6 +435,7 @@ paths:
               additionalProperties: false
               properties:
                 blocked_peers: {type: array, items: {type: string}}
+                send_delay_ms: {type: integer, minimum: 0, maximum: 65535}
                 fsync_stall_ms: {type: integer, minimum: 0}
                 clock_offset_ms: {type: integer}
                 resets_time: {type: boolean}

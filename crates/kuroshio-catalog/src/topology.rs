@@ -335,8 +335,10 @@ impl Topology {
         let local_region = node.get_region();
         let mut warm_peers = BTreeSet::new();
         for &region in self.regions.keys() {
-            let rtt_us = (self.get_rtt_ms(local_region, region) * 1000.0) as u64;
-            warm_peers.extend(router.set_region(region, rtt_us, &self.order_ingress_nodes(region, node)));
+            for &other in self.regions.keys() {
+                router.set_region_rtt(region, other, (self.get_rtt_ms(region, other) * 1000.0) as u64);
+            }
+            warm_peers.extend(router.set_region(region, &self.order_ingress_nodes(region, node)));
         }
         for shard in self.shards.values() {
             if shard.id.get_region() == local_region || shard.spans_regions() {

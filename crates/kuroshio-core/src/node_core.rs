@@ -1,6 +1,6 @@
 //! The data path: requests, messages and replies on their way between peers, routers and replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -14,8 +14,8 @@ use kuroshio_proto::{
 };
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
-    Delivery, Message, OutgoingMessage, ResultSink, Router, RouterMetrics, RouterOutput, ServiceId, Subject,
-    Submission, decode_message, encode_replica_message, encode_service_message, take_reply_message,
+    Delivery, Detour, Message, OutgoingMessage, ResultSink, Router, RouterMetrics, RouterOutput, ServiceId,
+    Subject, Submission, decode_message, encode_replica_message, encode_service_message, take_reply_message,
 };
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
@@ -175,6 +175,11 @@ impl NodeCore {
     /// Returns the sums of the routers' counters.
     pub fn get_router_metrics(&self) -> RouterMetrics {
         self.routers.sum_metrics()
+    }
+
+    /// Returns the detours that have recently returned a result.
+    pub fn list_detours(&self, now: Now) -> BTreeSet<Detour> {
+        self.routers.list_detours(now)
     }
 
     /// Returns the number of messages whose header could not be decoded.

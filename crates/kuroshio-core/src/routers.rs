@@ -3,13 +3,14 @@
 //! The shards of another region share a router, which therefore sees every reply from that region's ingresses and can
 //! judge their health. All routers know all leaders, because a request stays in its router when its database has moved.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use kuroshio_proto::{NodeId, Now, RegionId, ShardId};
-use kuroshio_routing::{ResultSink, Router, RouterMetrics, RouterOutput, SilentTotals};
+use kuroshio_routing::{Detour, ResultSink, Router, RouterMetrics, RouterOutput, SilentTotals};
 use parking_lot::Mutex;
 
 use crate::{CoreConfig, NodeOutput, Outputs};
@@ -156,6 +157,10 @@ impl Routers {
         let interval_us = if has_bottleneck { FAST_LINK_POLL_INTERVAL_US } else { LINK_POLL_INTERVAL_US };
         self.next_link_poll_us.store(now.monotonic_us + interval_us, Relaxed);
         self.links.store(Arc::new(links));
+    }
+
+    pub fn list_detours(&self, now: Now) -> BTreeSet<Detour> {
+        self.partitions.iter().flat_map(|partition| partition.state.lock().router.list_detours(now)).collect()
     }
 
     pub fn sum_metrics(&self) -> RouterMetrics {

@@ -28,6 +28,8 @@ pub enum Stage {
 pub struct Faults {
     /// The names of the nodes that receive nothing from this one.
     pub blocked_peers: Vec<String>,
+    /// The time by which every message to another node is late.
+    pub send_delay_ms: u16,
     /// The time added to every log fsync, beyond `testing.fsync_delay_ms`.
     pub fsync_stall_ms: u32,
     /// The error of the system's wall clock.
@@ -53,6 +55,7 @@ impl Node {
         let blocked_peers = self.find_nodes("blocked_peers", &faults.blocked_peers)?;
         tracing::warn!(?faults, "injecting faults");
         self.get_transport().set_blocked_peers(blocked_peers.into_iter().collect());
+        self.get_transport().set_send_delay(Duration::from_millis(faults.send_delay_ms.into()));
         let Faults { is_writer_paused, failed_stage, .. } = *faults;
         let fsync_stall = match failed_stage {
             Some(Stage::Writer) => PERMANENT_DELAY,

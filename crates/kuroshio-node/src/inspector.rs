@@ -12,7 +12,7 @@ use kuroshio_replica::{MissingEvidence, ReplicaStatus, Role};
 
 use crate::activity::{ActivityWindow, read_memory_bytes};
 use crate::node::Node;
-use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
+use crate::status::{DatabaseReport, DetourReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
 
 /// A node polls its source of the catalog several times within this time.
 const ISOLATION_TIMEOUT_S: u64 = 10;
@@ -119,9 +119,19 @@ impl Node {
             refusals_per_s: window.compute_commit_rate(CommitStatus::Unknown, None),
             replicas,
             links: self.list_link_reports(&topology),
+            detours: self.list_detour_reports(&topology),
             latencies: list_latency_reports(&topology, &window),
             databases: self.list_database_reports(),
         }
+    }
+
+    pub(crate) fn list_detour_reports(&self, topology: &Topology) -> Vec<DetourReport> {
+        let detours = self.core.list_detours(self.clock.read_now()).into_iter();
+        let reports = detours.map(|detour| DetourReport {
+            region: topology.get_region_name(detour.destination),
+            relay: topology.get_node_name(detour.relay),
+        });
+        reports.collect()
     }
 
     fn describe_missing_databases(&self) -> Option<String> {

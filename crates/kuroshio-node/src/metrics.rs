@@ -165,6 +165,8 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
     register_metrics!(registry, [(Labels::new(), node.core.get_router_metrics())], |router| {
         add_counter "router_submitted_requests" "Requests of this node's clients" = router.submitted_count;
         add_counter "router_relayed_requests" "Requests handled as an ingress" = router.relayed_count;
+        add_counter "router_detoured_requests" "Requests answered through a detour" = router.detoured_count;
+        add_counter "router_probes" "Probes of peers that are slow, silent or their alternatives" = router.probe_count;
         add_counter "router_retransmissions" "Requests sent again" = router.retransmitted_count;
         add_counter "router_refusals" "Requests refused for lack of memory" = router.refused_count;
         add_counter "router_shed_requests" "Requests refused because earlier ones were queueing" = router.shed_count;
@@ -178,6 +180,13 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "catalog_sequence" "The sequence number of the node's copy of the catalog" = catalog.get_replicated_sequence().unwrap_or(0);
     });
     let topology = node.get_catalog().get_topology();
+    let detours = node.list_detour_reports(&topology).into_iter();
+    let detours = Vec::from_iter(
+        detours.map(|detour| (vec![("home_region", detour.region), ("relay", detour.relay)], 1u8)),
+    );
+    register_metrics!(registry, &detours, |is_used| {
+        add_gauge "router_detour_is_used" "1 for each detour that has returned a result in the last 5 s" = *is_used;
+    });
     let links =
         node.get_transport().list_links().into_iter().filter(|(_, link)| link.is_warm || link.is_connected);
     let links: Vec<_> =

@@ -46,6 +46,8 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaReport>,
     /// The links to the other nodes of its region, and to its ingresses in other regions.
     pub links: Vec<LinkReport>,
+    /// The detours that have returned a result in the last 5 s.
+    pub detours: Vec<DetourReport>,
     /// The recent commits of its clients, by home region.
     pub latencies: Vec<LatencyReport>,
     /// The rate of their `not_committed` outcomes.
@@ -134,6 +136,16 @@ pub struct LinkReport {
     pub error: Option<String>,
 }
 
+/// A path on which a node's requests avoid a link that is cut or slow.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DetourReport {
+    /// The name of the leader's region.
+    pub region: String,
+    /// The name of the node that passes the requests on.
+    pub relay: String,
+}
+
 /// The recent commits from one gateway to one home region.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -185,7 +197,7 @@ impl NodeAnswer {
 pub struct ClusterStatus {
     /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
     pub problems: Vec<String>,
-    /// The failures that the cluster cannot survive by the operator's choice. They do not make it unhealthy.
+    /// The failures that the cluster cannot survive by the operator's choice, and the detours. They do not make it unhealthy.
     pub notices: Vec<String>,
     /// The regions with their configured round-trip times.
     pub regions: Vec<RegionSpec>,
@@ -306,6 +318,11 @@ impl ClusterStatus {
         problems.extend(list_deficit_messages(&nodes, false));
         let mut notices = list_deficit_messages(&nodes, true);
         notices.extend(describe_region_limit(nodes.iter().map(|node| &node.region)));
+        for status in nodes.iter().filter_map(|node| node.status.as_ref()) {
+            notices.extend(status.detours.iter().map(|DetourReport { region, relay }| {
+                format!("{}: its requests to region {region} take a detour through {relay}", status.name)
+            }));
+        }
         Self { problems, notices, regions, nodes }
     }
 }

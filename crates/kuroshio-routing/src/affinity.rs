@@ -11,7 +11,7 @@ use foldhash::fast::FixedState;
 use kuroshio_proto::{NodeId, Route, ShardId};
 
 use crate::DeterministicMap;
-use crate::ingress_table::get_first_ingress_index;
+use crate::path_table::get_first_ingress_index;
 
 /// The preferred gateways of one region, as one of its nodes tells them to its clients.
 #[derive(Debug)]

@@ -1,10 +1,11 @@
 //! A router's cache of the members and the leader of each shard. A stale entry costs time only.
 
-use kuroshio_proto::{NodeId, RequestClass, ShardId};
+use kuroshio_proto::{NodeId, RegionId, RequestClass, ShardId};
 
 use crate::DeterministicMap;
 use crate::message::GroupView;
-use crate::router::{DeferredBacklog, FeedOffload, MemberRelay};
+use crate::path_table::ShardPaths;
+use crate::router::DeferredBacklog;
 
 /// The duration of queries without a result after which a leader of an earlier term is accepted.
 const TERM_TIMEOUT_US: u64 = 1_000_000;
@@ -30,15 +31,20 @@ pub(crate) struct ShardState {
     /// The time of the first `QueryGroup` since the leader last answered or changed.
     pub first_query_us: Option<u64>,
     pub deferred_backlogs: DeterministicMap<RequestClass, DeferredBacklog>,
-    pub feed_offload: FeedOffload,
-    pub member_relay: Option<MemberRelay>,
-    /// The time at which an ingress last returned a successful result that only the leader can give.
-    pub last_relayed_result_us: u64,
-    /// The ingresses that are chosen last, each until it returns such a result, or another does after the given time.
-    pub bypassed_ingresses: Vec<(NodeId, u64)>,
+    pub paths: ShardPaths,
 }
 
 impl ShardState {
+    /// Returns whether the router of `node` finds the leader of `shard` itself, and needs no ingress.
+    pub fn is_direct(&self, node: NodeId, shard: ShardId) -> bool {
+        shard.get_region() == node.get_region() || self.local_view.is_some()
+    }
+
+    /// Returns the presumed region of the leader of `shard`.
+    pub fn get_leader_region(&self, shard: ShardId) -> RegionId {
+        self.leader.map_or(shard.get_region(), NodeId::get_region)
+    }
+
     /// Returns the nodes to ask who leads.
     pub fn list_query_targets(&self) -> Vec<NodeId> {
         let other_nodes = self.configured_members.iter().filter(|node| !self.members.contains(node));

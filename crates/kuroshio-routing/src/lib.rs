@@ -1,8 +1,8 @@
 //! Carries a request from the node that accepted it to the leader of its shard, and the reply back.
 //!
 //! A [`Router`] performs no I/O. A router that is outside the shard's home region
-//! acts as the *gateway*: it relays the request to an *ingress* in that region, and retransmits it, to another
-//! ingress if the first is silent. A router in the home region, or on a node with a replica, sends the
+//! acts as the *gateway*: it relays the request to an *ingress* in that region, and retransmits it. The path table
+//! chooses the next hop of each transmission. A router in the home region, or on a node with a replica, sends the
 //! request directly to the leader. It holds requests while the shard has no leader, and sends them to the new
 //! leader in arrival order. A request for a database that has moved is forwarded, never returned.
 //!
@@ -10,11 +10,12 @@
 //! only answers that it originates are `unknown`.
 
 mod affinity;
+mod attempts;
 mod client;
 mod envelope;
-mod ingress_table;
 mod leader_table;
 mod message;
+mod path_table;
 mod retry_budget;
 mod router;
 mod timer_queue;
@@ -23,8 +24,8 @@ mod token_map;
 pub use affinity::GatewayAffinity;
 pub use client::*;
 pub use envelope::*;
-pub use ingress_table::get_first_ingress_index;
 pub use message::*;
+pub use path_table::{Detour, get_first_ingress_index};
 pub use router::*;
 
 /// A hash map whose iteration order depends only on its history, as the simulator requires.

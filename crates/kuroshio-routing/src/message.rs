@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::codec;
 use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
-    Authentication, Forwarding, MessagePriority, NodeId, RequestClass, Route, ShardId, ShardReply,
+    Authentication, Forwarding, MessagePriority, NodeId, RegionId, RequestClass, Route, ShardId, ShardReply,
     ShardRequest,
 };
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,34 @@ pub(crate) struct GroupView {
 pub(crate) struct Relay {
     /// The number of routers that the request has passed.
     pub hop_count: u8,
+    /// Whether the sender has chosen the receiver in place of a leader that it cannot reach.
+    pub replaces_leader: bool,
+}
+
+/// Measures the round trip between two routers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// The sender's monotonic time.
+    pub sent_us: u64,
+    /// Asks for the receiver's [`OnwardPath`] to this region.
+    pub destination: Option<RegionId>,
+}
+
+/// A router's direct path to a region.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OnwardPath {
+    pub latency_us: u32,
+    /// The time since the latest answer on this path.
+    pub answer_age_us: Option<u64>,
+}
+
+/// What a relay adds to a result.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RelayReport {
+    /// The leader that produced the result.
+    pub leader: Option<NodeId>,
+    /// The time for which the relay held the request. The rest of the latency is that of the path to the relay.
+    pub hold_us: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,10 +73,10 @@ pub(crate) enum Header {
         allows_follower: bool,
         wait_ms: u32,
     },
-    /// The payload is the result. An ingress names the `leader` that produced it.
+    /// The payload is the result.
     Done {
         token: u64,
-        leader: Option<NodeId>,
+        report: Option<RelayReport>,
     },
     NotLeader {
         token: u64,
@@ -65,9 +93,10 @@ pub(crate) enum Header {
     /// Asks for a `Group`, which the receiver sends if it has a replica of the shard.
     QueryGroup(ShardId),
     Group(ShardId, GroupView),
-    /// Asks for a `Pong`, to learn whether a silent ingress is back.
-    Ping,
-    Pong,
+    /// Asks for a `Pong`.
+    Ping(Probe),
+    /// Has no path if the probe names no destination, or if all relays of that region have failed.
+    Pong(Probe, Option<OnwardPath>),
     /// Answers `ResultFollows` for a request that is not pending.
     CancelResult {
         token: u64,
@@ -107,7 +136,11 @@ pub struct OutgoingMessage {
 
 impl OutgoingMessage {
     pub(crate) fn from_header(header: &Header) -> Self {
-        Self { priority: MessagePriority::Normal, is_result: false, content: header.encode_message(&[]) }
+        let priority = match header {
+            Header::Ping(_) | Header::Pong(..) => MessagePriority::Control,
+            _ => MessagePriority::Normal,
+        };
+        Self { priority, is_result: false, content: header.encode_message(&[]) }
     }
 
     pub(crate) fn from_result(shard: ShardId, content: Bytes) -> Self {
@@ -150,8 +183,10 @@ impl RouterMessage {
             | Header::NotLeader { token, .. }
             | Header::Moved { token, .. }
             | Header::ResultFollows { token } => Subject::Token(token),
-            Header::Group(..) | Header::Pong => Subject::Cluster,
-            Header::Ping | Header::CancelResult { .. } => Subject::Node,
+            Header::Group(..) | Header::Pong(..) => Subject::Cluster,
+            // All shards of another region share a router.
+            Header::Ping(Probe { destination: Some(region), .. }) => Subject::Shard(ShardId::new(region, 0)),
+            Header::Ping(_) | Header::CancelResult { .. } => Subject::Node,
         }
     }
 }
@@ -211,7 +246,7 @@ impl MessageId {
 pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
     let (header, payload) = match *reply {
         ShardReply::Done(ref result) | ShardReply::DoneInPlace { ref result, .. } => {
-            (Header::Done { token, leader: None }, &result[..])
+            (Header::Done { token, report: None }, &result[..])
         }
         ShardReply::NotLeader(leader) => (Header::NotLeader { token, leader }, &[][..]),
         ShardReply::Moved(forwarding) => (Header::Moved { token, forwarding }, &[][..]),
@@ -223,7 +258,7 @@ pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
 pub fn take_reply_message(shard: ShardId, token: u64, reply: &mut ShardReply) -> OutgoingMessage {
     let content = match reply {
         ShardReply::DoneInPlace { result, .. } => {
-            Header::Done { token, leader: None }.prepend_to(std::mem::take(result))
+            Header::Done { token, report: None }.prepend_to(std::mem::take(result))
         }
         _ => encode_reply(token, reply),
     };

@@ -56,7 +56,7 @@ impl Model {
     /// Returns a model that has run for 2 s at half of its capacity.
     fn new(shard_count: u64, latency_ms: u64) -> Self {
         let mut router = Router::new(NODE, RouterConfig::default(), 0);
-        router.set_region(NODE.get_region(), 0, &[NODE]);
+        router.set_region(NODE.get_region(), &[NODE]);
         for index in 0..shard_count {
             router.set_local_group(Now::default(), build_shard(index), 1, Some(NODE), vec![NODE]);
         }

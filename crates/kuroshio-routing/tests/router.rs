@@ -57,8 +57,10 @@ impl Network {
         let mut network = Self::default();
         for node in [GATEWAY, NON_MEMBER].into_iter().chain(MEMBERS) {
             let mut router = Router::new(node, config.clone(), u64::from(node.0) << 32);
-            router.set_region(RegionId(0), RTT_US, &[GATEWAY]);
-            router.set_region(HOME, RTT_US, &MEMBERS);
+            router.set_region(RegionId(0), &[GATEWAY]);
+            router.set_region_rtt(RegionId(0), HOME, RTT_US);
+            router.set_region(HOME, &MEMBERS);
+            router.set_region_rtt(HOME, RegionId(0), RTT_US);
             router.set_shard_members(SHARD, &MEMBERS);
             network.routers.insert(node, router);
         }
@@ -267,7 +269,7 @@ fn node_that_may_not_know_of_a_removal_serves_no_peer() {
 #[test]
 fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
     let mut network = Network::new(RouterConfig { ingress_count: 1, ..RouterConfig::default() });
-    network.get_router(GATEWAY).set_region(HOME, RTT_US, &[NON_MEMBER, MEMBERS[0]]);
+    network.get_router(GATEWAY).set_region(HOME, &[NON_MEMBER, MEMBERS[0]]);
     for (caller, expected_counts) in [(1, [1, 0]), (2, [1, 1])] {
         network.submit_request(GATEWAY, caller, false);
         network.run_for_ms(1000);
@@ -290,7 +292,7 @@ fn healthy_ingress_stays_in_use_through_the_registration_of_many_stopped_nodes()
     network.get_router(GATEWAY).set_shard_members(SHARD, &[]);
     for node_count in 1..=6 {
         let nodes = register_stopped_nodes(&mut network, node_count);
-        network.get_router(GATEWAY).set_region(HOME, RTT_US, &nodes);
+        network.get_router(GATEWAY).set_region(HOME, &nodes);
     }
     network.submit_request(GATEWAY, 1, false);
     network.run_for_ms(200);
@@ -301,7 +303,8 @@ fn healthy_ingress_stays_in_use_through_the_registration_of_many_stopped_nodes()
 fn gateway_whose_ingresses_are_all_silent_finds_a_further_node() {
     let mut network = Network::new(RouterConfig::default());
     let mut router = Router::new(GATEWAY, RouterConfig::default(), 0);
-    router.set_region(HOME, RTT_US, &register_stopped_nodes(&mut network, 6));
+    router.set_region_rtt(RegionId(0), HOME, RTT_US);
+    router.set_region(HOME, &register_stopped_nodes(&mut network, 6));
     network.routers.insert(GATEWAY, router);
     for caller in [1, 2] {
         network.submit_request(GATEWAY, caller, false);

@@ -20,6 +20,7 @@ use crate::error::ConnectionError;
 use crate::peer::{Channel, ConnectionSignal, Peer, PeerState};
 use crate::queue::QueueUsage;
 use crate::resolver::Resolver;
+use crate::send_faults::SendFaults;
 use crate::tls::TlsConfigs;
 use crate::wan::ConnectRequest;
 
@@ -41,7 +42,7 @@ pub(crate) struct Context {
     pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
     /// The memory of the send queues of all peers.
     pub queue_usage: Arc<QueueUsage>,
-    pub blocked_peers: RwLock<BTreeSet<NodeId>>,
+    pub send_faults: RwLock<SendFaults>,
     pub revoked_peers: RwLock<BTreeSet<NodeId>>,
     pub wan_connect_requests: mpsc::Sender<ConnectRequest>,
     pub runtime: Handle,

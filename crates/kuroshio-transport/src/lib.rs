@@ -25,6 +25,7 @@ mod peer;
 mod pending_handshakes;
 mod queue;
 mod resolver;
+mod send_faults;
 mod tcp;
 mod tls;
 mod transport;

@@ -5,7 +5,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kuroshio_proto::NodeId;
@@ -111,7 +111,7 @@ impl Transport {
             queue_usage: QueueUsage::new(config.max_queued_bytes),
             process_id: rand::random(),
             is_replaced: RwLock::default(),
-            blocked_peers: RwLock::default(),
+            send_faults: RwLock::default(),
             revoked_peers: RwLock::new(config.revoked_peers.clone()),
             wan_connect_requests,
             runtime: tokio::runtime::Handle::current(),
@@ -195,18 +195,10 @@ impl Transport {
     /// Queues `messages` without blocking. A message is dropped if it exceeds
     /// [`crate::MAX_MESSAGE_BYTES`], if its queue already holds 32 MiB, or after 3 s without a connection.
     pub fn send_messages(&self, to: NodeId, priority: Priority, messages: Vec<Bytes>) {
-        if self.context.blocked_peers.read().contains(&to) {
-            return;
+        let messages = self.context.send_faults.read().filter_messages(to, priority, messages);
+        if let Some(messages) = messages {
+            self.context.queue_messages(to, priority, messages);
         }
-        let peer = self.context.get_or_create_peer(to);
-        let now = Instant::now();
-        let mut state = peer.state.lock();
-        let channel = select_channel(&peer, &mut state, priority);
-        for message in messages {
-            let kind = select_queue(&peer, channel, priority, message.len());
-            state.get_queue(kind).push_message(now, message);
-        }
-        resume_channel(&self.context, &peer, &mut state, channel);
     }
 
     /// Removes the large and bulk messages to `to` that satisfy `predicate`, unless their transfer has begun.
@@ -233,7 +225,12 @@ impl Transport {
 
     /// Fault injection: silently drops every later message to `nodes`. Connections stay open.
     pub fn set_blocked_peers(&self, nodes: BTreeSet<NodeId>) {
-        *self.context.blocked_peers.write() = nodes;
+        self.context.send_faults.write().blocked_peers = nodes;
+    }
+
+    /// Fault injection: holds every later message for `delay`.
+    pub fn set_send_delay(&self, delay: Duration) {
+        self.context.send_faults.write().set_delay(&self.context, delay);
     }
 
     /// Uses `credentials` for future handshakes. Established connections continue.
@@ -241,6 +238,20 @@ impl Transport {
         let tls = TlsConfigs::new(self.context.node, &credentials)?;
         *self.context.tls.write() = tls;
         Ok(())
+    }
+}
+
+impl Context {
+    pub(crate) fn queue_messages(self: &Arc<Self>, to: NodeId, priority: Priority, messages: Vec<Bytes>) {
+        let peer = self.get_or_create_peer(to);
+        let now = Instant::now();
+        let mut state = peer.state.lock();
+        let channel = select_channel(&peer, &mut state, priority);
+        for message in messages {
+            let kind = select_queue(&peer, channel, priority, message.len());
+            state.get_queue(kind).push_message(now, message);
+        }
+        resume_channel(self, &peer, &mut state, channel);
     }
 }
 

@@ -55,6 +55,7 @@ pub enum RarePath {
     ParallelBatch,
     FollowerRead,
     RequestRelayed,
+    RequestDetoured,
     RequestRetransmitted,
     RouterRefusedRequest,
     WindowFull,
@@ -180,6 +181,7 @@ impl Coverage {
     pub(crate) fn record_router(&mut self, metrics: &RouterMetrics) {
         self.add_counts([
             (RarePath::RequestRelayed, metrics.relayed_count),
+            (RarePath::RequestDetoured, metrics.detoured_count),
             (RarePath::RequestRetransmitted, metrics.retransmitted_count),
             (RarePath::RouterRefusedRequest, metrics.refused_count),
             (RarePath::WindowFull, metrics.shed_count),

@@ -25,6 +25,7 @@ mod event;
 mod executor;
 mod fault;
 mod handle;
+mod lasting_cut;
 mod lasting_fault;
 mod machine_image;
 mod network;

@@ -4,6 +4,7 @@
 //! Between regions, large and bulk messages use a stream, which never drops them and which other messages overtake.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kuroshio_catalog::RegionSpec;
@@ -51,6 +52,10 @@ pub enum LinkFault {
     Drop,
     /// It delivers them when it is restored, as a TCP connection does after a short outage.
     Hold,
+    /// It loses this percentage of them.
+    DropPercent(u32),
+    /// It delivers them late.
+    Delay(Duration),
 }
 
 /// The connections from a node whose rate is limited.
@@ -129,11 +134,13 @@ impl Environment {
     }
 
     pub fn send_message(&mut self, from: NodeId, to: NodeId, priority: MessagePriority, message: Bytes) {
-        match self.network.disrupted_links.get_mut(&(from, to)) {
+        let fault_delay_us = match self.network.disrupted_links.get_mut(&(from, to)) {
             Some((LinkFault::Drop, _)) => return,
             Some((LinkFault::Hold, held_messages)) => return held_messages.push(message),
-            None => {}
-        }
+            Some((LinkFault::DropPercent(percent), _)) if self.random.random_ratio(*percent, 100) => return,
+            Some((LinkFault::Delay(delay), _)) => delay.as_micros() as u64,
+            Some((LinkFault::DropPercent(_), _)) | None => 0,
+        };
         let mut queue_us = 0;
         if let Some(link) = self.network.capped_links.get_mut(&from) {
             let is_streamed = from.get_region() != to.get_region()
@@ -159,9 +166,9 @@ impl Environment {
         }
         if self.random.random_bool(self.network.conditions.duplication_probability) {
             self.handle.record_duplicate();
-            self.transmit_copy(from, to, queue_us, message.clone());
+            self.transmit_copy(from, to, queue_us + fault_delay_us, message.clone());
         }
-        self.transmit_copy(from, to, queue_us, message);
+        self.transmit_copy(from, to, queue_us + fault_delay_us, message);
     }
 
     pub fn restore_link(&mut self, from: NodeId, to: NodeId) {

@@ -7,6 +7,7 @@ use kuroshio_checker::{GeneratorOptions, Summary};
 use kuroshio_proto::{DatabaseId, DatabaseSettings, Route, ShardId};
 use rand::{Rng, SeedableRng};
 
+use crate::lasting_cut::simulate_lasting_cut;
 use crate::lasting_fault::simulate_lasting_fault;
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
@@ -23,7 +24,7 @@ const LONG_RETENTION_MS: u64 = 24 * 3_600_000;
 
 /// One seed in this many runs a cluster with controllers, which takes several times as long as another.
 const MANAGED_SEED_INTERVAL: u64 = 32;
-/// One seed in this many has a single fault, which lasts.
+/// One seed in this many has a single fault, which lasts, and another has a single partial cut.
 const LASTING_FAULT_SEED_INTERVAL: u64 = 64;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
@@ -58,6 +59,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     let mut random = Random::seed_from_u64(seed);
     if seed % LASTING_FAULT_SEED_INTERVAL == 2 {
         let (simulation, history) = simulate_lasting_fault(&mut random);
+        return build_report(simulation, history);
+    }
+    if seed % LASTING_FAULT_SEED_INTERVAL == 34 {
+        let (simulation, history) = simulate_lasting_cut(&mut random);
         return build_report(simulation, history);
     }
     let mut config = SimulationConfig::draw_config(&mut random);

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kuroshio_catalog::Catalog;
-use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_proto::{NodeId, RegionId, ShardId};
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus, Role};
+use kuroshio_routing::{Detour, RouterMetrics};
 use kuroshio_storage::StateStore;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -73,6 +74,27 @@ impl Simulation {
     /// Returns the ids of all nodes that are not destroyed, in order.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         self.nodes.keys().copied().filter(|node| !self.environment.destroyed_nodes.contains(node)).collect()
+    }
+
+    /// Returns the nodes of `region`.
+    pub fn list_region_nodes(&self, region: RegionId) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|node| node.get_region() == region).collect()
+    }
+
+    /// Returns the counters of the routers in the current process of `node`.
+    pub fn get_router_metrics(&self, node: NodeId) -> RouterMetrics {
+        self.nodes[&node]
+            .process
+            .as_ref()
+            .map(|process| process.core.get_router_metrics())
+            .unwrap_or_default()
+    }
+
+    /// Returns the detours that `node` has recently used.
+    pub fn list_detours(&self, node: NodeId) -> Vec<Detour> {
+        let node = &self.nodes[&node];
+        let now = node.clock.lock().read_now(self.get_time_us());
+        node.process.iter().flat_map(|process| process.core.list_detours(now)).collect()
     }
 
     /// Returns the status of the replica of `shard` on `node`, if a process hosts one.

@@ -21,6 +21,10 @@ pub(crate) enum FaultKind {
     Partition,
     /// The same, in one direction.
     OneWayPartition,
+    /// Two of at least three regions, or else two nodes, are cut from each other. Every region must commit meanwhile.
+    PartialCut,
+    /// One node runs only in alternate 100 ms, or sends up to 200 ms late.
+    SlowNode,
     /// The fsyncs of one node take up to 3 s.
     DiskStall,
     /// The sequencers or writers of one node fail.
@@ -54,6 +58,7 @@ impl FaultKind {
             | Self::ReplaceNode
             | Self::HungDisk
             | Self::LastingPartition
+            | Self::PartialCut
             | Self::SecondFailure => (1, REPLICA_COUNT),
             Self::Move => (2, 1),
             _ => (1, 1),
@@ -66,7 +71,12 @@ impl FaultKind {
             && !self.is_lasting()
             && !matches!(
                 self,
-                Self::ClockJump | Self::KillAll | Self::Outage | Self::ReplaceNode | Self::SecondFailure
+                Self::ClockJump
+                    | Self::KillAll
+                    | Self::PartialCut
+                    | Self::Outage
+                    | Self::ReplaceNode
+                    | Self::SecondFailure
             )
     }
 
@@ -86,9 +96,11 @@ impl FaultKind {
             | Self::ReplaceNode
             | Self::SecondFailure
             | Self::HungDisk
+            | Self::PartialCut
             | Self::LastingPartition => 0,
             Self::Partition
             | Self::OneWayPartition
+            | Self::SlowNode
             | Self::DiskStall
             | Self::StageFailure
             | Self::ClockJump => 1,

@@ -6,6 +6,8 @@
 //! has a wrong time or a damaged disk. A flipped bit can stay unnoticed, so that node remains the only target
 //! of disk damage until its directory has been erased. Any other node that exits by itself fails the run.
 
+mod network_faults;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -164,6 +166,8 @@ impl Injector {
             FaultKind::Partition | FaultKind::OneWayPartition => {
                 self.partition_network(index, kind == FaultKind::Partition).await?
             }
+            FaultKind::PartialCut => self.hold_partial_cut().await?,
+            FaultKind::SlowNode => self.slow_down_node(index).await?,
             FaultKind::DiskStall => {
                 let stall_ms = self.random.random_range(100..3000);
                 self.set_fault(index, "fsync_stall_ms", json!(stall_ms)).await?
@@ -313,35 +317,6 @@ impl Injector {
         let result = self.nodes.put_faults(index, faults).await;
         // A node that has exited holds no faults, and `wait_until_ready` checks its exit.
         if self.nodes.has_exited(index) { Ok(()) } else { result }
-    }
-
-    async fn partition_network(&mut self, index: usize, is_symmetric: bool) -> Result<String> {
-        let nodes = self.nodes.file.nodes.clone();
-        let (region, other_regions): (Vec<_>, Vec<_>) =
-            self.list_nodes().into_iter().partition(|&other| nodes[other].region == nodes[index].region);
-        let region_peers: Vec<_> = region.iter().copied().filter(|&other| other != index).collect();
-        let mut sides = match self.random.random_range(0..4) {
-            0 if !other_regions.is_empty() => [region, other_regions],
-            // The node still receives requests from other regions, but has no quorum.
-            1 => [vec![index], region_peers],
-            2 => [vec![index], Vec::from_iter(region_peers.choose(&mut self.random).copied())],
-            _ => [vec![index], [region_peers, other_regions].concat()],
-        };
-        sides.shuffle(&mut self.random);
-        self.block_links(sides, is_symmetric).await
-    }
-
-    /// Drops the messages from the first of `sides` to the second, and the reverse if `is_symmetric`.
-    async fn block_links(&mut self, sides: [Vec<usize>; 2], is_symmetric: bool) -> Result<String> {
-        let nodes = self.nodes.file.nodes.clone();
-        let names =
-            sides.each_ref().map(|side| Vec::from_iter(side.iter().map(|&node| nodes[node].name.as_str())));
-        for side_index in 0..=usize::from(is_symmetric) {
-            for &sender in &sides[side_index] {
-                self.set_fault(sender, "blocked_peers", json!(names[1 - side_index])).await?;
-            }
-        }
-        Ok(format!("{} from {}", names[0].join(","), names[1].join(",")))
     }
 
     async fn stop_nodes(&mut self, indexes: &[usize], signal: Signal) -> Result<()> {

@@ -9,7 +9,9 @@ use super::memory::FullShare;
 use super::scheduling::{Permits, REFUSAL, is_scheduled};
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::CallerMemory;
-use crate::message::{Header, Relay};
+use crate::attempts::Attempts;
+use crate::message::{Header, Relay, RelayReport};
+use crate::path_table::RelayScope;
 
 impl<C> Router<C> {
     /// Accepts a request of a local `caller`, which gets exactly one [`RouterOutput::Result`].
@@ -28,7 +30,14 @@ impl<C> Router<C> {
     ) {
         self.metrics.submitted_count += 1;
         let timeout_us = timeout_us + u64::from(request.wait_ms) * 1000;
-        self.admit_request(now.monotonic_us, Origin::Caller(caller), request, timeout_us, 0, caller_memory);
+        self.admit_request(
+            now.monotonic_us,
+            Origin::Caller(caller),
+            request,
+            timeout_us,
+            None,
+            caller_memory,
+        );
     }
 
     pub(super) fn handle_request(
@@ -41,7 +50,7 @@ impl<C> Router<C> {
         if self.outgoing_results.is_in_transit(address) {
             return;
         }
-        let Some(Relay { hop_count }) = relay else {
+        let Some(Relay { hop_count, .. }) = relay else {
             if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some()) {
                 self.outputs.push(RouterOutput::Request(address, request));
             } else {
@@ -57,7 +66,7 @@ impl<C> Router<C> {
                 Origin::Gateway(address),
                 request,
                 timeout_us,
-                hop_count,
+                relay,
                 CallerMemory::UNLIMITED,
             );
         }
@@ -69,30 +78,47 @@ impl<C> Router<C> {
         origin: Origin<C>,
         request: ShardRequest,
         timeout_us: u64,
-        hop_count: u8,
+        relay: Option<Relay>,
         caller_memory: CallerMemory,
     ) {
-        let target = self.choose_target(request.route.shard, request.allows_follower, 0);
+        let (hop_count, scope) = match relay {
+            None => (0, RelayScope::All),
+            Some(Relay { hop_count, replaces_leader: false }) => (hop_count, RelayScope::Members),
+            Some(Relay { hop_count, replaces_leader: true }) => (hop_count, RelayScope::None),
+        };
         let charge = match self.memory.charge_request(now_us, &request, caller_memory) {
             Ok(charge) => charge,
             Err(share) => {
                 self.metrics.refused_count += 1;
-                let refusal = self.encode_memory_refusal(&request, target, share);
-                return self.deliver_result(now_us, origin, request.route.shard, None, refusal, None);
+                let refusal = self.encode_memory_refusal(&request, share);
+                return self.deliver_result(
+                    now_us,
+                    origin,
+                    request.route.shard,
+                    RelayReport::default(),
+                    refusal,
+                    None,
+                );
             }
         };
         let is_scheduled = is_scheduled(&origin, &request);
         if is_scheduled && !self.stages.check_admission(now_us, request.get_flow()) {
             self.metrics.shed_count += 1;
             self.memory.release_charge(&request, &charge);
-            return self.deliver_result(now_us, origin, request.route.shard, None, REFUSAL.clone(), Some(0));
+            return self.deliver_result(
+                now_us,
+                origin,
+                request.route.shard,
+                RelayReport::default(),
+                REFUSAL.clone(),
+                Some(0),
+            );
         }
         let token = self.next_token;
         self.next_token += 1;
         self.memory.silences.add_request(now_us, token, &request);
         self.retry_budget.record_request(request.operation.len());
         let deadline_us = now_us + timeout_us;
-        let (send_count, resend_at_us, check_at_us) = (0, 0, u64::MAX);
         let pending = Pending {
             origin,
             wait_end_us: now_us + u64::from(request.wait_ms) * 1000,
@@ -102,12 +128,12 @@ impl<C> Router<C> {
             hop_count,
             arrival_us: now_us,
             deadline_us,
-            target,
-            send_count,
-            unsettled_count: 0,
+            scope,
+            target: Target::Queued,
+            attempts: Attempts::default(),
             deferral: None,
-            resend_at_us,
-            check_at_us,
+            resend_at_us: 0,
+            check_at_us: u64::MAX,
             outgoing: None,
             announcement: None,
         };
@@ -115,18 +141,23 @@ impl<C> Router<C> {
         if is_scheduled {
             self.schedule_request(now_us, token);
         } else {
-            self.transmit_request(now_us, token, target);
+            self.send_request(now_us, token);
         }
     }
 
-    fn encode_memory_refusal(&self, request: &ShardRequest, target: Target, share: FullShare) -> Bytes {
+    fn encode_memory_refusal(&self, request: &ShardRequest, share: FullShare) -> Bytes {
+        let shard = request.route.shard;
+        let lacks_leader = self
+            .shards
+            .get(&shard)
+            .is_some_and(|state| state.is_direct(self.node, shard) && state.leader.is_none());
         let database_bytes = self.memory.get_database_bytes(request);
         let (node, node_bytes, max_bytes) =
             (self.node, self.memory.get_node_bytes(), self.config.max_pending_bytes);
         let (reason, shortage, cause) = match share {
             FullShare::Database => (
                 // A gateway must not take the backlog of a failover for an overload of the database.
-                if target == Target::Parked { UnknownReason::Unavailable } else { UnknownReason::Overloaded },
+                if lacks_leader { UnknownReason::Unavailable } else { UnknownReason::Overloaded },
                 Shortage::Queue,
                 format!(
                     "the database's {database_bytes} are its whole share of max_pending_bytes {max_bytes}"
@@ -162,11 +193,12 @@ impl<C> Router<C> {
         self.finish_deferral(now_us, &pending);
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
+        let report = RelayReport { leader, hold_us: now_us.saturating_sub(pending.arrival_us) };
         self.deliver_result(
             now_us,
             pending.origin,
             pending.request.route.shard,
-            leader,
+            report,
             result,
             credit_count,
         );

@@ -8,6 +8,7 @@ use kuroshio_scheduler::OverloadDetector;
 
 use super::scheduling::is_scheduled;
 use super::{Pending, Router, Target};
+use crate::attempts::Hop;
 
 const FIRST_BACKOFF_US: u64 = 25_000;
 const MAX_BACKOFF_EXPONENT: u8 = 4;
@@ -64,11 +65,12 @@ impl<C> Router<C> {
     /// Handles the end of the backoff of the request `token`. Like a new request, it waits for a full link.
     pub(super) fn resend_deferred_request(&mut self, now_us: u64, token: u64) {
         let pending = self.pending.get_mut(&token).expect("only a pending request has a timer");
-        if matches!(pending.target, Target::Ingress(peer) if self.ingresses.get_peer(peer).is_link_full()) {
+        if matches!(pending.target, Target::Sent(Hop::Relay(peer)) if self.paths.get_peer(peer).is_link_full())
+        {
             pending.resend_at_us = now_us + FIRST_BACKOFF_US;
             self.schedule_check(now_us, token);
         } else {
-            self.resend_request(now_us, token);
+            self.send_request(now_us, token);
         }
     }
 

@@ -3,6 +3,7 @@
 use kuroshio_proto::{NodeId, Now, ShardId};
 
 use super::{QUERY_INTERVAL_US, Router, RouterOutput, Target};
+use crate::attempts::Hop;
 use crate::leader_table::MAX_QUERY_BACKOFF_US;
 use crate::message::{GroupView, Header};
 
@@ -50,12 +51,13 @@ impl<C> Router<C> {
             state.get_query_start_us(now_us).filter(|&first_us| first_us >= state.last_reply_us);
         let outage_us = now_us - *state.first_query_us.get_or_insert(now_us);
         let backoff_us = (outage_us.saturating_sub(QUERY_BACKOFF_DELAY_US) / 4).min(MAX_QUERY_BACKOFF_US);
-        let min_rtt_us = state.members.iter().map(|&member| self.ingresses.get_rtt_us(member)).min();
+        let min_rtt_us = state.members.iter().map(|&member| self.paths.get_rtt_us(member)).min();
         state.next_query_us = now_us + QUERY_INTERVAL_US + min_rtt_us.unwrap_or(0) + backoff_us;
         let (members, local_view) = (state.list_query_targets(), state.local_view.clone());
         for member in members {
             if member != self.node {
                 self.send_header(member, &Header::QueryGroup(shard));
+                self.paths.await_answer(now_us, member);
             }
         }
         if let Some(view) = local_view {
@@ -76,21 +78,27 @@ impl<C> Router<C> {
         if state.merge_view(now_us, sender, view) {
             self.redirect_requests(now_us, shard);
         }
-        self.update_member_relay(now_us, sender, shard, view);
+        let paths = &mut self.shards.entry(shard).or_default().paths;
+        if sender != self.node
+            && paths.record_member_view(now_us, sender, view.leader)
+            && view.leader.is_some_and(|leader| self.paths.has_failed(leader))
+        {
+            self.reroute_requests(now_us);
+        }
     }
 
     /// Sends the direct requests of `shard` to its new leader, in arrival order.
     pub(super) fn redirect_requests(&mut self, now_us: u64, shard: ShardId) {
         let state = self.shards.entry(shard).or_default();
-        let new_target = state.leader.map_or(Target::Parked, Target::Replica);
+        let new_target = state.leader.map_or(Target::Parked, Target::from_replica);
         let tokens = self.find_tokens(|pending| {
-            let is_direct = !matches!(pending.target, Target::Queued | Target::Ingress(_));
+            let is_direct = !matches!(pending.target, Target::Queued | Target::Sent(Hop::Relay(_)));
             pending.request.route.shard == shard && is_direct && pending.target != new_target
         });
         for token in tokens {
             // A resend can learn of yet another leader, which redirects the remaining requests itself.
             if self.pending[&token].target != new_target {
-                self.resend_request(now_us, token);
+                self.send_request(now_us, token);
             }
         }
     }

@@ -2,11 +2,8 @@
 
 mod admission;
 mod deferral;
-mod feed_offload;
-mod ingress_bypass;
 mod late_answers;
 mod leaders;
-mod member_relay;
 mod memory;
 mod replies;
 mod scheduling;
@@ -28,15 +25,14 @@ use serde::{Deserialize, Serialize};
 
 use self::deferral::Deferral;
 pub(crate) use self::deferral::DeferredBacklog;
-pub(crate) use self::feed_offload::FeedOffload;
-pub(crate) use self::member_relay::MemberRelay;
 pub use self::memory::SilentTotals;
 use self::memory::{MemoryCharge, PendingMemory};
 use self::scheduling::{Permits, Stages};
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
-use crate::ingress_table::IngressTable;
+use crate::attempts::{Attempts, Hop};
 use crate::leader_table::LeaderTable;
 use crate::message::{Header, MessageId, OutgoingMessage, RouterMessage};
+use crate::path_table::{Detour, PathTable, RelayScope};
 use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
@@ -107,6 +103,10 @@ pub struct RouterMetrics {
     pub submitted_count: u64,
     /// Requests that this node handled as an ingress.
     pub relayed_count: u64,
+    /// Requests that were answered through a [`Detour`].
+    pub detoured_count: u64,
+    /// Probes sent.
+    pub probe_count: u64,
     /// Transmissions after the first of a request.
     pub retransmitted_count: u64,
     /// Requests refused for lack of memory.
@@ -124,6 +124,8 @@ impl std::iter::Sum for RouterMetrics {
         metrics.fold(Self::default(), |sum, addend| Self {
             submitted_count: sum.submitted_count + addend.submitted_count,
             relayed_count: sum.relayed_count + addend.relayed_count,
+            detoured_count: sum.detoured_count + addend.detoured_count,
+            probe_count: sum.probe_count + addend.probe_count,
             retransmitted_count: sum.retransmitted_count + addend.retransmitted_count,
             refused_count: sum.refused_count + addend.refused_count,
             shed_count: sum.shed_count + addend.shed_count,
@@ -145,8 +147,13 @@ enum Target {
     Queued,
     /// The request waits for a leader or an ingress to be known.
     Parked,
-    Replica(NodeId),
-    Ingress(NodeId),
+    Sent(Hop),
+}
+
+impl Target {
+    fn from_replica(node: NodeId) -> Self {
+        Self::Sent(Hop::Replica(node))
+    }
 }
 
 struct Pending<C> {
@@ -155,16 +162,13 @@ struct Pending<C> {
     charge: MemoryCharge,
     permits: Permits,
     hop_count: u8,
+    scope: RelayScope,
     arrival_us: u64,
     deadline_us: u64,
     /// The time at which a poll's `wait_ms` ends.
     wait_end_us: u64,
     target: Target,
-    /// The transmissions to the current shard.
-    send_count: u32,
-    /// The transmissions, to any shard, that may take effect. `Moved` or a refusal settles one. `NotLeader` does not, because the
-    /// entry of a deposed leader can still commit.
-    unsettled_count: u32,
+    attempts: Attempts,
     deferral: Option<Deferral>,
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.
@@ -191,7 +195,7 @@ pub struct Router<C> {
     retry_budget: RetryBudget,
     stages: Stages,
     shards: LeaderTable,
-    ingresses: IngressTable,
+    paths: PathTable,
     outputs: Vec<RouterOutput<C>>,
     metrics: RouterMetrics,
 }
@@ -217,6 +221,7 @@ impl<C> Router<C> {
         Self {
             node,
             memory: PendingMemory::new(config.max_pending_bytes),
+            paths: PathTable::new(node, &config),
             config,
             knows_removed_nodes: true,
             next_token: first_token,
@@ -228,30 +233,32 @@ impl<C> Router<C> {
             retry_budget: RetryBudget::default(),
             stages: Stages::default(),
             shards: LeaderTable::default(),
-            ingresses: IngressTable::default(),
             outputs: Vec::new(),
             metrics: RouterMetrics::default(),
         }
     }
 
     /// Sets the `nodes` of `region`, and returns those to which the host should keep a warm link.
-    pub fn set_region(&mut self, region: RegionId, rtt_us: u64, nodes: &[NodeId]) -> Vec<NodeId> {
-        let is_local = region == self.node.get_region();
-        let ingress_count = if is_local { 0 } else { self.config.ingress_count };
-        self.ingresses.set_region(self.node, region, if is_local { 0 } else { rtt_us }, nodes, ingress_count)
+    pub fn set_region(&mut self, region: RegionId, nodes: &[NodeId]) -> Vec<NodeId> {
+        self.paths.set_region(region, nodes)
+    }
+
+    /// Sets the configured round-trip time between two regions.
+    pub fn set_region_rtt(&mut self, from: RegionId, to: RegionId, rtt_us: u64) {
+        self.paths.set_region_rtt(from, to, rtt_us);
     }
 
     /// Records the measured round-trip time to `peer` (0 if unknown) and whether the link is congested. New
     /// requests for a congested link wait.
     pub fn set_link_status(&mut self, peer: NodeId, rtt_us: u64, is_congested: bool) {
-        let state = self.ingresses.get_peer(peer);
+        let state = self.paths.get_peer(peer);
         (state.measured_rtt_us, state.is_congested) = (rtt_us, is_congested);
     }
 
     /// Sets the bytes of requests that the link to `peer` takes until the next call. Further new requests wait.
     /// `None` is no limit.
     pub fn set_link_allowance(&mut self, peer: NodeId, allowance_bytes: Option<usize>) {
-        self.ingresses.get_peer(peer).allowance_bytes = allowance_bytes;
+        self.paths.get_peer(peer).allowance_bytes = allowance_bytes;
     }
 
     /// Sets whether the host refuses the connections of all removed nodes, which it learns from the catalog. Until it
@@ -269,12 +276,13 @@ impl<C> Router<C> {
         RouterMessage(header, payload): RouterMessage,
     ) {
         let now_us = now.monotonic_us;
-        let peer = self.ingresses.get_peer(sender);
-        (peer.last_message_us, peer.is_suspect, peer.is_probed) = (now_us, false, false);
+        if matches!(header, Header::NotLeader { .. } | Header::Moved { .. } | Header::Group(..)) {
+            self.paths.get_peer(sender).record_answer(now_us);
+        }
         match header {
             Header::Request { relay, route, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
-            Header::Ping if !self.knows_removed_nodes => {}
+            Header::Ping(_) if !self.knows_removed_nodes => {}
             Header::Request {
                 token,
                 relay,
@@ -298,7 +306,7 @@ impl<C> Router<C> {
                 };
                 self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);
             }
-            Header::Done { token, leader } => self.handle_result(now_us, sender, token, leader, payload),
+            Header::Done { token, report } => self.handle_result(now_us, sender, token, report, payload),
             Header::NotLeader { token, leader } => self.handle_not_leader(now_us, sender, token, leader),
             Header::Moved { token, forwarding } => self.handle_moved(now_us, sender, token, forwarding),
             Header::ResultFollows { token } => self.handle_announcement(now_us, sender, token),
@@ -307,8 +315,21 @@ impl<C> Router<C> {
             }
             Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
-            Header::Ping => self.send_header(sender, &Header::Pong),
-            Header::Pong => self.ingresses.record_pong(sender),
+            Header::Ping(probe) => {
+                let onward_path =
+                    probe.destination.and_then(|region| self.paths.report_onward_path(now_us, region));
+                self.send_header(sender, &Header::Pong(probe, onward_path));
+            }
+            Header::Pong(probe, onward_path) => {
+                let lacks_path = |paths: &PathTable| {
+                    probe.destination.is_some_and(|region| paths.lacks_onward_path(now_us, sender, region))
+                };
+                let lacked_path = lacks_path(&self.paths);
+                self.paths.handle_pong(now_us, sender, probe, onward_path);
+                if !lacked_path && lacks_path(&self.paths) {
+                    self.reroute_requests(now_us);
+                }
+            }
         }
     }
 
@@ -322,13 +343,11 @@ impl<C> Router<C> {
             self.pending.get_mut(&token).expect("found above").announcement = None;
             self.schedule_check(now_us, token);
         }
-        // A suspect peer gets pings until it answers, which would exceed the rate of probes.
-        let is_failed_probe = self.ingresses.get_peer(peer).is_probed
-            && self.find_tokens(|pending| pending.target == Target::Ingress(peer)).is_empty();
-        if peer.get_region() != self.node.get_region() && !is_failed_probe {
-            self.suspect_ingress(now_us, peer);
+        // In the region, the cause is usually the end of the process, and an election is quicker than another path.
+        if peer.get_region() != self.node.get_region() {
+            self.avoid_peer(now_us, peer);
         }
-        let tokens = self.find_tokens(|pending| pending.target == Target::Replica(peer));
+        let tokens = self.find_tokens(|pending| pending.target == Target::from_replica(peer));
         for token in tokens {
             self.handle_not_leader(now_us, peer, token, None);
         }
@@ -336,6 +355,10 @@ impl<C> Router<C> {
 
     /// Returns the actions that the inputs so far require, in order.
     pub fn take_outputs(&mut self) -> Vec<RouterOutput<C>> {
+        for (peer, probe) in self.paths.take_probes() {
+            self.metrics.probe_count += 1;
+            self.send_header(peer, &Header::Ping(probe));
+        }
         std::mem::take(&mut self.outputs)
     }
 
@@ -357,6 +380,11 @@ impl<C> Router<C> {
     /// Returns the counters.
     pub fn get_metrics(&self) -> RouterMetrics {
         RouterMetrics { pending_count: self.pending.len() as u64, ..self.metrics }
+    }
+
+    /// Returns the detours that have recently returned a result.
+    pub fn list_detours(&self, now: Now) -> Vec<Detour> {
+        self.paths.list_detours(now.monotonic_us)
     }
 
     fn send_header(&mut self, peer: NodeId, header: &Header) {

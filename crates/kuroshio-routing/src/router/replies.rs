@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardId, ShardReply, Unknown, codec,
+    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestClass, RequestError, ShardId,
+    ShardReply, Unknown, codec,
 };
 
 use super::scheduling::classify_result;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
-use crate::message::{Header, OutgoingMessage};
+use crate::attempts::Hop;
+use crate::message::{Header, OutgoingMessage, RelayReport};
+use crate::path_table::{Detour, RelayScope};
 use crate::{decode_result, is_ok_result};
 
 /// Returns the error in `result` if it excludes an effect.
@@ -21,7 +24,7 @@ fn decode_refusal(result: &[u8]) -> Option<Unknown> {
 impl<C> Pending<C> {
     /// Returns `result` without a promise that an unsettled transmission could break.
     pub(super) fn qualify_refusal(&self, result: Bytes) -> Bytes {
-        if self.unsettled_count > 0
+        if self.attempts.may_take_effect()
             && self.request.class.can_have_effect()
             && let Some(refusal) = decode_refusal(&result)
         {
@@ -51,26 +54,28 @@ impl<C> Router<C> {
         now_us: u64,
         sender: NodeId,
         token: u64,
-        leader: Option<NodeId>,
+        report: Option<RelayReport>,
         result: Bytes,
     ) {
+        self.measure_path(now_us, sender, token, report, &result);
         let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else {
             return self.stages.record_late_result(now_us, token, &result);
         };
         let state = self.shards.entry(request.route.shard).or_default();
         match target {
-            Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
+            Target::Sent(Hop::Relay(_)) if state.local_view.is_none() => {
+                state.leader = report.and_then(|report| report.leader).or(state.leader)
+            }
             _ if state.leader == Some(sender) => state.last_reply_us = now_us,
             _ => {}
         }
         if result.len() >= self.config.large_feed_page_bytes && request.class == RequestClass::Feed {
-            state.feed_offload.record_large_page(now_us);
+            state.paths.record_large_feed_page(now_us);
         }
         if is_ok_result(&result) {
             self.memory.silences.record_answer(request);
-            if matches!(target, Target::Ingress(_)) && !request.allows_follower {
-                state.last_relayed_result_us = now_us;
-                state.bypassed_ingresses.retain(|&(ingress, end_us)| ingress != sender && now_us < end_us);
+            if !request.allows_follower {
+                state.paths.record_result(now_us, sender);
             }
         } else if let (_, None) = classify_result(&result) {
             // A shortage is no answer, because a stall causes one.
@@ -79,12 +84,51 @@ impl<C> Router<C> {
         let known_leader = state.leader;
         if decode_refusal(&result).is_some() {
             let pending = self.pending.get_mut(&token).expect("found above");
-            pending.unsettled_count = pending.unsettled_count.saturating_sub(1);
+            pending.attempts.settle_transmission(sender);
         }
         if !self.requeue_refused_request(now_us, token, &result) {
             self.finish_request(now_us, token, known_leader, result);
         }
         self.serve_queues(now_us, permits);
+    }
+
+    /// Tells the path table what the `result` of the request `token` shows about the path through `sender`.
+    fn measure_path(
+        &mut self,
+        now_us: u64,
+        sender: NodeId,
+        token: u64,
+        report: Option<RelayReport>,
+        result: &[u8],
+    ) {
+        let Some(Pending { request, attempts, .. }) =
+            self.pending.get(&token).filter(|_| sender != self.node)
+        else {
+            return;
+        };
+        let peer = self.paths.get_peer(sender);
+        // A long poll may have left before the link failed.
+        if request.wait_ms == 0 {
+            peer.record_answer(now_us);
+        }
+        let Some(RelayReport { leader, hold_us }) = report else { return };
+        if let Some(start_us) = attempts.get_sole_start_us(Hop::Relay(sender))
+            && request.operation.len().max(result.len()) < MIN_TRACKED_BYTES
+            && !peer.has_bottleneck()
+            && let Some(latency_us) = now_us.checked_sub(start_us.saturating_add(hold_us))
+        {
+            self.paths.record_latency(now_us, sender, latency_us);
+        }
+        let shard = request.route.shard;
+        if let Some(leader) = leader.filter(|&leader| leader != sender)
+            && (![shard.get_region(), leader.get_region()].contains(&sender.get_region())
+                || shard.get_region() == self.node.get_region())
+            && is_ok_result(result)
+        {
+            self.metrics.detoured_count += 1;
+            self.paths
+                .record_detour_result(now_us, Detour { destination: leader.get_region(), relay: sender });
+        }
     }
 
     pub(super) fn handle_not_leader(
@@ -95,7 +139,7 @@ impl<C> Router<C> {
         leader: Option<NodeId>,
     ) {
         let Some(pending) =
-            self.pending.get_mut(&token).filter(|pending| pending.target == Target::Replica(sender))
+            self.pending.get_mut(&token).filter(|pending| pending.target == Target::from_replica(sender))
         else {
             return;
         };
@@ -112,28 +156,27 @@ impl<C> Router<C> {
                 return self.redirect_requests(now_us, shard);
             }
         }
-        if state.leader.is_some() {
-            let target = state.leader.filter(|&node| node != self.node || state.local_view.is_some());
-            self.transmit_request(now_us, token, target.map_or(Target::Parked, Target::Replica));
-        } else {
-            self.park_request(now_us, token);
-        }
+        let target = self.choose_leader_target(now_us, token);
+        self.transmit_request(now_us, token, target);
     }
 
     pub(super) fn handle_moved(&mut self, now_us: u64, sender: NodeId, token: u64, forwarding: Forwarding) {
         let Some(pending) =
-            self.pending.get_mut(&token).filter(|pending| pending.target == Target::Replica(sender))
+            self.pending.get_mut(&token).filter(|pending| pending.target == Target::from_replica(sender))
         else {
             return;
         };
         self.memory.silences.record_answer(&pending.request);
         pending.request.follow_forwarding(forwarding);
         self.outputs.extend(pending.withdraw_request(token));
-        pending.send_count = 0;
-        pending.unsettled_count = pending.unsettled_count.saturating_sub(1);
+        pending.attempts.reset_send_counts();
+        if pending.scope == RelayScope::None {
+            pending.scope = RelayScope::Members;
+        }
+        pending.attempts.settle_transmission(sender);
         pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
         if pending.hop_count < MAX_HOP_COUNT {
-            self.resend_request(now_us, token)
+            self.send_request(now_us, token)
         } else {
             self.expire_request(now_us, token)
         }
@@ -144,7 +187,7 @@ impl<C> Router<C> {
         now_us: u64,
         origin: Origin<C>,
         shard: ShardId,
-        leader: Option<NodeId>,
+        report: RelayReport,
         result: Bytes,
         credit_count: Option<u8>,
     ) {
@@ -152,7 +195,7 @@ impl<C> Router<C> {
             Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result, credit_count)),
             Origin::Gateway(address) => {
                 self.relayed_addresses.remove(&address);
-                let content = Header::Done { token: address.token, leader }.prepend_to(result);
+                let content = Header::Done { token: address.token, report: Some(report) }.prepend_to(result);
                 self.send_result(now_us, address, OutgoingMessage::from_result(shard, content));
             }
         }

@@ -17,6 +17,7 @@ use kuroshio_scheduler::{
 
 use super::late_answers::ExpiredRequests;
 use super::{Origin, Pending, Router, Target, encode_unknown};
+use crate::attempts::Hop;
 use crate::{DeterministicMap, decode_result, is_ok_result};
 
 /// An earlier start limits busy leaders that are not overloaded, and a lower target shrinks their batches.
@@ -225,7 +226,8 @@ impl<C> Router<C> {
     /// Passes the new request `token` through its stages.
     pub(super) fn schedule_request(&mut self, now_us: u64, token: u64) {
         self.stages.remove_idle_stages(now_us, self.pending.len());
-        let Pending { ref request, target, .. } = self.pending[&token];
+        let target = self.choose_target(now_us, token);
+        let request = &self.pending[&token].request;
         let (flow, region) = (request.get_flow(), request.route.shard.get_region());
         if self.memory.get_database_bytes(request) > HEAVY_REQUEST_COUNT * request.get_memory_bytes()
             && self.has_large_share(request)
@@ -255,8 +257,8 @@ impl<C> Router<C> {
     }
 
     fn is_link_full(&mut self, key: StageKey, target: Target) -> bool {
-        let (StageKey::Region(_), Target::Ingress(peer)) = (key, target) else { return false };
-        self.ingresses.get_peer(peer).is_link_full()
+        let (StageKey::Region(_), Target::Sent(Hop::Relay(peer))) = (key, target) else { return false };
+        self.paths.get_peer(peer).is_link_full()
     }
 
     fn enter_stage(&mut self, now_us: u64, key: StageKey, token: u64, target: Target) {
@@ -310,7 +312,9 @@ impl<C> Router<C> {
         while let Stage { window, queue, .. } = self.stages.get_stage(key)
             && window.has_capacity(now_us)
             && let Some(&next_token) = queue.peek_item(0)
-            && !self.choose_first_target(next_token).is_some_and(|target| self.is_link_full(key, target))
+            && !self
+                .choose_first_target(now_us, next_token)
+                .is_some_and(|target| self.is_link_full(key, target))
         {
             let (token, verdict) = self
                 .stages
@@ -323,9 +327,8 @@ impl<C> Router<C> {
     }
 
     /// Returns `None` if the request has expired.
-    fn choose_first_target(&mut self, token: u64) -> Option<Target> {
-        let request = &self.pending.get(&token)?.request;
-        Some(self.choose_target(request.route.shard, request.allows_follower, 0))
+    fn choose_first_target(&mut self, now_us: u64, token: u64) -> Option<Target> {
+        self.pending.get(&token).is_some().then(|| self.choose_target(now_us, token))
     }
 
     /// Serves all queues, because links change and limits end without any input.
@@ -351,7 +354,7 @@ impl<C> Router<C> {
         if let Some(upstream_count) = self.stages.find_upstream_count(key) {
             *upstream_count -= 1;
         }
-        let Some(target) = self.choose_first_target(token) else { return };
+        let Some(target) = self.choose_first_target(now_us, token) else { return };
         if verdict == Verdict::Expire {
             self.expire_request(now_us, token);
         } else if verdict == Verdict::Serve {
@@ -416,7 +419,8 @@ impl<C> Router<C> {
         if kind != ResultKind::Refusal && !is_queue_full {
             return false;
         }
-        let Pending { ref request, permits, target, send_count, arrival_us, .. } = self.pending[&token];
+        let Pending { ref request, permits, target, ref attempts, arrival_us, .. } = self.pending[&token];
+        let send_count = attempts.count_transmissions();
         if target == Target::Queued {
             return true;
         }
@@ -446,7 +450,7 @@ impl<C> Router<C> {
         let pending = self.pending.get_mut(&token).expect("found above");
         pending.permits = Permits::default();
         self.outputs.extend(pending.withdraw_request(token));
-        let target = self.choose_first_target(token).expect("found above");
+        let target = self.choose_first_target(now_us, token).expect("found above");
         self.enter_stage(now_us, StageKey::Flow(flow), token, target);
         true
     }

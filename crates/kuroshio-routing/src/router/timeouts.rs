@@ -1,24 +1,25 @@
 //! The timers of pending requests: retransmission, detection of silent peers, and deadlines.
 
-use kuroshio_proto::{NodeId, Now, ShardId, UnknownReason};
+use kuroshio_proto::{NodeId, Now, RequestClass, ShardId, UnknownReason};
 
 use super::transit::TRANSIT_CHECK_INTERVAL_US;
 use super::{
-    LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
-    Target, encode_unknown, get_poll_check_us,
+    LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router, Target,
+    encode_unknown, get_poll_check_us,
 };
-use crate::message::Header;
+use crate::attempts::Hop;
 
 /// The silence of a leader after which a router with unanswered requests asks who leads.
 const LEADER_SILENCE_US: u64 = 80_000;
 /// The average time between two checks for a silent leader, which bounds their CPU time under a large backlog.
 const CHECK_SPACING_US: u64 = 5;
-/// The interval between pings to a suspect ingress.
-const PING_INTERVAL_US: u64 = 250_000;
 
 impl<C> Router<C> {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Now) {
+        if self.paths.check_peers(now.monotonic_us) {
+            self.reroute_requests(now.monotonic_us);
+        }
         while let Some(tokens) = self.timers.pop_due_tokens(now.monotonic_us) {
             for token in tokens {
                 self.check_request(now.monotonic_us, token);
@@ -26,9 +27,6 @@ impl<C> Router<C> {
         }
         self.sweep_queues(now.monotonic_us);
         self.check_outgoing_results(now.monotonic_us);
-        for peer in self.ingresses.take_ping_targets(now.monotonic_us, PING_INTERVAL_US) {
-            self.send_header(peer, &Header::Ping);
-        }
     }
 
     /// Returns the time at which [`Self::handle_timeout`] has work.
@@ -37,6 +35,7 @@ impl<C> Router<C> {
             self.stages.get_sweep_deadline_us(),
             self.timers.get_next_deadline_us(),
             self.outgoing_results.next_check_us,
+            self.paths.get_next_deadline_us(),
         ];
         deadlines_us.into_iter().flatten().min()
     }
@@ -46,11 +45,11 @@ impl<C> Router<C> {
         let min_check_us = now_us + self.pending.len() as u64 * CHECK_SPACING_US;
         let pending = self.pending.get_mut(&token).expect("only a pending request has a timer");
         let next_query_us = match pending.target {
-            Target::Queued | Target::Ingress(_) => u64::MAX,
-            Target::Replica(_) if pending.request.wait_ms > 0 => {
+            Target::Queued | Target::Sent(Hop::Relay(_)) => u64::MAX,
+            Target::Sent(Hop::Replica(_)) if pending.request.wait_ms > 0 => {
                 now_us + LONG_POLL_CHECK_US.max(get_poll_check_us(&pending.request))
             }
-            Target::Replica(peer) => now_us + self.ingresses.get_rtt_us(peer) + LEADER_SILENCE_US / 2,
+            Target::Sent(Hop::Replica(peer)) => now_us + self.paths.get_rtt_us(peer) + LEADER_SILENCE_US / 2,
             Target::Parked => now_us + 2 * QUERY_INTERVAL_US,
         };
         let transit_check_us =
@@ -79,20 +78,19 @@ impl<C> Router<C> {
         let (shard, target) = (pending.request.route.shard, pending.target);
         if pending.deadline_us <= now_us {
             if !self.await_slow_request(now_us, token) {
-                self.update_ingress_bypass(now_us, token);
+                self.record_overdue_request(now_us, token);
                 self.expire_request(now_us, token);
             }
             return;
         }
-        let request_bytes = pending.request.operation.len();
         // While answers are late, a request that is as late is probably queued, and its ingress alive.
         let queue_margin_us = match target {
-            Target::Ingress(_) => {
+            Target::Sent(Hop::Relay(_)) => {
                 let window = self.stages.get_region_window(shard.get_region());
                 (2 * window.map_or(0, |window| window.get_mean_delay_us(now_us)))
                     .saturating_sub(RELAY_MARGIN_US)
             }
-            Target::Queued | Target::Parked | Target::Replica(_) => 0,
+            Target::Queued | Target::Parked | Target::Sent(Hop::Replica(_)) => 0,
         };
         let queue_margin_us = queue_margin_us.min(2 * OVERLOAD_MARGIN_US);
         if pending.resend_at_us > now_us {
@@ -102,52 +100,71 @@ impl<C> Router<C> {
         } else if pending.resend_at_us + queue_margin_us > now_us {
             pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
             self.timers.schedule_token(pending.check_at_us, token);
-        } else if let Target::Ingress(peer) = target
-            && let margin_us = if self.is_path_overloaded(now_us, shard, peer) {
-                2 * OVERLOAD_MARGIN_US
-            } else {
-                queue_margin_us
-            }
-            && let state = self.ingresses.get_peer(peer)
-            && !state.is_suspect
-            && state.last_message_us + RELAY_MARGIN_US + margin_us <= now_us
-        {
-            self.suspect_ingress(now_us, peer);
-        } else if let Target::Ingress(peer) | Target::Replica(peer) = target
-            && let state = self.ingresses.get_peer(peer)
-            && !state.is_suspect
-            && (state.is_link_full() || !self.retry_budget.try_acquire_retry(now_us, request_bytes))
-        {
-            // The request is probably still queued. Copies would sustain the overload after its cause ends.
-            self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
-            self.schedule_check(now_us, token);
-        } else if let Some(neighbor) = self.choose_relay_node(token) {
-            self.transmit_request(now_us, token, Target::Ingress(neighbor));
+        } else if let Target::Sent(hop) = target {
+            self.handle_overdue_request(now_us, token, hop, queue_margin_us);
         } else {
-            self.update_ingress_bypass(now_us, token);
-            self.resend_request(now_us, token);
+            self.send_request(now_us, token);
         }
         let is_leader_silent =
             self.shards.entry(shard).or_default().last_reply_us + LEADER_SILENCE_US <= now_us;
-        if target == Target::Parked || (matches!(target, Target::Replica(_)) && is_leader_silent) {
+        if target == Target::Parked || (matches!(target, Target::Sent(Hop::Replica(_))) && is_leader_silent) {
             self.query_group(now_us, shard);
         }
     }
 
-    /// Returns a neighbor through which to repeat an unanswered request to a system database. This node learns the
-    /// topology from such requests, so its own may be too old to name any node of their shard.
-    fn choose_relay_node(&mut self, token: u64) -> Option<NodeId> {
-        let Pending { origin, request, target, .. } = &self.pending[&token];
-        let is_unanswered = match *target {
-            Target::Ingress(peer) => {
-                peer.get_region() != self.node.get_region() && self.ingresses.get_peer(peer).is_suspect
+    /// Handles the retransmission timeout of the request `token`, which was sent through `hop`.
+    fn handle_overdue_request(&mut self, now_us: u64, token: u64, hop: Hop, queue_margin_us: u64) {
+        let request = &self.pending[&token].request;
+        let (shard, request_bytes, is_poll) =
+            (request.route.shard, request.operation.len(), request.wait_ms > 0);
+        if let Hop::Relay(peer) = hop {
+            self.paths.probe_overdue_peer(now_us, peer, !is_poll);
+            let margin_us = if self.is_path_overloaded(now_us, shard, peer) {
+                2 * OVERLOAD_MARGIN_US
+            } else {
+                queue_margin_us
+            };
+            if !is_poll && self.paths.get_peer(peer).is_silent(now_us, RELAY_MARGIN_US + margin_us) {
+                self.avoid_peer(now_us, peer);
+                if self.pending[&token].target != Target::Sent(hop) {
+                    return;
+                }
             }
-            Target::Parked | Target::Replica(_) => true,
-            Target::Queued => false,
-        };
-        let is_eligible =
-            is_unanswered && matches!(origin, Origin::Caller(_)) && request.route.database.is_system();
-        is_eligible.then(|| self.ingresses.choose_neighbor())?
+        }
+        self.record_overdue_request(now_us, token);
+        let state = self.paths.get_peer(hop.get_node());
+        let is_lost = state.has_failed() && matches!(hop, Hop::Relay(_));
+        if is_lost || (!state.is_link_full() && self.retry_budget.try_acquire_retry(now_us, request_bytes)) {
+            self.send_request(now_us, token);
+        } else {
+            // The request is probably still queued. Copies would sustain the overload after its cause ends.
+            self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
+            self.schedule_check(now_us, token);
+        }
+    }
+
+    /// Tells the path table that the request `token` has no result, which may show that its hop has stalled.
+    fn record_overdue_request(&mut self, now_us: u64, token: u64) {
+        let Pending { ref request, ref attempts, target, deadline_us, .. } = self.pending[&token];
+        let (Target::Sent(hop), Some(start_us)) = (target, attempts.get_latest_start_us()) else { return };
+        let rtt_us = self.get_path_rtt_us(request.route.shard, hop);
+        let state = self.shards.entry(request.route.shard).or_default();
+        match hop {
+            // Probes show the recovery of a failed peer sooner than the end of a stall would.
+            _ if self.paths.has_failed(hop.get_node()) => {}
+            // A long poll is retransmitted while it waits for an event.
+            Hop::Relay(_) if request.wait_ms == 0 || deadline_us <= now_us => {
+                state.paths.record_overdue_request(now_us, hop, start_us, rtt_us)
+            }
+            // A follower answers a poll at once.
+            Hop::Replica(peer)
+                if request.class == RequestClass::Feed
+                    && state.leader.is_some_and(|leader| leader != peer) =>
+            {
+                state.paths.record_stall(now_us, hop)
+            }
+            Hop::Relay(_) | Hop::Replica(_) => {}
+        }
     }
 
     pub(super) fn expire_request(&mut self, now_us: u64, token: u64) {
@@ -162,33 +179,22 @@ impl<C> Router<C> {
             Target::Parked => {
                 encode_unknown(UnknownReason::Unavailable, format!("shard {shard} has no reachable leader"))
             }
-            Target::Replica(peer) | Target::Ingress(peer) => encode_unknown(
+            Target::Sent(hop) => encode_unknown(
                 UnknownReason::Timeout,
-                format!("shard {shard} did not answer through node {peer} before the deadline"),
+                format!("shard {shard} did not answer through node {} before the deadline", hop.get_node()),
             ),
         };
-        if matches!(target, Target::Replica(_) | Target::Ingress(_)) {
+        if matches!(target, Target::Sent(_)) {
             self.stages.expired_requests.add_request(now_us, token, request.get_flow());
         }
         self.finish_request(now_us, token, None, result);
     }
 
     fn is_path_overloaded(&mut self, now_us: u64, shard: ShardId, ingress: NodeId) -> bool {
-        self.ingresses.get_peer(ingress).allowance_bytes.is_some()
+        self.paths.get_peer(ingress).allowance_bytes.is_some()
             || self
                 .stages
                 .get_region_window(shard.get_region())
                 .is_some_and(|window| window.is_limited(now_us))
-    }
-
-    /// Avoids `peer` until it sends a message, and sends its requests through another ingress.
-    pub(super) fn suspect_ingress(&mut self, now_us: u64, peer: NodeId) {
-        if !std::mem::replace(&mut self.ingresses.get_peer(peer).is_suspect, true) {
-            for token in self.find_tokens(|pending| pending.target == Target::Ingress(peer)) {
-                if !self.await_announced_result(now_us, token) {
-                    self.resend_request(now_us, token);
-                }
-            }
-        }
     }
 }

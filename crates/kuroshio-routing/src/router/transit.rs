@@ -1,7 +1,7 @@
 //! Requests and results whose transfer can take longer than any timeout.
 //!
 //! Only the sender of a message knows whether it is still in transit. The sender of a request then restarts its timer with
-//! each message from the peer. The sender of a result ignores copies of the request, and announces the result periodically,
+//! each answer of the peer. The sender of a result ignores copies of the request, and announces the result periodically,
 //! which suspends the timers of the requester. A message that nobody awaits any more is withdrawn from the send queue.
 
 use kuroshio_proto::{MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, TransitTracker, UnknownReason};
@@ -179,7 +179,7 @@ impl<C> Router<C> {
         let pending = self.pending.get_mut(&token).expect("the request is pending");
         let Some(Announcement { sender, received_us }) = pending.announcement else { return false };
         // After the deadline no other node can be asked, so a shorter wait would gain nothing.
-        let is_suspect = self.ingresses.get_peer(sender).is_suspect && now_us < pending.deadline_us;
+        let is_suspect = self.paths.has_failed(sender) && now_us < pending.deadline_us;
         let timeout_us = if is_suspect { SUSPECT_ANNOUNCEMENT_TIMEOUT_US } else { ANNOUNCEMENT_TIMEOUT_US };
         let end_us = (received_us + timeout_us).min(pending.deadline_us + MAX_DEADLINE_EXTENSION_US);
         if end_us <= now_us {
@@ -191,8 +191,8 @@ impl<C> Router<C> {
         pending.announcement.is_some()
     }
 
-    /// While the request `token` is in transit, restarts its timers at the latest message from the peer, and asks for
-    /// another message. Returns whether the request is still pending.
+    /// While the request `token` is in transit, restarts its timers at the latest answer of the peer, and asks for
+    /// another. Returns whether the request is still pending.
     pub(super) fn check_outgoing_request(&mut self, now_us: u64, token: u64) -> bool {
         let Some(&OutgoingRequest { peer, sent_us, resend_timeout_us, is_move_step, .. }) =
             self.pending[&token].get_outgoing_request()
@@ -203,9 +203,9 @@ impl<C> Router<C> {
             return false;
         }
         let pending = self.pending.get_mut(&token).expect("found above");
-        let state = self.ingresses.get_peer(peer);
-        pending.resend_at_us = pending.resend_at_us.max(state.last_message_us + resend_timeout_us);
-        let start_us = state.last_message_us.min(sent_us + MAX_DEADLINE_EXTENSION_US);
+        let answered_us = self.paths.get_peer(peer).answered_us.unwrap_or(0);
+        pending.resend_at_us = pending.resend_at_us.max(answered_us + resend_timeout_us);
+        let start_us = answered_us.min(sent_us + MAX_DEADLINE_EXTENSION_US);
         if is_move_step {
             pending.deadline_us =
                 pending.deadline_us.max(start_us + u64::from(pending.request.timeout_ms) * 1000);
@@ -214,10 +214,7 @@ impl<C> Router<C> {
         {
             outgoing.result_deadline_us = start_us + ANNOUNCEMENT_TIMEOUT_US;
         }
-        if state.next_ping_us <= now_us {
-            state.next_ping_us = now_us + TRANSIT_CHECK_INTERVAL_US;
-            self.send_header(peer, &Header::Ping);
-        }
+        self.paths.probe_peer(now_us, peer, TRANSIT_CHECK_INTERVAL_US);
         true
     }
 

@@ -1,12 +1,14 @@
 //! Chooses the target of a request and sends it.
 
-use kuroshio_proto::{ReplyAddress, ShardId, ShardRequest};
+use kuroshio_proto::{NodeId, ReplyAddress, RequestClass, ShardId, ShardRequest};
 
 use super::{
     OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router, RouterOutput, Target,
     get_poll_check_us,
 };
+use crate::attempts::Hop;
 use crate::message::{Relay, encode_request};
+use crate::path_table::PathRequest;
 
 /// The first retransmission timeout of a direct request. Only a broken connection or a full queue loses one.
 const DIRECT_RESEND_US: u64 = 1_000_000;
@@ -16,42 +18,79 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 const TRANSFER_NS_PER_BYTE: u64 = 500;
 
 impl<C> Router<C> {
-    pub(super) fn choose_target(&mut self, shard: ShardId, allows_follower: bool, send_count: u32) -> Target {
-        let state = self.shards.entry(shard).or_default();
-        let rotation = send_count as usize;
-        if shard.get_region() != self.node.get_region() && state.local_view.is_none() {
-            let ingress = self.ingresses.choose_ingress(shard, state, self.config.prefers_leader, rotation);
-            return ingress.map_or(Target::Parked, Target::Ingress);
-        }
-        // The leader's state is the freshest, so an eventual read uses a follower only if it is in another
-        // region or does not answer.
-        let is_leader_near = state.leader.is_some_and(|leader| leader.get_region() == self.node.get_region());
-        let replica = match (allows_follower, send_count) {
-            (true, 0) if !is_leader_near && state.local_view.is_some() => Some(self.node),
-            (true, _) if state.leader.is_none() || send_count % 2 == 1 => {
-                (rotation / 2).checked_rem(state.members.len()).map(|index| state.members[index])
-            }
-            _ => state.leader,
-        };
-        match replica {
-            Some(node) if node != self.node || state.local_view.is_some() => Target::Replica(node),
-            _ => Target::Parked,
-        }
+    /// Returns the best target of the pending request `token`.
+    pub(super) fn choose_target(&mut self, now_us: u64, token: u64) -> Target {
+        self.rank_targets(now_us, token, false)
     }
 
-    pub(super) fn resend_request(&mut self, now_us: u64, token: u64) {
-        let Pending { ref request, send_count, .. } = self.pending[&token];
-        let target = self.choose_target(request.route.shard, request.allows_follower, send_count);
+    /// Like [`Self::choose_target`], for a request that a replica has refused with `NotLeader`.
+    pub(super) fn choose_leader_target(&mut self, now_us: u64, token: u64) -> Target {
+        self.rank_targets(now_us, token, true)
+    }
+
+    fn rank_targets(&mut self, now_us: u64, token: u64, needs_leader: bool) -> Target {
+        let Pending { ref request, ref attempts, scope, arrival_us, .. } = self.pending[&token];
+        let state = self.shards.entry(request.route.shard).or_default();
+        let request = PathRequest { request, attempts, scope, arrival_us, token, needs_leader };
+        self.paths.choose_hop(now_us, state, &request).map_or(Target::Parked, Target::Sent)
+    }
+
+    pub(super) fn send_request(&mut self, now_us: u64, token: u64) {
+        let target = self.choose_target(now_us, token);
         self.transmit_request(now_us, token, target);
     }
 
+    /// Avoids `peer` until it answers, and sends its requests through other hops.
+    pub(super) fn avoid_peer(&mut self, now_us: u64, peer: NodeId) {
+        if !self.paths.has_failed(peer) {
+            self.paths.record_failure(now_us, peer);
+            self.reroute_requests(now_us);
+        }
+    }
+
+    /// Sends, in arrival order, each request whose path is broken and which now has a working one.
+    pub(super) fn reroute_requests(&mut self, now_us: u64) {
+        for token in self.find_tokens(|pending| self.is_path_broken(now_us, pending, pending.target)) {
+            let target = self.choose_target(now_us, token);
+            if target != self.pending[&token].target
+                && !self.is_path_broken(now_us, &self.pending[&token], target)
+                && !self.await_announced_result(now_us, token)
+            {
+                self.transmit_request(now_us, token, target);
+            }
+        }
+    }
+
+    fn is_path_broken(&self, now_us: u64, pending: &Pending<C>, target: Target) -> bool {
+        let shard = pending.request.route.shard;
+        match target {
+            Target::Queued => false,
+            Target::Parked => true,
+            Target::Sent(Hop::Replica(peer)) => self.paths.has_failed(peer),
+            // A member needs no path to the home region if the leader has left it.
+            Target::Sent(Hop::Relay(peer)) => {
+                self.paths.has_failed(peer)
+                    || (self.paths.lacks_onward_path(now_us, peer, shard.get_region())
+                        && self.shards.get(&shard).is_none_or(|state| !state.members.contains(&peer)))
+            }
+        }
+    }
+
+    /// Returns the round-trip time through `hop` to the replica that answers for `shard`.
+    pub(super) fn get_path_rtt_us(&self, shard: ShardId, hop: Hop) -> u64 {
+        let onward_us = match (hop, self.shards.get(&shard)) {
+            (Hop::Relay(peer), Some(state)) => {
+                self.paths.get_region_rtt_us(peer.get_region(), state.get_leader_region(shard))
+            }
+            _ => 0,
+        };
+        self.paths.get_rtt_us(hop.get_node()) + onward_us
+    }
+
     pub(super) fn transmit_request(&mut self, now_us: u64, token: u64, target: Target) {
-        let target = self.apply_member_relay(now_us, token, target);
-        let feed_follower = self.choose_feed_follower(now_us, token, target);
-        let target = feed_follower.map_or(target, Target::Replica);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
         // The request outlives its deadline only for a transfer that has begun.
-        if pending.deadline_us < now_us && pending.unsettled_count > 0 {
+        if pending.deadline_us < now_us && pending.attempts.may_take_effect() {
             return self.schedule_check(now_us, token);
         }
         pending.deferral.iter_mut().for_each(|deferral| deferral.is_active = false);
@@ -62,23 +101,33 @@ impl<C> Router<C> {
         let timeout_ms = pending.deadline_us.saturating_sub(now_us).div_ceil(1000);
         pending.request.timeout_ms = u32::try_from(timeout_ms).unwrap_or(u32::MAX);
         pending.request.limit_wait(pending.wait_end_us.saturating_sub(now_us).div_ceil(1000) as u32);
-        let follower_request =
-            feed_follower.map(|_| ShardRequest { allows_follower: true, ..pending.request.clone() });
-        let request = follower_request.as_ref().unwrap_or(&pending.request);
-        let wait_us = u64::from(request.wait_ms) * 1000;
-        let (peer, relay, base_timeout_us, hold_us) = match target {
+        let shard = pending.request.route.shard;
+        let hop = match target {
             Target::Queued => unreachable!("target is Queued, which only the stages set"),
             Target::Parked => return self.park_request(now_us, token),
-            Target::Replica(peer) if feed_follower.is_some() => (peer, None, DIRECT_RESEND_US / 2, 0),
-            Target::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),
-            Target::Replica(peer) if peer.get_region() == self.node.get_region() => {
+            Target::Sent(hop) => hop,
+        };
+        let rtt_us = self.get_path_rtt_us(shard, hop);
+        let state = self.shards.entry(shard).or_default();
+        let replaces_leader = matches!(hop, Hop::Relay(_)) && state.is_direct(self.node, shard);
+        let pending = self.pending.get_mut(&token).expect("found above");
+        let is_follower_poll = pending.request.class == RequestClass::Feed
+            && matches!(hop, Hop::Replica(peer) if state.leader != Some(peer));
+        let follower_request =
+            is_follower_poll.then(|| ShardRequest { allows_follower: true, ..pending.request.clone() });
+        let request = follower_request.as_ref().unwrap_or(&pending.request);
+        let wait_us = u64::from(request.wait_ms) * 1000;
+        let (peer, relay, base_timeout_us, hold_us) = match hop {
+            Hop::Replica(peer) if is_follower_poll => (peer, None, DIRECT_RESEND_US / 2, 0),
+            Hop::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),
+            Hop::Replica(peer) if peer.get_region() == self.node.get_region() => {
                 (peer, None, DIRECT_RESEND_US, wait_us)
             }
-            Target::Replica(peer) => (peer, None, DIRECT_RESEND_US / 2, wait_us),
-            Target::Ingress(peer) => {
-                let relay = Relay { hop_count: pending.hop_count + 1 };
+            Hop::Replica(peer) => (peer, None, DIRECT_RESEND_US / 2, wait_us),
+            Hop::Relay(peer) => {
+                let relay = Relay { hop_count: pending.hop_count + 1, replaces_leader };
                 let mut hold_us = get_poll_check_us(request);
-                let allowance_bytes = &mut self.ingresses.get_peer(peer).allowance_bytes;
+                let allowance_bytes = &mut self.paths.get_peer(peer).allowance_bytes;
                 *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));
                 if allowance_bytes.is_some()
                     || self
@@ -91,13 +140,12 @@ impl<C> Router<C> {
                 (peer, Some(relay), RELAY_MARGIN_US, hold_us)
             }
         };
-        let rtt_us = self.ingresses.get_rtt_us(peer);
+        let send_count = pending.attempts.count_transmissions();
         let transfer_us = request.operation.len() as u64 * TRANSFER_NS_PER_BYTE / 1000;
-        let backoff_us = (base_timeout_us + transfer_us) << pending.send_count.min(MAX_BACKOFF_EXPONENT);
+        let backoff_us = (base_timeout_us + transfer_us) << send_count.min(MAX_BACKOFF_EXPONENT);
         pending.resend_at_us = now_us + rtt_us + hold_us + backoff_us;
         if pending.get_outgoing_request().is_some() {
-            // A copy would wait behind the original. The count selects the next target.
-            pending.send_count += 1;
+            // A copy would wait behind the original.
             return self.schedule_check(now_us, token);
         }
         self.outputs.push(if peer == self.node {
@@ -106,11 +154,14 @@ impl<C> Router<C> {
             let message = encode_request(token, relay, request);
             RouterOutput::Send(peer, pending.track_request(now_us, peer, message))
         });
-        self.metrics.retransmitted_count += u64::from(pending.send_count > 0);
-        pending.send_count += 1;
-        pending.unsettled_count += 1;
+        self.metrics.retransmitted_count += u64::from(send_count > 0);
+        pending.attempts.record_transmission(now_us, hop);
         pending.target = target;
         self.schedule_check(now_us, token);
+        if replaces_leader {
+            // The answers show whether the members still reach the leader, and whether this router does again.
+            self.query_group(now_us, shard);
+        }
     }
 
     pub(super) fn park_request(&mut self, now_us: u64, token: u64) {

@@ -11,6 +11,7 @@ mod ledger;
 mod machine_images;
 mod old_disks;
 mod outages;
+mod paths;
 mod restart;
 mod resumption;
 mod second_failure;

@@ -49,6 +49,17 @@ async fn hot_database_gets_a_dedicated_shard_under_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn partial_cuts_and_slow_nodes_break_no_promise() {
+    let (base_port, _reservation) = reserve_base_port();
+    let port_flag = format!("--base-port={base_port}");
+    let (exit_code, output) =
+        run_verify(&["--duration-s=20", "--faults=partial-cut,slow-node", "--", "--regions=3", &port_flag])
+            .await;
+    assert_eq!(exit_code, Some(0), "{output}");
+    assert!(output.contains("PartialCut: "), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lasting_faults_leave_other_databases_available_and_logs_bounded() {
     // Each run writes over 1 GB, so they do not overlap.
     for (fault_flag, region_flag) in

@@ -66,6 +66,17 @@ impl Simulation {
         }
     }
 
+    /// Lets `node` run only in every second `interval`, for `duration`.
+    pub fn pause_intermittently(&mut self, node: NodeId, interval: Duration, duration: Duration) {
+        self.pause_node(node, false);
+        self.schedule_action(interval, move |simulation| simulation.resume_node(node));
+        if let Some(remainder) = duration.checked_sub(2 * interval) {
+            self.schedule_action(2 * interval, move |simulation| {
+                simulation.pause_intermittently(node, interval, remainder)
+            });
+        }
+    }
+
     /// Makes the cores of `node` slower than nominal by the factor `cpu_slowdown`, also for its later processes.
     pub fn set_cpu_slowdown(&mut self, node: NodeId, cpu_slowdown: u64) {
         self.get_node(node).0.cpu_slowdown = cpu_slowdown;

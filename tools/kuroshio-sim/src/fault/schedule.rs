@@ -40,7 +40,10 @@ pub enum FaultKind {
     GracefulRestart,
     SecondFailure,
     Pause,
+    IntermittentPause,
     SlowNode,
+    SlowLinks,
+    PartialCut,
     Partition,
     LastingPartition,
     OneWayPartition,
@@ -193,10 +196,11 @@ impl Simulation {
         use FaultKind::*;
         match kind {
             Crash | PowerLoss | PowerLossDuringWrite | ClusterPowerLoss | GracefulRestart | Pause
-            | SlowNode => {
+            | IntermittentPause | SlowNode => {
                 self.inject_process_fault(kind, target);
             }
-            Partition | OneWayPartition | LinkFailure | ConnectionReset | LossyNetwork | CappedLink => {
+            Partition | OneWayPartition | LinkFailure | ConnectionReset | LossyNetwork | CappedLink
+            | SlowLinks | PartialCut => {
                 self.inject_network_fault(kind, target);
             }
             SyncStall | LogError | StoreError | DiskAtReserve | DiskOutOfSpace => {
@@ -267,6 +271,10 @@ impl Simulation {
                 self.begin_handover(node);
                 self.schedule_restart(node, duration);
             }
+            FaultKind::IntermittentPause => {
+                let interval = Duration::from_millis(self.get_random().random_range(20..=300));
+                self.pause_intermittently(node, interval, duration);
+            }
             FaultKind::SlowNode => {
                 let cpu_slowdown = self.get_random().draw_logarithmic(SLOW_NODE_SLOWDOWN);
                 self.set_cpu_slowdown(node, cpu_slowdown);
@@ -293,7 +301,23 @@ impl Simulation {
             _ => vec![node],
         };
         let others: Vec<_> = nodes.into_iter().filter(|other| !side.contains(other)).collect();
+        let fault = match kind {
+            FaultKind::SlowLinks => {
+                LinkFault::Delay(Duration::from_millis(random.draw_logarithmic(10..=600)))
+            }
+            FaultKind::PartialCut if random.random_ratio(1, 4) => LinkFault::DropPercent(50),
+            _ => fault,
+        };
         let links = match kind {
+            FaultKind::SlowLinks => vec![(side, others)],
+            FaultKind::PartialCut => {
+                let mut peers = others;
+                peers.retain(|other| other.get_region() == peer.get_region());
+                let mut links = vec![(side.clone(), peers.clone()), (peers, side)];
+                links.rotate_left(random.random_range(0..2));
+                links.truncate(random.random_range(1..=2));
+                links
+            }
             FaultKind::Partition => vec![(side.clone(), others.clone()), (others, side)],
             FaultKind::OneWayPartition if random.random() => vec![(side, others)],
             FaultKind::OneWayPartition => vec![(others, side)],

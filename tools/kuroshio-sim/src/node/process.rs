@@ -131,7 +131,7 @@ pub(crate) struct Process {
     disk: DiskId,
     pub store: Arc<SegmentedStore>,
     placement_host: Arc<SimulatedPlacementHost>,
-    core: NodeCore,
+    pub core: NodeCore,
     cpu: Cpu,
     refusals: RefusalQueue<NodeOutput>,
     meter: WorkMeter,

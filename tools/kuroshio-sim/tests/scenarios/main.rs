@@ -19,6 +19,7 @@ mod moves;
 mod new_regions;
 mod old_disks;
 mod overload;
+mod paths;
 mod pending_creations;
 mod reads;
 mod remote_watermarks;

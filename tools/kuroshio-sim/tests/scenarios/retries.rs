@@ -70,7 +70,7 @@ fn refused_retry_of_a_committed_bundle_waits_for_its_outcome() {
 fn refused_retransmission_of_a_committed_bundle_is_not_overloaded() {
     let mut scenario = Scenario::start(|setup| setup.config.max_in_flight_bytes = 800);
     let operation = scenario.build_increment();
-    scenario.simulation.disrupt_links(&[A], &[GATEWAY], LinkFault::Drop);
+    scenario.simulation.disrupt_links(&[A, B, C], &[GATEWAY], LinkFault::Drop);
     let call = scenario.send_operation(GATEWAY, &operation, 5 * SECOND);
     scenario.simulation.run_for(800 * MILLISECOND);
     scenario.simulation.heal_network();

@@ -92,15 +92,18 @@ fn assert_confirmation_waits_for_ingress(is_commit_late: bool) {
 
     let early_confirmation = is_commit_late.then(|| start_confirmation(&mut simulation));
     simulation.run_for(SECOND);
-    simulation.disrupt_links(&[ingress], &[leader], LinkFault::Drop);
-    simulation.disrupt_links(&[leader], &[ingress], LinkFault::Drop);
+    simulation.disrupt_links(&[ingress], &[A, B, C], LinkFault::Drop);
+    simulation.disrupt_links(&[A, B, C], &[ingress], LinkFault::Drop);
     let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], 1)] };
     let commit = Operation::new_commit("reward/1".parse().unwrap(), bundle);
     simulation.spawn_task(None, client.clone().call_operation(gateway, commit, 10 * SECOND));
     simulation.run_for(50 * MILLISECOND);
     simulation.kill_node(gateway);
-    // The link drops the ingress's retransmissions after 1 s and 3 s. The next one follows after 7 s.
+    // The links drop the ingress's retransmissions after 1 s and 3 s. The next one follows after 7 s.
     simulation.run_for(3200 * MILLISECOND);
+    // The leader answers first, so that the ingress has no reason to use the other member.
+    simulation.restore_links(&[ingress, leader], &[ingress, leader]);
+    simulation.run_for(600 * MILLISECOND);
     simulation.heal_network();
     simulation.start_node(gateway);
 
