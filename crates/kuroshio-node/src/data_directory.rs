@@ -53,15 +53,12 @@ struct Identity {
     disk: DiskId,
     /// Tells a damaged file from one that belongs to another node or format version.
     checksum: u32,
-    /// It is absent from the files of earlier versions, whose log and store have no owner file.
-    #[serde(default)]
-    expects_owner_files: bool,
 }
 
 impl Identity {
     fn new(format_version: u32, owner: DiskOwner, disk: DiskId) -> Self {
         let checksum = xxh3_64(&codec::encode(&(format_version, &owner, disk))) as u32;
-        Self { format_version, owner, disk, checksum, expects_owner_files: true }
+        Self { format_version, owner, disk, checksum }
     }
 
     /// Returns the version that the file states, whatever its other fields are, unless its checksum proves that it
@@ -75,7 +72,7 @@ impl Identity {
     }
 
     fn read_file(path: &Path) -> Result<Self> {
-        let Self { format_version, owner, disk, checksum, expects_owner_files } = read_json_file(path)?;
+        let Self { format_version, owner, disk, checksum } = read_json_file(path)?;
         let identity = Self::new(format_version, owner, disk);
         ensure!(
             checksum == identity.checksum,
@@ -83,7 +80,7 @@ impl Identity {
             path.display(),
             identity.checksum
         );
-        Ok(Self { expects_owner_files, ..identity })
+        Ok(identity)
     }
 }
 

@@ -18,7 +18,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use kuroshio_progress::print_notice;
+use kuroshio_node::{DataDirectory, NodeConfig};
+use kuroshio_progress::{print_message, print_notice};
 use rustix::fs::Mode;
 
 /// Atomic, ordered key-value transactions across regions in one round trip.
@@ -49,6 +50,12 @@ enum Command {
         #[command(flatten)]
         logging: logging::LoggingArguments,
     },
+    /// State that a data directory of an earlier release, which names no cluster, belongs to this stopped node.
+    AdoptData {
+        /// The node's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Run a workload against a cluster, and verify every answer.
     Bench(kuroshio_bench::BenchArguments),
     /// Inject faults into a cluster under load, and check every answer against the guarantees.
@@ -74,6 +81,11 @@ fn run_command(command: Command) -> Result<ExitCode> {
             tracing::error!("cannot start: {error:#}");
             kuroshio_node::flush_before_exit(1);
             return Ok(ExitCode::FAILURE);
+        }
+        Command::AdoptData { config } => {
+            let config = NodeConfig::load_file(&config)?;
+            DataDirectory::adopt_content(&config)?;
+            print_message!("{} now belongs to node {}.", config.data_directory.display(), config.name);
         }
         Command::Bench(arguments) => return kuroshio_bench::run_bench(arguments),
         Command::Verify(arguments) => return kuroshio_verify::run_verify(arguments),

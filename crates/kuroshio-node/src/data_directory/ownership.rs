@@ -6,8 +6,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Error, Result, anyhow};
-use kuroshio_catalog::{Catalog, ClusterSpec};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use kuroshio_catalog::{Catalog, ClusterSpec, Topology};
 use kuroshio_pipeline::{find_written_value, has_tenant_database};
 use kuroshio_proto::{DiskId, Key, NodeId, Route, Value, codec};
 use kuroshio_replica::{EntryContent, Replica, decode_log_entry};
@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     CATALOG_FILE, DataDirectory, DiskOwner, IDENTITY_FILE, LOG_DIRECTORY, STORE_DIRECTORY, is_access_error,
 };
+use crate::NodeConfig;
 use crate::catalog_file::FileControlStorage;
 use crate::files::{read_json_file, write_json_file};
 use crate::node::RecoveredShards;
@@ -133,23 +134,38 @@ impl DataDirectory {
                 ));
             }
         }
-        if self.list_owner_paths().iter().any(|path| path.exists()) {
-            return Ok(());
-        }
-        if self.identity.expects_owner_files && !shards.is_empty() && !has_catalog_copy {
-            return Err(self.build_refusal(node, &format!("replicas that are older than {IDENTITY_FILE}")));
-        }
         // A failed read gives no evidence. The replica repeats it, and handles the error.
         match Catalog::is_own_replica(spec, |route, key| find_replica_value(route, key, shards, snapshot)) {
             Some(false) => Err(self.build_refusal(node, "a replica of the catalog of another cluster")),
-            // A node stores its copy long before its first flush of a tenant's database.
-            None if !has_catalog_copy && has_tenant_database(snapshot).unwrap_or(false) => {
-                let refusal =
-                    self.build_refusal(node, &format!("databases without an intact {CATALOG_FILE}"));
-                Err(anyhow!("{refusal}; if they are this node's, copy {CATALOG_FILE} from another node"))
+            None if !has_catalog_copy
+                && self.read_owner_files()?.is_empty()
+                && (!shards.is_empty() || has_tenant_database(snapshot).unwrap_or(false)) =>
+            {
+                let refusal = self.build_refusal(node, "replicas that name no cluster");
+                Err(anyhow!(
+                    "{refusal}; if they are this node's, run `kuroshio adopt-data --config FILE` once"
+                ))
             }
             _ => Ok(()),
         }
+    }
+
+    /// Records the operator's statement that the content belongs to the stopped node of `config`. Content that names another
+    /// cluster or node is still refused, here or at the start.
+    pub fn adopt_content(config: &NodeConfig) -> Result<()> {
+        let (spec, path) = (config.load_spec()?, &config.data_directory);
+        let node = Topology::from_spec(&spec).find_node(&config.name).map(|record| record.spec.id);
+        let node =
+            node.with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?;
+        ensure!(
+            path.join(STORE_DIRECTORY).try_exists()?,
+            "data_directory {} has no {STORE_DIRECTORY}",
+            path.display()
+        );
+        let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
+        let directory = Self::open(path, owner, Some(node))?;
+        directory.verify_catalog_copy(node, &spec)?;
+        directory.claim_content(node)
     }
 
     /// Writes the owner files. Call it after [`Self::verify_replicas`], and before a replica opens.

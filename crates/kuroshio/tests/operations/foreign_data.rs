@@ -7,7 +7,7 @@ use std::process::Command;
 use kuroshio_client::Value;
 
 use crate::cluster_directory::format_addition;
-use crate::common::{reserve_base_port, wait_until};
+use crate::common::{reserve_base_port, run_program, wait_until};
 use crate::deployment::{Deployment, assert_success};
 use crate::load::{assert_committed, build_large_bundle, increment_counter, read_counter};
 
@@ -54,14 +54,15 @@ async fn assert_refusal(
     assert!(!deployment.wait_for_exit(index).await);
 }
 
-/// Makes the stopped machine with `index` look as if an earlier version had written its identity and its content.
+/// Makes the stopped machine with `index` look as if an earlier version had written its content.
 fn remove_ownership(deployment: &Deployment, index: usize) {
     let data_directory = deployment.get_machine_directory(index).join("data");
-    let identity_path = data_directory.join("identity.json");
-    let mut identity: serde_json::Value = serde_json::from_slice(&fs::read(&identity_path).unwrap()).unwrap();
-    identity.as_object_mut().unwrap().remove("expects_owner_files").unwrap();
-    fs::write(identity_path, identity.to_string()).unwrap();
     OWNER_FILES.iter().for_each(|name| fs::remove_file(data_directory.join(name)).unwrap());
+}
+
+fn adopt_data(deployment: &Deployment, index: usize) {
+    let config_path = deployment.get_machine_directory(index).join("node.toml");
+    assert_success(&run_program(&["adopt-data", "--config", config_path.to_str().unwrap()]));
 }
 
 /// Stops the node with `index` once it has stored the catalog, and installs that of another cluster of `node_regions`.
@@ -84,7 +85,7 @@ async fn installation_over_another_cluster_is_refused() {
     assert_refusal(&mut deployment, 0, &OWNER_FILES, "holds the catalog of another cluster").await;
     let catalog_path = deployment.get_machine_directory(0).join("data/catalog");
     let catalog = fs::read(&catalog_path).unwrap();
-    assert_refusal(&mut deployment, 0, &["catalog"], "holds replicas that are older than identity.json")
+    assert_refusal(&mut deployment, 0, &["catalog"], "holds a replica of the catalog of another cluster")
         .await;
 
     fs::write(catalog_path, catalog).unwrap();
@@ -102,6 +103,8 @@ async fn installation_of_an_earlier_version_over_another_cluster_is_refused_with
     install_with_earlier_version(&mut deployment, &["east"], 0).await;
     assert_refusal(&mut deployment, 0, &["catalog"], "holds a replica of the catalog of another cluster")
         .await;
+    adopt_data(&deployment, 0);
+    assert_refusal(&mut deployment, 0, &[], "holds a replica of the catalog of another cluster").await;
 }
 
 #[tokio::test]
@@ -120,7 +123,7 @@ async fn databases_of_an_earlier_version_open_only_with_evidence_of_their_cluste
     }
     deployment.stop_node(2).await;
     remove_ownership(&deployment, 2);
-    assert_refusal(&mut deployment, 2, &["catalog"], "holds databases without an intact catalog").await;
+    assert_refusal(&mut deployment, 2, &["catalog"], "holds replicas that name no cluster").await;
 
     fs::copy(deployment.get_machine_directory(0).join("data/catalog"), data_directory.join("catalog"))
         .unwrap();
@@ -130,23 +133,23 @@ async fn databases_of_an_earlier_version_open_only_with_evidence_of_their_cluste
 }
 
 #[tokio::test]
-async fn founder_of_an_earlier_version_opens_although_it_has_never_stored_the_catalog() {
+async fn founder_of_an_earlier_version_that_has_never_stored_the_catalog_opens_after_its_adoption() {
     let mut deployment = Deployment::found_cluster(&FOUR_NODE_REGIONS, "");
     deployment.start_node(2);
     wait_until("the node has started", async || deployment.read_log(2).contains("serving clients")).await;
     deployment.stop_node(2).await;
     remove_ownership(&deployment, 2);
+    assert_refusal(&mut deployment, 2, &[], "kuroshio adopt-data").await;
+    adopt_data(&deployment, 2);
     deployment.start_cluster().await;
 }
 
-/// A known issue: see `journal/bugs/open/upgrade-adopts-foreign-replicas.md`.
 #[tokio::test]
-#[should_panic(expected = "serving clients")]
 async fn foreign_replicas_of_an_earlier_version_are_refused_without_a_flushed_database() {
     let mut deployment = Deployment::found_cluster(&FOUR_NODE_REGIONS, "");
     deployment.start_cluster().await;
     install_with_earlier_version(&mut deployment, &FOUR_NODE_REGIONS, 2).await;
-    assert_refusal(&mut deployment, 2, &["catalog"], "cannot start").await;
+    assert_refusal(&mut deployment, 2, &["catalog"], "holds replicas that name no cluster").await;
 }
 
 #[tokio::test]

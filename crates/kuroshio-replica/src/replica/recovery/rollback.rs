@@ -18,8 +18,7 @@ use super::evidence::RemoteRead;
 use crate::entry_log::EntryPosition;
 use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
 
-/// More than the elections of a lost history, and far less than the 2^16 terms that versionstamps distinguish. The number
-/// is random, because the same disks may be resumed twice.
+/// More than the elections of a lost history. The number is random, because the same disks may be resumed twice.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
 /// It outlives the replica's ids.
@@ -83,8 +82,8 @@ impl Replica {
             || self.plan_minority_membership().is_some()
     }
 
-    /// Skips the terms that a lost history may have used, so that a check of a lost versionstamp does not pass for another
-    /// write. Any override may lose commits, because the watermarks may lag or be unreachable.
+    /// Skips the terms that a lost history may have used, so that new entries differ from its entries and exceed its watermarks.
+    /// Any override may lose commits, because the watermarks may lag or be unreachable.
     /// With `is_loss_accepted`, the term also makes the pipeline skip the lost sequence numbers.
     pub(super) fn skip_lost_terms(&mut self, is_loss_accepted: bool) {
         if std::mem::take(&mut self.rollback_guard.lacks_watermark) || self.is_override_pending() {
