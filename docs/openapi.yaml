@@ -731,6 +731,38 @@ components:
             count: {type: integer, minimum: 1, maximum: 1000}
             min_count: {type: integer, minimum: 0, description: The default is count.}
             into: {$ref: "#/components/schemas/Key"}
+        - additionalProperties: false
+          required: [op, key, patch]
+          properties:
+            op: {const: patch}
+            key: {$ref: "#/components/schemas/Key"}
+            patch: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/PatchOperation"}}
+
+    JsonPointer: {type: string, pattern: "^(/([^/~]|~[01])*)*$"}
+    Decimal: {type: [number, string], description: "A JSON number, or its text."}
+    PatchOperation:
+      type: object
+      oneOf:
+        - additionalProperties: false
+          required: [op, path, value]
+          properties: {op: {enum: [add, replace, test]}, path: {$ref: "#/components/schemas/JsonPointer"}, value: {}}
+        - additionalProperties: false
+          required: [op, path]
+          properties: {op: {const: remove}, path: {$ref: "#/components/schemas/JsonPointer"}}
+        - additionalProperties: false
+          required: [op, path, from]
+          properties:
+            op: {enum: [move, copy]}
+            path: {$ref: "#/components/schemas/JsonPointer"}
+            from: {$ref: "#/components/schemas/JsonPointer"}
+        - additionalProperties: false
+          required: [op, path, amount]
+          properties:
+            op: {const: increment}
+            path: {$ref: "#/components/schemas/JsonPointer"}
+            amount: {$ref: "#/components/schemas/Decimal"}
+            min: {$ref: "#/components/schemas/Decimal"}
+            max: {$ref: "#/components/schemas/Decimal"}
 
     Committed:
       type: object
@@ -764,7 +796,7 @@ components:
         time_ms: {type: integer}
         reason:
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
-                 result_too_large, key_exists]
+                 result_too_large, key_exists, patch_failed]
         mutation_index: {type: integer}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}

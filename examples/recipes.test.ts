@@ -9,6 +9,7 @@ import { collectItems, createRange, useCluster, waitUntil } from "../sdk/typescr
 import { SettingsCache } from "./cache-invalidation.js";
 import { getRank, listTopPlayers, submitScore } from "./leaderboard.js";
 import { cancelTicket, endMatch, formMatch, joinQueue } from "./matchmaking.js";
+import { buyEquipment } from "./player-document.js";
 import { buyItem } from "./purchase.js";
 import { takePermit } from "./rate-limiter.js";
 import { addPoints, deleteSeason, endSeason } from "./season-reset.js";
@@ -49,6 +50,19 @@ test("purchase under an order id that is older than the request retention", asyn
   const orderId = generateRequestId();
   assert.deepEqual(await buyItem(game, orderId, "ann", "sword", 100n), { status: "bought", balance: 1000n });
   assert.deepEqual(await buyItem(game, orderId, "ann", "sword", 100n), { status: "bought", balance: 1000n });
+});
+
+test("player document", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  await game.commit(new BundleBuilder().setValue(["player", "ann"], { json: { gold: 2, items: [] } }));
+  assert.deepEqual(await expectTrips(1, () => buyEquipment(game, "ann", "bow", 0.4)), { gold: 1.6, items: ["bow"] });
+  assert.equal(await expectTrips(1, () => buyEquipment(game, "bob", "bow", 0)), null);
+  await assert.rejects(buyEquipment(game, "ann", "bow", NaN), /patch\[0\]\.amount is NaN/);
+
+  const results = await Promise.all(createRange(30).map(() => buyEquipment(connectLossy(), "ann", "gem", 0.1)));
+  assert.equal(results.filter(Boolean).length, 16);
+  const items = ["bow", ...createRange(16).map(() => "gem")];
+  assert.deepEqual((await game.getEntry(["player", "ann"]))?.value, { json: { gold: 0, items } });
 });
 
 test("trade", async () => {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyRange, Mutation, RangeToken, Value, Versionstamp,
+    Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyRange, Mutation, PatchOperation, RangeToken,
+    Value, Versionstamp,
 };
 
 /// Builds a [`Bundle`]. All checks are evaluated first, then the mutations apply in order.
@@ -108,6 +109,11 @@ impl BundleBuilder {
     /// Appends `value` to the queue under `prefix`. The result is its key.
     pub fn push_value(self, prefix: Key, value: impl Into<Value>) -> Self {
         self.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None })
+    }
+
+    /// Changes the JSON value of `key`, and keeps its expiry. A missing key or a failed operation rejects the bundle.
+    pub fn patch_document(self, key: Key, operations: impl IntoIterator<Item = PatchOperation>) -> Self {
+        self.append_mutation(Mutation::Patch { key, operations: operations.into_iter().collect() })
     }
 
     /// Removes the first `count` entries under `prefix`, which are the result. Fewer reject the bundle.

@@ -52,9 +52,9 @@ pub use dispatcher::ClientMetrics;
 pub use kuroshio_proto::{
     BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, CommitReadResult,
     Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedPosition,
-    HistoryId, InvalidRequest, Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome, RangeRead,
-    RangeResult, RangeToken, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId,
-    Unknown, UnknownReason, Value, Versionstamp, key, limits,
+    HistoryId, InvalidRequest, JsonText, Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome,
+    PatchAction, PatchOperation, RangeRead, RangeResult, RangeToken, ReadRequest, ReadResponse, Rejection,
+    RejectionReason, RequestError, RequestId, Unknown, UnknownReason, Value, Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
 pub use plaintext::is_remote_plaintext_url;

@@ -105,6 +105,9 @@ impl From<Mutation> for v1::Mutation {
                 operation: Some(operation.into()),
             }),
             Mutation::Push { prefix, value, expiry } => Kind::Push(build_write(prefix, value, expiry)),
+            Mutation::Patch { key, operations } => {
+                Kind::Patch(v1::Patch { key: key.0, operations: convert_list(operations) })
+            }
             Mutation::Pop { prefix, count, min_count, into } => Kind::Pop(v1::Pop {
                 prefix: prefix.0,
                 count,
@@ -140,6 +143,10 @@ impl TryFrom<v1::Mutation> for Mutation {
                 let (prefix, value, expiry) = parse_write(write)?;
                 Self::Push { prefix, value, expiry }
             }
+            Kind::Patch(patch) => Self::Patch {
+                key: Key(patch.key),
+                operations: parse_list(patch.operations, "patch", TryInto::try_into)?,
+            },
             Kind::Pop(pop) => Self::Pop {
                 prefix: Key(pop.prefix),
                 count: pop.count,

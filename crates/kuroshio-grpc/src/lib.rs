@@ -33,6 +33,7 @@ mod decode;
 mod error;
 mod feed;
 mod outcome;
+mod patch;
 mod read;
 mod schema;
 mod stream;

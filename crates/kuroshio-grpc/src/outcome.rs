@@ -19,6 +19,7 @@ convert_enumeration!(RejectionReason {
     QuotaExceeded,
     ResultTooLarge,
     KeyExists,
+    PatchFailed,
 });
 
 impl From<Outcome> for v1::Outcome {

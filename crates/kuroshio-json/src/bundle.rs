@@ -1,6 +1,6 @@
 //! Bundles: the request id, checks and mutations of a commit.
 
-use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
+use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT, MAX_PATCH_OPERATION_COUNT};
 use kuroshio_proto::{
     Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Mutation, ReadRequest, RequestId,
 };
@@ -106,6 +106,7 @@ impl FromJson for Mutation {
                 "count",
                 "min_count",
                 "into",
+                "patch",
             ])?;
             Err(error)
         })?;
@@ -147,6 +148,11 @@ impl FromJson for Mutation {
                 let prefix = object.parse_required("prefix")?;
                 Ok(Self::Push { prefix, value: object.parse_required("value")?, expiry: parse_expiry()? })
             }
+            "patch" => {
+                object.check_field_names(&["op", "key", "patch"])?;
+                let operations = object.get_field("patch")?.parse_array(MAX_PATCH_OPERATION_COUNT)?;
+                Ok(Self::Patch { key: object.parse_required("key")?, operations })
+            }
             "pop" => {
                 object.check_field_names(&["op", "prefix", "count", "min_count", "into"])?;
                 let count = object.parse_required("count")?;
@@ -157,9 +163,8 @@ impl FromJson for Mutation {
                     into: object.parse_optional("into")?,
                 })
             }
-            _ => {
-                Err(operation_name.describe_mismatch("set, delete, delete_range, add, min, max, push or pop"))
-            }
+            _ => Err(operation_name
+                .describe_mismatch("set, delete, delete_range, add, min, max, push, pop or patch")),
         }
     }
 }

@@ -10,6 +10,7 @@ mod feed;
 mod key;
 mod masked_json;
 mod outcome;
+mod patch;
 mod read;
 mod reader;
 mod split;

@@ -4,6 +4,8 @@
 //! If it needs a row that is not in memory it names what is [`Missing`], and is repeated after the fetch. A range
 //! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
+mod patch;
+
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
@@ -129,7 +131,10 @@ impl Work {
     pub fn iter_written_keys(&self) -> impl Iterator<Item = &Key> {
         let mutations = if let Self::Bundle(bundle) = self { &bundle.mutations[..] } else { &[] };
         mutations.iter().filter_map(|mutation| match mutation {
-            Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. } => Some(key),
+            Mutation::Set { key, .. }
+            | Mutation::Delete { key }
+            | Mutation::Counter { key, .. }
+            | Mutation::Patch { key, .. } => Some(key),
             _ => None,
         })
     }
@@ -167,6 +172,7 @@ impl Work {
                 Mutation::SetVersionstamped { prefix, .. } => {
                     visit_key(&build_stamped_key(prefix, versionstamp, None));
                 }
+                Mutation::Patch { key, .. } => visitor(Access::Key { key, needs_value: true }),
                 Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
                 Mutation::Pop { prefix, count, .. } => {
                     visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
@@ -197,6 +203,7 @@ impl Work {
             cleared_ranges: RangeSet::default(),
             live_written_keys: None,
             popped_bytes: 0,
+            patched_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
         };
@@ -268,6 +275,8 @@ struct Transaction<'a, S> {
     /// The keys of the live rows in `writes`. Built by the first range operation.
     live_written_keys: Option<BTreeSet<Key>>,
     popped_bytes: usize,
+    /// The size that counts toward `MAX_PATCHED_BYTES`.
+    patched_bytes: usize,
     failed_checks: Vec<FailedCheck>,
     mutation_index: Option<u32>,
 }
@@ -377,6 +386,10 @@ impl<S: RowSource> Transaction<'_, S> {
                 self.write_value(&key, value.clone(), self.compute_deadline_ms(*expiry))?;
                 Ok(MutationResult::Key(key))
             }
+            Mutation::Patch { key, operations } => {
+                self.collect_missing(|transaction| transaction.patch_document(key, operations))?;
+                Ok(MutationResult::Empty)
+            }
             Mutation::Pop { prefix, count, min_count, into } => {
                 let rows = self.pop_rows(prefix, *count as usize, *min_count as usize)?;
                 if let Some(into) = into {
@@ -385,6 +398,21 @@ impl<S: RowSource> Transaction<'_, S> {
                 let entries = rows.iter().filter_map(|(key, row)| row.to_entry(key)).collect();
                 Ok(MutationResult::Entries(entries))
             }
+        }
+    }
+
+    /// Runs `step`. If the evaluation lacks rows, it adds them to `missing` and continues with a void result.
+    fn collect_missing<T: Default>(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<T, Abort>,
+    ) -> Result<T, Abort> {
+        match step(self) {
+            Err(Abort::Missing(missing)) if !missing.is_empty() => {
+                self.missing.keys.extend(missing.keys);
+                self.missing.ranges.extend(missing.ranges);
+                Ok(T::default())
+            }
+            result => result,
         }
     }
 

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Key, KeyRange, RangeToken, Value, Versionstamp, codec};
+use crate::{Key, KeyRange, PatchOperation, RangeToken, Value, Versionstamp, codec};
 
 /// A buffer of this size holds the encoding of most bundles without growing.
 const TYPICAL_BUNDLE_BYTES: usize = 1024;
@@ -38,6 +38,14 @@ impl Bundle {
         BundleHash::from_encoding(&encoding)
     }
 
+    /// Iterates over the operations of each patch.
+    pub fn iter_patches(&self) -> impl Iterator<Item = &[PatchOperation]> {
+        self.mutations.iter().filter_map(|mutation| match mutation {
+            Mutation::Patch { operations, .. } => Some(&operations[..]),
+            _ => None,
+        })
+    }
+
     /// Iterates over the expiries of the mutations.
     pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
         self.mutations.iter().filter_map(|mutation| match mutation {
@@ -45,7 +53,10 @@ impl Bundle {
             | Mutation::Counter { expiry, .. }
             | Mutation::Push { expiry, .. }
             | Mutation::SetVersionstamped { expiry, .. } => *expiry,
-            Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => None,
+            Mutation::Delete { .. }
+            | Mutation::DeleteRange { .. }
+            | Mutation::Pop { .. }
+            | Mutation::Patch { .. } => None,
         })
     }
 }
@@ -192,5 +203,12 @@ pub enum Mutation {
         value: Value,
         /// The new key's expiry.
         expiry: Option<Expiry>,
+    },
+    /// Changes a JSON value, and keeps its expiry. A missing key or a failed operation rejects the bundle.
+    Patch {
+        /// The document's key.
+        key: Key,
+        /// The changes and tests, in order.
+        operations: Vec<PatchOperation>,
     },
 }

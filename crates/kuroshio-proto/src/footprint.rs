@@ -4,7 +4,7 @@
 //! mutation does not compile without its bounds.
 
 use crate::limits::*;
-use crate::{Bundle, Mutation};
+use crate::{Bundle, Mutation, PatchOperation};
 
 /// An upper bound of an encoded result, entry or change without its key and value.
 pub const MAX_ELEMENT_BYTES: usize = 48;
@@ -74,6 +74,14 @@ impl Mutation {
                 max_result_bytes: MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
                 ..Footprint::from_request(prefix.len() + value.get_size_bytes(), Grows)
             },
+            Self::Patch { key, operations } => {
+                let operand_bytes: usize = operations.iter().map(PatchOperation::get_size_bytes).sum();
+                Footprint {
+                    max_growth_bytes: MAX_VALUE_BYTES,
+                    max_feed_bytes: MAX_VALUE_BYTES,
+                    ..Footprint::from_request(key.len() + size_of_val(&operations[..]) + operand_bytes, Grows)
+                }
+            }
             Self::Pop { prefix, count, into, .. } => {
                 let (count, into_bytes) = (*count as usize, into.as_ref().map_or(0, |into| into.len()));
                 Footprint {

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use serde::de::IgnoredAny;
 
 use crate::limits::{MAX_JSON_DEPTH, MAX_VALUE_BYTES};
@@ -20,12 +21,16 @@ impl Value {
     /// Converts JSON `text` to a canonical [`Value::Json`]. It refuses invalid syntax, a duplicate field, an
     /// unpaired surrogate, nesting beyond `MAX_JSON_DEPTH` and a result beyond `MAX_VALUE_BYTES`.
     pub fn from_json_text(text: &str) -> Result<Self, InvalidRequest> {
-        serde_json::from_str::<IgnoredAny>(text).map_err(describe_syntax_error)?;
-        let mut writer =
-            CanonicalWriter { input: text, output: Vec::with_capacity(text.len().min(MAX_VALUE_BYTES)) };
-        writer.write_value(0)?;
-        Ok(Self::Json(writer.output.into()))
+        canonicalize_json(text).map(Self::Json)
     }
+}
+
+pub(crate) fn canonicalize_json(text: &str) -> Result<Bytes, InvalidRequest> {
+    serde_json::from_str::<IgnoredAny>(text).map_err(describe_syntax_error)?;
+    let mut writer =
+        CanonicalWriter { input: text, output: Vec::with_capacity(text.len().min(MAX_VALUE_BYTES)) };
+    writer.write_value(0)?;
+    Ok(writer.output.into())
 }
 
 /// Returns the one spelling of the value of `number_text`, which must be a valid JSON number. `100`, `100.0`

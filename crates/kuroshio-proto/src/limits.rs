@@ -28,6 +28,12 @@ pub const MAX_POP_COUNT: u32 = 1000;
 pub const MAX_RANGE_KEY_COUNT: u32 = 10_000;
 /// The total size of the keys and values that a bundle's pops return.
 pub const MAX_RESULT_BYTES: usize = 1024 * 1024;
+/// The operations of all patches of a bundle.
+pub const MAX_PATCH_OPERATION_COUNT: usize = 2000;
+/// The total size of the documents that a bundle patches, and of the values that its patches copy or move.
+pub const MAX_PATCHED_BYTES: usize = 1024 * 1024;
+/// The digits on each side of the decimal point in the operands of an `increment`.
+pub const MAX_DECIMAL_DIGIT_COUNT: i64 = 400;
 /// The point keys in a read.
 pub const MAX_READ_KEY_COUNT: usize = 1000;
 /// The ranges in a read.

@@ -78,7 +78,7 @@ pub enum RejectionReason {
     CheckFailed,
     /// A cancellation was sequenced before any copy of the bundle.
     Cancelled,
-    /// A counter operation met a value of another type.
+    /// A counter operation or a patch met a value of another type.
     TypeMismatch,
     /// An addition left the signed 64-bit range.
     Overflow,
@@ -88,10 +88,12 @@ pub enum RejectionReason {
     TooFewEntries,
     /// The bundle would grow a database that is at its size quota.
     QuotaExceeded,
-    /// The bundle exceeds `MAX_RANGE_KEY_COUNT` or `MAX_RESULT_BYTES`, or a moved key exceeds `MAX_KEY_BYTES`.
+    /// The bundle visits, returns or patches too much, or a moved key or patched value exceeds its limit.
     ResultTooLarge,
     /// A pop with `into`, a push or a versionstamped set would overwrite a live key.
     KeyExists,
+    /// A patch met a missing key or path, a failed test or a bound.
+    PatchFailed,
 }
 
 /// A check that did not hold.

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use crate::limits::*;
 use crate::{
     Bounds, Bundle, ChangesRequest, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation,
-    ReadRequest, Value,
+    PatchOperation, ReadRequest, Value,
 };
 
 /// The string part that `Push` appends: a tag, 24 hex digits and a terminator.
@@ -28,6 +28,8 @@ impl Bundle {
     pub fn validate_limits(&self) -> Result<(), InvalidRequest> {
         let size_bytes = validate_list("checks", &self.checks, MAX_CHECK_COUNT, validate_check)?
             + validate_list("mutations", &self.mutations, MAX_MUTATION_COUNT, validate_mutation)?;
+        let operation_count = self.iter_patches().map(<[_]>::len).sum();
+        validate_integer("the number of patch operations", operation_count, 0, MAX_PATCH_OPERATION_COUNT)?;
         validate_size("bundle", size_bytes, MAX_BUNDLE_BYTES).map(drop)
     }
 }
@@ -90,6 +92,13 @@ fn validate_mutation(mutation: &Mutation) -> SizeResult {
         }
         Mutation::SetVersionstamped { prefix, value, expiry } => {
             Ok(validate_prefix("key", prefix, VERSIONSTAMP_SUFFIX_BYTES)? + validate_write(value, expiry)?)
+        }
+        Mutation::Patch { key, operations } => {
+            let validate_operation = |operation: &PatchOperation| {
+                operation.validate_operands().map(|()| operation.get_size_bytes())
+            };
+            Ok(validate_written_key(key)?
+                + validate_list("patch", operations, MAX_PATCH_OPERATION_COUNT, validate_operation)?)
         }
         Mutation::Pop { prefix, count, min_count, into } => {
             validate_integer("count", *count, 1, MAX_POP_COUNT)?;

@@ -506,3 +506,44 @@ async fn read_in_a_commit_is_no_part_of_the_bundle() {
         [1, 2, 2]
     );
 }
+
+#[tokio::test]
+async fn patch_changes_a_document_atomically_and_keeps_its_ttl() {
+    let client = ValidatingClient::start_with_database().await;
+    let build_patch = |patch: Json| json!([{"op": "patch", "key": ["player"], "patch": patch}]);
+    let read_player = async || client.read_entries(json!({"keys": [["player"]]})).await["entries"][0].take();
+    assert_eq!(client.commit_bundle(json!([]), build_patch(json!([]))).await["reason"], "patch_failed");
+    let document = json!({"json": {"gold": 0.1, "items": ["bow"], "old": null}});
+    let creation = json!([{"op": "set", "key": ["player"], "value": document, "ttl_ms": 3_600_000}]);
+    client.commit_bundle(json!([]), creation).await;
+    let initial_entry = read_player().await;
+
+    let patch = json!([
+        {"op": "add", "path": "/items/0", "value": "axe"},
+        {"op": "increment", "path": "/gold", "amount": "0.2", "min": 0, "max": 0.3},
+        {"op": "test", "path": "/old", "value": null},
+        {"op": "remove", "path": "/old"},
+        {"op": "move", "from": "/items/1", "path": "/hand"},
+        {"op": "copy", "from": "/hand", "path": "/items/-"},
+        {"op": "replace", "path": "/hand", "value": {}},
+    ]);
+    assert_eq!(client.commit_bundle(json!([]), build_patch(patch.clone())).await["results"], json!([{}]));
+    assert_eq!(client.commit_bundle(json!([]), build_patch(patch)).await["reason"], "patch_failed");
+    let entry = read_player().await;
+    assert_eq!(entry["value"]["json"], json!({"gold": 0.3, "hand": {}, "items": ["axe", "bow"]}));
+    assert_eq!(entry["expires_at_ms"], initial_entry["expires_at_ms"]);
+
+    for (operation, expected) in [
+        (json!({"op": "remove", "path": "gold"}), "patch[0].path is `gold`"),
+        (json!({"op": "copy", "path": "", "from": "/~"}), "patch[0].from is `/~`"),
+        (json!({"op": "add", "path": "/gold"}), "lacks the required field `value`"),
+        (json!({"op": "replace", "path": "/gold", "value": 1, "max": 2}), "unknown field `max`"),
+        (json!({"op": "increment", "path": "/gold", "amount": null}), "amount is null"),
+        (json!({"op": "increment", "path": "/gold", "amount": "1e400"}), "at most 400 digits"),
+        (json!({"op": "increment", "path": "/gold", "amount": 1, "min": 2, "max": 1.5}), "min is 2"),
+    ] {
+        let body = json!({"request_id": "invalid", "mutations": build_patch(json!([operation]))});
+        let reply = client.expect_reply("POST", &format!("{GAME}/commit"), body, 400).await;
+        assert!(reply["message"].as_str().unwrap().contains(expected), "{reply} lacks {expected}");
+    }
+}

@@ -3,6 +3,7 @@
 import { quoteString } from "./json.js";
 import { encodeKey, encodeRange, formatWireKey, type Key, type KeyRange } from "./key.js";
 import type { MutationResult } from "./outcome.js";
+import { formatPatchOperations, type PatchOperation } from "./patch.js";
 import {
   checkArgumentCount,
   createIntegerParser,
@@ -183,6 +184,13 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     const { minCount, into } = parseOptions(options, { minCount: createIntegerParser(0n, maxCount), into: encodeKey });
     const counts = { count: maxCount.toString(), min_count: minCount?.toString() };
     return this.#appendMutation(JSON.stringify({ op: "pop", prefix: encodeKey("prefix", prefix), ...counts, into }));
+  }
+
+  /** Changes the `json` value of `key`, and keeps its TTL. A missing key or path, a failed test or a bound rejects. */
+  patchDocument(key: Key, patch: readonly PatchOperation[]): BundleBuilder<[...Results, NoResult]> {
+    checkArgumentCount("patchDocument", arguments.length, 2);
+    const operations = formatPatchOperations("patch", patch).join(",");
+    return this.#appendMutation(`{"op":"patch","key":${formatWireKey("key", key)},"patch":[${operations}]}`);
   }
 
   /** Returns the JSON body of a commit of this bundle. */

@@ -29,6 +29,7 @@ export type {
   Rejected,
   Unknown,
 } from "./outcome.js";
+export type { PatchOperation } from "./patch.js";
 export type {
   Change,
   Consistency,

@@ -36,6 +36,7 @@ export interface Rejected {
     | "out_of_bounds"
     | "too_few_entries"
     | "key_exists"
+    | "patch_failed"
     | "quota_exceeded"
     | "result_too_large";
   sequence: bigint;

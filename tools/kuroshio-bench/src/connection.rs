@@ -9,7 +9,8 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use kuroshio_client::DatabaseDefinition;
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Outcome, ReadRequest, ReadResponse, RequestError, RequestId,
+    Bundle, ChangesRequest, ChangesResponse, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError,
+    RequestId,
 };
 
 use crate::plan::Topology;
@@ -42,7 +43,8 @@ pub trait Connection: Send + Sync {
         database: &str,
         id: RequestId,
         bundle: Bundle,
-    ) -> Result<Outcome, RequestError>;
+        read: Option<ReadRequest>,
+    ) -> Result<OutcomeReply, RequestError>;
     async fn cancel_request(&self, database: &str, id: RequestId) -> Result<Outcome, RequestError>;
     async fn read_keys(&self, database: &str, request: ReadRequest) -> Result<ReadResponse, RequestError>;
     async fn get_changes(

@@ -161,9 +161,9 @@ impl Coordinator {
             bundle.checks.push(Check::Versionstamp { key: key.clone(), expected: None });
             bundle.mutations.push(Mutation::Set { key, value: Value::Bytes(value), expiry: None });
         }
-        let outcome = self.connection.commit_bundle(database, generate_request_id(), bundle).await;
+        let reply = self.connection.commit_bundle(database, generate_request_id(), bundle, None).await;
         ensure!(
-            matches!(outcome.with_context(|| format!("writing to {database}"))?, Outcome::Committed(_)),
+            matches!(reply.with_context(|| format!("writing to {database}"))?.outcome, Outcome::Committed(_)),
             "--run-id {} was already used by a worker {}, expected a new id for each run",
             self.run_id,
             self.position.index + 1

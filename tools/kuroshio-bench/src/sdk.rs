@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use kuroshio_client::{Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition, NotCommitted};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Outcome, ReadRequest, ReadResponse, RequestError, RequestId,
+    Bundle, ChangesRequest, ChangesResponse, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError,
+    RequestId,
 };
 
 use crate::connection::{Connection, Connector, Timeouts};
@@ -89,8 +90,17 @@ impl Connection for Client {
         database: &str,
         id: RequestId,
         bundle: Bundle,
-    ) -> Result<Outcome, RequestError> {
-        convert_outcome(self.get_database(database).commit_with_id(id, bundle).await)
+        read: Option<ReadRequest>,
+    ) -> Result<OutcomeReply, RequestError> {
+        let database = self.get_database(database);
+        let Some(read) = read else {
+            return convert_outcome(database.commit_with_id(id, bundle).await).map(Into::into);
+        };
+        let (outcome, read) = Box::pin(database.commit_and_read_with_id(id, bundle, read)).await;
+        Ok(OutcomeReply {
+            outcome: convert_outcome(outcome)?,
+            read: Some(read.map_err(RequestError::into_unknown)),
+        })
     }
 
     async fn cancel_request(&self, database: &str, id: RequestId) -> Result<Outcome, RequestError> {

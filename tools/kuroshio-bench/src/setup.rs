@@ -116,10 +116,10 @@ async fn commit_preload_bundle(
     let mut attempt_count = 0;
     let outcome = loop {
         attempt_count += 1;
-        match connection.commit_bundle(name, id.clone(), bundle.clone()).await {
+        match connection.commit_bundle(name, id.clone(), bundle.clone(), None).await {
             Err(RequestError::Unknown(cause))
                 if cause.reason.is_retryable() && attempt_count < MAX_PRELOAD_ATTEMPT_COUNT => {}
-            result => break result.with_context(|| format!("preloading {name}"))?,
+            result => break result.with_context(|| format!("preloading {name}"))?.outcome,
         }
     };
     if let Outcome::NotCommitted(rejection) = &outcome {

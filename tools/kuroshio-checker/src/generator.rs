@@ -5,6 +5,7 @@
 //! more than pushes add, so the database stays small.
 
 mod application;
+mod patch;
 
 use std::collections::VecDeque;
 
@@ -185,7 +186,7 @@ impl Generator {
 
     fn generate_mutation(&mut self) -> Mutation {
         let expiry = self.generate_expiry();
-        match self.random.random_range(0..40) {
+        match self.random.random_range(0..44) {
             0..7 => Mutation::Set { key: self.generate_key("value"), value: self.generate_value(), expiry },
             7..10 => Mutation::Delete { key: self.generate_key("value") },
             10 => Mutation::Delete { key: self.generate_key("counter") },
@@ -226,6 +227,7 @@ impl Generator {
                 let key = self.generate_queue().append_bytes(&key![format!("{versionstamp}0000")]);
                 Mutation::Set { key, value: self.generate_value(), expiry }
             }
+            40..44 => self.generate_document_mutation(),
             _ => Mutation::Counter {
                 key: self.generate_key("counter"),
                 operation: self.generate_counter_operation(),

@@ -29,9 +29,9 @@ impl Attempt<'_> {
         // This test only saves most evaluations.
         let can_write = |key: &[u8]| {
             bundle.mutations.iter().any(|mutation| match mutation {
-                Mutation::Set { key: written, .. } | Mutation::Counter { key: written, .. } => {
-                    **written == *key
-                }
+                Mutation::Set { key: written, .. }
+                | Mutation::Counter { key: written, .. }
+                | Mutation::Patch { key: written, .. } => **written == *key,
                 Mutation::Push { prefix, .. }
                 | Mutation::SetVersionstamped { prefix, .. }
                 | Mutation::Pop { into: Some(prefix), .. } => key.starts_with(prefix),

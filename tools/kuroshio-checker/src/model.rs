@@ -3,6 +3,8 @@
 //! The map holds what a consumer of the feed would hold, so an expired key stays in it until the feed removes
 //! it. Checks, mutations and reads see only the keys that are live at the commit time.
 
+mod patch;
+
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -277,6 +279,10 @@ impl Transaction<'_> {
                 }
                 self.write_entry(&key, value, self.compute_deadline_ms(expiry));
                 return Ok(MutationResult::Key(key));
+            }
+            Mutation::Patch { key, operations } => {
+                let entry = self.get_entry(key).ok_or(RejectionReason::PatchFailed)?;
+                self.write_entry(key, &patch::patch_value(&entry.value, operations)?, entry.expires_at_ms);
             }
             Mutation::Pop { prefix, count, min_count, into } => {
                 let mut entries = self.list_entries(&KeyRange::from_prefix(prefix));

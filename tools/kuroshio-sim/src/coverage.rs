@@ -68,6 +68,7 @@ pub enum RarePath {
     BundleCancelled,
     MutationRejected,
     KeyExists,
+    PatchFailed,
     QuotaExceeded,
     RequestIdConflict,
     RequestIdExpired,
@@ -132,6 +133,7 @@ impl Coverage {
                 RejectionReason::Cancelled => RarePath::BundleCancelled,
                 RejectionReason::QuotaExceeded => RarePath::QuotaExceeded,
                 RejectionReason::KeyExists => RarePath::KeyExists,
+                RejectionReason::PatchFailed => RarePath::PatchFailed,
                 _ => RarePath::MutationRejected,
             },
             Err(RequestError::Unknown(unknown)) => match unknown.reason {

@@ -74,6 +74,7 @@ function appendMutation(target, mutation) {
   else if (op === "min") target.keepMinimum(key, BigInt(amount), options);
   else if (op === "max") target.keepMaximum(key, BigInt(amount), options);
   else if (op === "push") target.pushValue(prefix, parseValue(value), options);
+  else if (op === "patch") target.patchDocument(key, mutation.patch);
   else target.popEntries(prefix, count, options);
 }
 

@@ -5,8 +5,9 @@ use anyhow::{Context, Result, bail};
 use kuroshio_json::{FromJson, ToJson, format_json, parse_json};
 use kuroshio_proto::{
     Bounds, Bundle, Change, ChangesResponse, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck,
-    FeedEvent, InvalidRequest, Key, KeyRange, Mutation, MutationResult, Operation, Outcome, OutcomeReply,
-    ReadRequest, ReadResponse, Rejection, RequestError, RequestId, Response, Unknown,
+    FeedEvent, InvalidRequest, JsonText, Key, KeyRange, Mutation, MutationResult, Operation, Outcome,
+    OutcomeReply, PatchAction, PatchOperation, ReadRequest, ReadResponse, Rejection, RequestError, RequestId,
+    Response, Unknown,
 };
 use serde_json::{Value as Json, json};
 
@@ -104,6 +105,10 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
             ]);
             (object, None)
         }
+        Mutation::Patch { key, operations } => {
+            let operations = Json::from_iter(operations.iter().map(format_patch_operation));
+            (json!({"op": "patch", "key": convert_to_json(key), "patch": operations}), None)
+        }
         Mutation::SetVersionstamped { .. } => return None,
     };
     match expiry {
@@ -112,6 +117,25 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
         None => {}
     }
     Some(object)
+}
+
+fn format_patch_operation(PatchOperation { path, action }: &PatchOperation) -> Json {
+    let parse_text = |text: &JsonText| text.as_str().parse::<Json>().expect("the operand is JSON");
+    match action {
+        PatchAction::Add(value) => json!({"op": "add", "path": path, "value": parse_text(value)}),
+        PatchAction::Remove => json!({"op": "remove", "path": path}),
+        PatchAction::Replace(value) => json!({"op": "replace", "path": path, "value": parse_text(value)}),
+        PatchAction::MoveFrom(from) => json!({"op": "move", "path": path, "from": from}),
+        PatchAction::CopyFrom(from) => json!({"op": "copy", "path": path, "from": from}),
+        PatchAction::Test(value) => json!({"op": "test", "path": path, "value": parse_text(value)}),
+        PatchAction::Increment { amount, min, max } => build_object([
+            ("op", Some("increment".into())),
+            ("path", Some(json!(path))),
+            ("amount", Some(parse_text(amount))),
+            ("min", min.as_ref().map(parse_text)),
+            ("max", max.as_ref().map(parse_text)),
+        ]),
+    }
 }
 
 pub(crate) fn parse_field<T: FromJson>(object: &Json, name: &str) -> Result<T> {

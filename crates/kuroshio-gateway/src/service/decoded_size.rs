@@ -27,6 +27,7 @@ fn measure_read_lists(request: &ReadRequest) -> usize {
 pub fn measure_bundle_excess(bundle: &Bundle, encoded_bytes: usize) -> usize {
     measure_list(&bundle.checks)
         + measure_list(&bundle.mutations)
+        + bundle.iter_patches().map(measure_list).sum::<usize>()
         + codec::measure_encoding(bundle).saturating_sub(encoded_bytes)
 }
 

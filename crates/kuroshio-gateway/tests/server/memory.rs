@@ -49,7 +49,11 @@ async fn large_read_runs_only_with_a_reservation_and_unread_results_keep_theirs(
     let (mut fixture, memory) = start_fixture().await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
     let cluster = fixture.gateway.cluster.clone();
-    let count_large_reads = || cluster.count_operations(|operation| matches!(operation, Operation::Read(_)));
+    let count_large_reads = || {
+        cluster.count_operations(
+            |operation| matches!(operation, Operation::Read(read) if read.max_result_bytes.is_none()),
+        )
+    };
     stream.send_batch(build_stream_reads(KEY_COUNT, READ_COUNT));
     wait_until("the bulk part of the budget is full", async || count_large_reads() >= 5).await;
     // This read waits for memory behind those of the stream, so its refusal follows theirs.

@@ -135,6 +135,15 @@ const cases = {
     assert.deepEqual(await readValue(prefix), numbers);
   },
 
+  async patchedDocument(key) {
+    const mutations = [
+      { op: "set", key, value: { json: { gold: 1 } } },
+      { op: "patch", key, patch: [{ op: "increment", path: "/gold", amount: 0.5 }] },
+    ];
+    await callNative("commit", { request_id: randomUUID(), mutations });
+    assert.deepEqual(await readValue(key), { gold: 1.5 });
+  },
+
   async nativeValues(prefix) {
     const document = '{"a":[1,-2.5,1e400,4294967296,null,true,{}],"7":"é😀","__proto__":{"x":[]},"":""}';
     const mutations = [`{"json":${document}}`, '{"string":"é😀"}', '{"int":5}'].map(

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, Either, select};
 use kuroshio_client::generate_request_id;
 use kuroshio_proto::{
-    Bundle, Outcome, ReadResponse, RejectionReason, RequestError, RequestId, UnknownReason,
+    Bundle, Outcome, OutcomeReply, ReadRequest, ReadResponse, RejectionReason, RequestError, RequestId,
+    UnknownReason,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -18,7 +19,7 @@ use crate::report::statistics::{RequestKind, Sample};
 
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
 
-type PendingOutcome<'a> = BoxFuture<'a, Result<Outcome, RequestError>>;
+type PendingOutcome<'a> = BoxFuture<'a, Result<OutcomeReply, RequestError>>;
 
 /// A transaction in progress.
 struct Execution<'a> {
@@ -76,7 +77,7 @@ impl<'a> Execution<'a> {
         for attempt in 0..program.max_attempts {
             self.id = self.id.with_attempt(attempt);
             let mut read = None;
-            if program.has_read() {
+            if program.has_separate_read() {
                 read = self.send_read(transaction).await;
                 if read.is_none() {
                     return self.record_unknown(true, program.has_commit());
@@ -87,9 +88,14 @@ impl<'a> Execution<'a> {
             }
             let bundle = transaction.build_bundle(self.target.database, self.id, read.as_ref());
             drop(read);
-            let Some(outcome) = self.send_bundle(bundle).await else {
-                return self.record_unknown(false, true);
+            let commit_read = program.is_read_in_commit.then(|| transaction.build_read());
+            let Some(OutcomeReply { outcome, read }) = self.send_bundle(bundle, commit_read).await else {
+                return self.record_unknown(program.is_read_in_commit, true);
             };
+            if let Some(Err(error)) = read {
+                self.record_error(&error.into());
+                return self.record_unknown(true, false);
+            }
             is_rejected = matches!(outcome, Outcome::NotCommitted(_));
             if !matches!(outcome, Outcome::NotCommitted(rejection) if rejection.reason == RejectionReason::CheckFailed)
             {
@@ -113,23 +119,42 @@ impl<'a> Execution<'a> {
         Some(response)
     }
 
-    async fn send_bundle(&mut self, bundle: Bundle) -> Option<Outcome> {
+    async fn send_bundle(&mut self, bundle: Bundle, read: Option<ReadRequest>) -> Option<OutcomeReply> {
         let context = &self.generator.context;
         let request_id = generate_request_id();
         let send_time = Instant::now();
         let duplicate_fraction = context.plan.workload.client.duplicate_fraction;
         let result = if duplicate_fraction > 0.0 && rand::random_bool(duplicate_fraction) {
-            Box::pin(self.send_two_copies(request_id.clone(), bundle)).await
+            Box::pin(self.send_two_copies(request_id.clone(), bundle, read)).await
         } else {
-            self.send_copy(request_id.clone(), bundle).await
+            self.send_copy(request_id.clone(), bundle, read).await
         };
         match result {
-            Ok(outcome) => {
-                let now = Instant::now();
-                let record =
-                    Record::from_outcome(self.id, &outcome, context.clock.get_interval(send_time, now));
-                self.record_answer(RequestKind::Commit, record, now);
-                Some(outcome)
+            Ok(reply) => {
+                let (now, ready_time) = (Instant::now(), self.ready_time);
+                let interval = context.clock.get_interval(send_time, now);
+                self.record_answer(
+                    RequestKind::Commit,
+                    Record::from_outcome(self.id, &reply.outcome, interval),
+                    now,
+                );
+                if let Some(Ok(response)) = &reply.read {
+                    self.ready_time = ready_time;
+                    self.record_answer(
+                        RequestKind::Read,
+                        Record::from_read(self.id, response, interval),
+                        now,
+                    );
+                    let is_ordered = response.sequence >= reply.outcome.get_sequence();
+                    let findings = &mut self.generator.observations.lock().findings;
+                    findings.record_check(&context.plan, self.target.database, is_ordered, || {
+                        format!(
+                            "the read of {} has sequence {}, before its bundle",
+                            self.id, response.sequence
+                        )
+                    });
+                }
+                Some(reply)
             }
             Err(error) => {
                 self.record_error(&error);
@@ -141,10 +166,18 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn send_copy(&self, request_id: RequestId, bundle: Bundle) -> PendingOutcome<'a> {
+    fn send_copy(
+        &self,
+        request_id: RequestId,
+        bundle: Bundle,
+        read: Option<ReadRequest>,
+    ) -> PendingOutcome<'a> {
         let context = &self.generator.context;
         let name = context.plan.get_database_name(self.target.database);
-        context.connections.get_connection(self.target.client_region).commit_bundle(name, request_id, bundle)
+        context
+            .connections
+            .get_connection(self.target.client_region)
+            .commit_bundle(name, request_id, bundle, read)
     }
 
     /// Sends `bundle` now and again after a random delay, and returns the first outcome.
@@ -152,9 +185,10 @@ impl<'a> Execution<'a> {
         &mut self,
         request_id: RequestId,
         bundle: Bundle,
-    ) -> Result<Outcome, RequestError> {
-        let original = self.send_copy(request_id.clone(), bundle.clone());
-        let duplicate = self.send_copy(request_id, bundle);
+        read: Option<ReadRequest>,
+    ) -> Result<OutcomeReply, RequestError> {
+        let original = self.send_copy(request_id.clone(), bundle.clone(), read.clone());
+        let duplicate = self.send_copy(request_id, bundle, read);
         let delay = tokio::time::sleep(MAX_DUPLICATE_DELAY.mul_f64(rand::random()));
         let duplicate: PendingOutcome<'a> = Box::pin(async move {
             delay.await;
@@ -163,9 +197,9 @@ impl<'a> Execution<'a> {
         let (Either::Left((result, other_copy)) | Either::Right((result, other_copy))) =
             select(original, duplicate).await;
         match result {
-            Ok(outcome) => {
-                self.pending_copies.push((self.id, outcome.clone(), other_copy));
-                Ok(outcome)
+            Ok(reply) => {
+                self.pending_copies.push((self.id, reply.outcome.clone(), other_copy));
+                Ok(reply)
             }
             Err(error) => {
                 self.record_error(&error);
@@ -176,7 +210,7 @@ impl<'a> Execution<'a> {
 
     async fn compare_duplicates(&mut self) {
         for (id, expected, copy) in std::mem::take(&mut self.pending_copies) {
-            let result = copy.await;
+            let result = copy.await.map(|reply| reply.outcome);
             let Ok(actual) = result.inspect_err(|error| self.record_error(error)) else { continue };
             let plan = &self.generator.context.plan;
             let findings = &mut self.generator.observations.lock().findings;

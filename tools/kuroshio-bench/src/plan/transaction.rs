@@ -1,10 +1,10 @@
 //! The derivation of a transaction's keys, operands, values and requests from its id.
 
-use std::fmt;
+use std::fmt::{self, Write};
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, KeyRange, Mutation, RangeRead, ReadRequest,
-    ReadResponse, Value,
+    Bounds, Bundle, Check, CounterOperation, Expiry, KeyRange, Mutation, PatchAction, PatchOperation,
+    RangeRead, ReadRequest, ReadResponse, Value,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore};
@@ -81,6 +81,8 @@ pub enum ValueId {
     Counter(i64),
     /// Pseudo-random bytes with this seed.
     Random(u64),
+    /// The document with this seed, after this number of patches.
+    Patched(u64, u32),
 }
 
 impl ValueId {
@@ -131,18 +133,23 @@ impl TenantPlan {
         Transaction { program, tenant: self, keys, operands: operands.collect() }
     }
 
-    /// Returns the content of a value: a counter, or incompressible bytes of log-uniform length.
+    /// Returns the content of a value: a counter, or incompressible bytes or a document of log-uniform length.
     pub fn derive_value(&self, value: ValueId) -> Value {
-        let mut random = match value {
+        let (index, patch_count) = match value {
             ValueId::Counter(counter) => return Value::Int(counter),
-            ValueId::Random(index) => derive_random(self.seed, RandomStream::Values, index),
+            ValueId::Random(index) => (index, 0),
+            ValueId::Patched(index, patch_count) => (index, patch_count),
         };
+        let mut random = derive_random(self.seed, RandomStream::Values, index);
         let [min_bytes, max_bytes] = self.settings.value_bytes;
         let mut size_bytes = min_bytes;
         if min_bytes < max_bytes {
             let lower_bound = f64::from(min_bytes).max(0.5);
             let ratio = f64::from(max_bytes + 1) / lower_bound;
             size_bytes = ((lower_bound * ratio.powf(random.random())) as u32).min(max_bytes);
+        }
+        if self.settings.json_values {
+            return build_document(&mut random, size_bytes as usize, patch_count);
         }
         let mut bytes = vec![0; size_bytes as usize];
         random.fill_bytes(&mut bytes);
@@ -172,6 +179,17 @@ impl TenantPlan {
             ]
         })
     }
+}
+
+/// Returns an object of about `size_bytes`, with the field `count` and random text fields.
+fn build_document(random: &mut SmallRng, size_bytes: usize, patch_count: u32) -> Value {
+    const FIELD_BYTES: usize = 27;
+    let mut text = format!(r#"{{"count":{patch_count}"#);
+    for index in 1..size_bytes / FIELD_BYTES {
+        write!(text, r#","f{index:04}":"{:016x}""#, random.next_u64())
+            .expect("writing to a String cannot fail");
+    }
+    Value::Json((text + "}").into())
 }
 
 impl Transaction<'_> {
@@ -248,6 +266,13 @@ impl Transaction<'_> {
                     },
                     expiry: ttl_ms.map(Expiry::AfterMs),
                 },
+                MutationStep::Patch(slot) => {
+                    let action = PatchAction::Increment { amount: 1.into(), min: None, max: None };
+                    Mutation::Patch {
+                        key: encode_key(slot),
+                        operations: vec![PatchOperation::new("/count", action)],
+                    }
+                }
                 MutationStep::Push => {
                     Mutation::Push { prefix: get_queue_prefix(), value: derive_value(), expiry: None }
                 }

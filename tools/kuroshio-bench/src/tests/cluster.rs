@@ -154,14 +154,18 @@ impl Connection for MemoryCluster {
         database: &str,
         id: RequestId,
         bundle: Bundle,
-    ) -> Result<Outcome, RequestError> {
+        read: Option<ReadRequest>,
+    ) -> Result<OutcomeReply, RequestError> {
         bundle.validate_limits()?;
         // The delay lets other transactions commit between a read and its bundle.
         if self.fault != Fault::ReorderedCommits {
             let delay_ms = if self.fault == Fault::SlowCommits { 300 } else { 5 };
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
         }
-        self.access_database(database, |database| database.commit_bundle(self.fault, id, bundle))
+        self.access_database(database, |database| {
+            let outcome = database.commit_bundle(self.fault, id, bundle)?;
+            Ok(OutcomeReply { outcome, read: read.map(|read| Ok(database.database.read_keys(&read))) })
+        })
     }
 
     async fn cancel_request(&self, database: &str, id: RequestId) -> Result<Outcome, RequestError> {

@@ -260,6 +260,17 @@ impl<'plan> Model<'plan> {
                 self.write_key(key, ValueId::Counter(counter), expires_at_ms, stamp);
                 MutationResult::Value(Value::Int(counter))
             }
+            MutationStep::Patch(slot) => {
+                let key = transaction.get_key(slot);
+                let stored = self.get_live_value(key, stamp.time_ms).ok_or(RejectionReason::PatchFailed)?;
+                let value = match stored.value {
+                    ValueId::Random(seed) if self.tenant.settings.json_values => ValueId::Patched(seed, 1),
+                    ValueId::Patched(seed, patch_count) => ValueId::Patched(seed, patch_count + 1),
+                    _ => return Err(RejectionReason::TypeMismatch),
+                };
+                self.write_key(key, value, stored.expires_at_ms, stamp);
+                MutationResult::Empty
+            }
             MutationStep::Push => {
                 let key = KeyCode::from_push(stamp.sequence, stamp.term, index);
                 self.write_key(key, fresh_value, None, stamp);

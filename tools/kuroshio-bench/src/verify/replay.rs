@@ -169,8 +169,8 @@ impl Replay<'_> {
         } else {
             let transaction = self.tenant.derive_transaction(id);
             let read_versions =
-                if transaction.program.has_read() { self.read_versions.remove(&id) } else { None };
-            if transaction.program.has_read() && read_versions.is_none() {
+                if transaction.program.has_separate_read() { self.read_versions.remove(&id) } else { None };
+            if transaction.program.has_separate_read() && read_versions.is_none() {
                 self.report_violation(|| format!("the bundle of {id} is ordered before its own read"));
             }
             self.model.apply_bundle(&transaction, id, &read_versions.unwrap_or_default(), stamp)
@@ -229,7 +229,7 @@ impl Replay<'_> {
         self.record_check(digest_read(&entries, answers) == record.digest, || {
             format!("the read of {id} differs from the model's entries {entries:?} and scans {scans:?}")
         });
-        if transaction.program.has_commit() {
+        if transaction.program.has_commit() && transaction.program.has_separate_read() {
             let keys = transaction.program.list_version_slots().map(|slot| transaction.get_key(slot));
             self.read_versions
                 .insert(id, keys.map(|key| self.model.get_version(key, self.time_ms)).collect());

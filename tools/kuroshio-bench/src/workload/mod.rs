@@ -63,6 +63,9 @@ pub struct Tenant {
     pub preload_fraction: f64,
     #[serde(default, deserialize_with = "deserialize_integer")]
     pub initial_counter: i64,
+    /// Whether values are JSON documents, which `patch` needs.
+    #[serde(default)]
+    pub json_values: bool,
     /// The databases' `request_retention_ms` and `feed_retention_ms`. If `None`, they keep the defaults.
     pub retention_ms: Option<NonZeroU64>,
     #[serde(rename = "transaction")]
@@ -79,6 +82,9 @@ pub struct TransactionType {
     pub read: Vec<String>,
     #[serde(default)]
     pub commit: Vec<String>,
+    /// Whether the commit carries the read, which then follows the bundle.
+    #[serde(default)]
+    pub read_in_commit: bool,
     #[serde(default = "get_default_max_attempts", deserialize_with = "deserialize_integer")]
     pub max_attempts: u32,
 }

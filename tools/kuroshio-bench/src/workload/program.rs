@@ -50,6 +50,7 @@ pub enum MutationStep {
     Set { slot: Slot, ttl_ms: Option<u64> },
     Delete(Slot),
     Counter { slot: Slot, function: CounterFunction, operands: RangeInclusive<i64>, ttl_ms: Option<u64> },
+    Patch(Slot),
     Push,
     Pop { count: u32 },
 }
@@ -63,6 +64,7 @@ pub struct Program {
     pub checks: Vec<CheckStep>,
     pub mutations: Vec<MutationStep>,
     pub max_attempts: u32,
+    pub is_read_in_commit: bool,
 }
 
 impl Program {
@@ -81,12 +83,29 @@ impl Program {
         for (index, text) in transaction.commit.iter().enumerate() {
             parser.parse_commit(text).with_context(|| format!("commit[{index}] is {text:?}"))?;
         }
-        Ok(Self { max_attempts: transaction.max_attempts, ..parser.program })
+        let program = parser.program;
+        ensure!(
+            !transaction.read_in_commit
+                || (program.has_read()
+                    && program.has_commit()
+                    && program.list_version_slots().next().is_none()),
+            "read_in_commit is true, expected both a read and a commit, and no `check KEY`"
+        );
+        Ok(Self {
+            max_attempts: transaction.max_attempts,
+            is_read_in_commit: transaction.read_in_commit,
+            ..program
+        })
     }
 
-    /// Returns whether the transaction sends a read request.
+    /// Returns whether the transaction reads.
     pub fn has_read(&self) -> bool {
         !self.reads.is_empty()
+    }
+
+    /// Returns whether a separate read precedes the bundle, if there is one.
+    pub fn has_separate_read(&self) -> bool {
+        self.has_read() && !self.is_read_in_commit
     }
 
     /// Returns whether the transaction sends a bundle.
@@ -217,13 +236,15 @@ impl Parser {
                 operands: parse_operands(operands)?,
                 ttl_ms: parse_ttl(options)?,
             },
+            ["patch", key] => MutationStep::Patch(self.parse_slot(key, VALUE_KEY)?),
             ["push", "q"] => MutationStep::Push,
             ["pop", "q", count] => {
                 MutationStep::Pop { count: parse_count("the count", count, limits::MAX_POP_COUNT)? }
             }
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
-                 `set v0 [ttl=MS]`, `delete KEY`, `add|min|max c0 N|LO..HI [ttl=MS]`, `push q` or `pop q N`"
+                 `set v0 [ttl=MS]`, `delete KEY`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
+                 `patch v0`, `push q` or `pop q N`"
             ),
         })
     }

@@ -52,7 +52,11 @@ impl Generator {
         let mut mutations = self.generate_bundle().mutations;
         mutations.retain(|mutation| match mutation {
             Mutation::Counter { operation, .. } => matches!(operation, CounterOperation::Add(..)),
-            _ => !matches!(mutation, Mutation::Pop { .. } | Mutation::SetVersionstamped { .. }),
+            Mutation::Set { .. }
+            | Mutation::Delete { .. }
+            | Mutation::DeleteRange { .. }
+            | Mutation::Push { .. } => true,
+            _ => false,
         });
         (self.generate_read(), mutations)
     }

@@ -77,6 +77,7 @@ fn generated_histories_pass_and_reach_every_rejection_reason() {
                 "KeyExists",
                 "OutOfBounds",
                 "Overflow",
+                "PatchFailed",
                 "TooFewEntries",
                 "TypeMismatch"
             ]

@@ -1,0 +1,89 @@
+use kuroshio_proto::PatchAction::*;
+
+use super::*;
+
+fn parse_text(text: &str) -> JsonText {
+    text.parse().unwrap()
+}
+
+fn build_increment(amount: &str, min: Option<&str>, max: Option<&str>) -> PatchAction {
+    Increment { amount: parse_text(amount), min: min.map(parse_text), max: max.map(parse_text) }
+}
+
+fn apply_action(document: &str, path: &str, action: PatchAction) -> Result<String, RejectionReason> {
+    apply_patch(parse_text(document).as_str(), &[PatchOperation::new(path, action)], &mut 0)
+}
+
+#[test]
+fn operations_follow_rfc_6902_and_keep_the_canonical_form() {
+    for (document, path, action, expected) in [
+        (r#"{"b":"},\"["}"#, "/a", Add(1.into()), r#"{"a":1,"b":"},\"["}"#),
+        (r#"{"a":1}"#, "/a", Add(2.into()), r#"{"a":2}"#),
+        (r##"{"!":0,"#":0,"\n":0}"##, "/\"", Add(1.into()), r##"{"\n":0,"!":0,"\"":1,"#":0}"##),
+        (r#"{"":{"~1":{}}}"#, "//~01/é~1", Add(1.into()), r#"{"":{"~1":{"é/":1}}}"#),
+        ("[1,3]", "/1", Add(2.into()), "[1,2,3]"),
+        ("[[]]", "/0/-", Add(2.into()), "[[2]]"),
+        ("[1]", "", Add(2.into()), "2"),
+        ("[1,[2,3],4]", "/1", Remove, "[1,4]"),
+        (r#"{"0":1,"-":2}"#, "/-", Remove, r#"{"0":1}"#),
+        ("[1,0.10000000000000000000001]", "/0", Replace(2.into()), "[2,0.10000000000000000000001]"),
+        ("[1,2,3,4]", "/3", MoveFrom("/1".into()), "[1,3,4,2]"),
+        (r#"{"a":1}"#, "/ab", MoveFrom("/a".into()), r#"{"ab":1}"#),
+        ("[1]", "", MoveFrom(String::new()), "[1]"),
+        ("[1]", "/0", CopyFrom(String::new()), "[[1],1]"),
+        (r#"[{"a":10,"b":2}]"#, "/0", Test(parse_text(r#"{"b":2.0,"a":1e1}"#)), r#"[{"a":10,"b":2}]"#),
+        ("[0.1]", "/0", build_increment("0.2", Some("0.3"), Some("0.3")), "[0.3]"),
+        ("-1.5", "", build_increment("1.5", None, None), "0"),
+        ("9223372036854775807", "", build_increment("1", Some("0"), None), "9223372036854775808"),
+        ("1e30", "", build_increment("-1e-7", None, None), "999999999999999999999999999999.9999999"),
+    ] {
+        let result = apply_action(document, path, action.clone());
+        assert_eq!(
+            result.as_deref(),
+            Ok(parse_text(expected).as_str()),
+            "{action:?} at {path} of {document}"
+        );
+    }
+}
+
+#[test]
+fn missing_path_failed_test_and_bound_fail_the_patch() {
+    for (path, action) in [
+        ("/b/c", Add(1.into())),
+        ("/n/c", Add(1.into())),
+        ("/a/3", Add(1.into())),
+        ("/a/01", Remove),
+        ("/a/+1", Remove),
+        ("/a/-", Remove),
+        ("/a/2", Remove),
+        ("", Remove),
+        ("/b", Replace(1.into())),
+        ("/a/0/0", MoveFrom("/a/0".into())),
+        ("/b", MoveFrom("/b".into())),
+        ("/n", CopyFrom("/b".into())),
+        ("/s", Test(5.into())),
+        ("/s", build_increment("1", None, None)),
+        ("/t", build_increment("1", None, None)),
+        ("/x", build_increment("1", None, None)),
+        ("/n", build_increment("-6", Some("0"), None)),
+        ("/n", build_increment("0.5", None, Some("5.25"))),
+    ] {
+        let document = r#"{"a":[[],[]],"n":5,"s":"5","t":true,"x":1e2000000000}"#;
+        assert_eq!(apply_action(document, path, action.clone()), Err(PatchFailed), "{action:?} at {path}");
+    }
+}
+
+#[test]
+fn size_depth_and_copied_bytes_are_limited() {
+    let nested = "[".repeat(MAX_JSON_DEPTH - 1) + &"]".repeat(MAX_JSON_DEPTH - 1);
+    let deepest = apply_action("[]", "/0", Add(parse_text(&nested))).unwrap();
+    assert_eq!(apply_action("[0]", "/0", Replace(parse_text(&deepest))), Err(ResultTooLarge));
+    assert_eq!(apply_action(&deepest, "/-", CopyFrom(String::new())), Err(ResultTooLarge));
+
+    let text = parse_text(&format!("\"{}\"", "x".repeat(MAX_VALUE_BYTES - 4)));
+    assert_eq!(apply_action("[]", "/0", Add(text.clone())).unwrap().len(), MAX_VALUE_BYTES);
+    assert_eq!(apply_action("[0]", "/0", Add(text)), Err(ResultTooLarge));
+
+    let doublings = vec![PatchOperation::new("/-", CopyFrom(String::new())); 60];
+    assert_eq!(apply_patch("[0]", &doublings, &mut 0), Err(ResultTooLarge));
+}
