@@ -15,7 +15,7 @@ paths:
     post:
       operationId: commitBundle
       summary: Applies a bundle atomically, at most once per request id.
-      parameters: [$ref: "#/components/parameters/ElapsedMs"]
+      parameters: [$ref: "#/components/parameters/Incarnation"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Bundle"}}}
@@ -29,6 +29,7 @@ paths:
       - {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/RequestId"}}
     get:
       operationId: lookUpRequest
+      parameters: [$ref: "#/components/parameters/Incarnation"]
       summary: Returns the recorded outcome, or 404 not_seen. Changes nothing.
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
@@ -38,7 +39,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: moveDatabase
-      parameters: [$ref: "#/components/parameters/Revision"]
+      parameters: [$ref: "#/components/parameters/Revision", $ref: "#/components/parameters/Incarnation"]
       summary: Starts an online move. It has ended once the database's moving_to is null.
       requestBody:
         required: true
@@ -68,7 +69,7 @@ paths:
     post:
       operationId: cancelRequest
       summary: Returns the recorded outcome. If there is none, records a cancellation.
-      parameters: [$ref: "#/components/parameters/ElapsedMs"]
+      parameters: [$ref: "#/components/parameters/Incarnation"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeRequest"}}}
@@ -80,6 +81,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: readEntries
+      parameters: [$ref: "#/components/parameters/Incarnation"]
       summary: Reads keys and ranges from one snapshot.
       requestBody:
         required: true
@@ -93,11 +95,21 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadReply"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/databases/{name}/incarnation:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getIncarnation
+      summary: Returns the incarnation that has the name.
+      responses:
+        "200":
+          description: No deletion of this incarnation has returned.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IncarnationReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/batch:
     post:
       operationId: runBatch
       summary: Runs up to 1,024 independent calls concurrently.
-      parameters: [$ref: "#/components/parameters/ElapsedMs"]
       requestBody:
         required: true
         description: One call per line, in at most 1 MiB.
@@ -144,7 +156,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     put:
       operationId: putDatabase
-      parameters: [$ref: "#/components/parameters/Revision"]
+      parameters: [$ref: "#/components/parameters/Revision", $ref: "#/components/parameters/Incarnation"]
       summary: Creates a database, or updates the given settings.
       requestBody:
         required: true
@@ -167,11 +179,12 @@ paths:
                 allOf: [$ref: "#/components/schemas/Definition"]
                 type: object
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms]
+                required: [moving_to, move_count, revision, incarnation, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
                   revision: {type: integer, description: "Increases with every creation, deletion and change of the settings."}
+                  incarnation: {type: integer, description: "0 for the first database of the name, and higher for each later one."}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
                   sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}
@@ -493,11 +506,11 @@ components:
       in: query
       description: The request is a conflict unless the database that had this revision exists. With 0, a PUT only creates.
       schema: {type: integer, minimum: 0}
-    ElapsedMs:
-      name: Kuroshio-Elapsed-Ms
-      in: header
-      description: In a retry, the time since the first attempt of each call. It keeps a string id out of a later database of the name.
-      schema: {type: array, items: {type: integer, minimum: 0}}
+    Incarnation:
+      name: incarnation
+      in: query
+      description: The request is a conflict in any other database of the name. After a recreation, string ids, updates and moves require it.
+      schema: {type: integer, minimum: 0}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 
   headers:
@@ -826,10 +839,11 @@ components:
             retryable: {type: boolean}
             reason:
               enum: [invalid_request, unauthenticated, permission_denied, database_not_found, not_seen, token_not_found,
-                     route_not_found, method_not_allowed, request_id_conflict, conflict, request_id_expired,
+                     route_not_found, method_not_allowed, request_id_conflict, conflict, incarnation_required, request_id_expired,
                      request_id_quota_exceeded, feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
             message: {type: string}
             oldest_sequence: {$ref: "#/components/schemas/Int64"}
+            incarnation: {type: integer, description: "The incarnation that has the name, or will have it next."}
 
     ReadRequest:
       type: object
@@ -883,14 +897,21 @@ components:
       required: [request_id]
       properties: {request_id: {$ref: "#/components/schemas/RequestId"}}
 
+    IncarnationReply:
+      type: object
+      additionalProperties: false
+      required: [incarnation]
+      properties: {incarnation: {type: integer, minimum: 0}}
+
     BatchCall:
       type: object
       additionalProperties: false
       required: [database]
-      minProperties: 2
-      maxProperties: 2
+      oneOf: [required: [commit], required: [cancel], required: [lookup], required: [read], required: [get_incarnation]]
       properties:
         database: {$ref: "#/components/schemas/DatabaseName"}
+        incarnation: {type: integer, minimum: 0}
+        get_incarnation: {type: object, maxProperties: 0}
         commit: {$ref: "#/components/schemas/Bundle"}
         cancel: {$ref: "#/components/schemas/OutcomeRequest"}
         lookup: {$ref: "#/components/schemas/OutcomeRequest"}
@@ -910,6 +931,7 @@ components:
             - $ref: "#/components/schemas/Committed"
             - $ref: "#/components/schemas/Rejected"
             - $ref: "#/components/schemas/ReadReply"
+            - $ref: "#/components/schemas/IncarnationReply"
             - $ref: "#/components/schemas/Error"
 
     FeedEvent:
@@ -951,6 +973,7 @@ components:
       properties:
         name: {$ref: "#/components/schemas/DatabaseName"}
         revision: {type: integer, minimum: 0, description: "In a bulk creation, it acts like the query parameter of a PUT."}
+        incarnation: {type: integer, minimum: 0, description: Likewise.}
 
     UnconfirmedNodes: {type: array, items: {type: string}, description: The nodes that have not confirmed the change.}
     Deletion:

@@ -16,9 +16,9 @@ use futures::channel::mpsc;
 use kuroshio_proto::{DatabaseId, Key};
 use parking_lot::{Mutex, RwLock};
 
-use crate::record::{CatalogUpdate, Record, RecordChange, Table, build_deletion_key};
+use crate::record::{CatalogUpdate, Record, RecordChange, Table};
 use crate::succession::SuccessionLog;
-use crate::{DatabaseRecord, DatabaseState, Freshness, Incarnation, TokenHash, TokenRecord, Topology};
+use crate::{DatabaseRecord, Freshness, TokenHash, TokenRecord, Topology};
 
 pub(crate) struct CatalogCache {
     /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
@@ -111,20 +111,6 @@ impl CatalogCache {
         self.databases.get(name).map(|cached| cached.record.clone())
     }
 
-    /// Returns the time of the latest deletion of `database`, unless the copy lacks the one that precedes `incarnation`.
-    pub(crate) fn find_deletion_time_ms(
-        &self,
-        database: DatabaseId,
-        incarnation: Incarnation,
-    ) -> Option<u64> {
-        match self.state.read().records.get(&build_deletion_key(database)) {
-            Some(&Record::Deletion(_, deleted, time_ms)) if deleted.get_successor() >= incarnation => {
-                Some(time_ms)
-            }
-            _ => None,
-        }
-    }
-
     pub(crate) fn count_database_names(&self) -> usize {
         self.databases.len()
     }
@@ -165,9 +151,6 @@ impl CatalogCache {
         let build_entry = || CachedDatabase { record: record.clone(), write_sequence };
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(build_entry);
         if current.record.get_version() < record.get_version() {
-            if current.record.state == DatabaseState::Deleting {
-                self.successions.record_confirmed_deletion(record.route.database);
-            }
             *current = build_entry();
         } else if write_sequence == 0 && current.record == *record {
             current.write_sequence = 0;

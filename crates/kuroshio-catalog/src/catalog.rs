@@ -83,8 +83,14 @@ pub struct Catalog {
 
 /// Returns the `DatabaseNotFound` of the database `name`.
 pub fn build_not_found_error(name: &str) -> RequestError {
+    build_absence_error(name, None)
+}
+
+/// Like [`build_not_found_error`], with the incarnation to which a client can bind the next creation.
+fn build_absence_error(name: &str, next_incarnation: Option<Incarnation>) -> RequestError {
     let name = &name[..name.floor_char_boundary(MAX_DATABASE_NAME_BYTES)];
-    Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist")).into()
+    let error = Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist"));
+    Unknown { incarnation: next_incarnation.map(|incarnation| incarnation.0), ..error }.into()
 }
 
 /// Accepts the `limit` of a page of the list of databases.
@@ -106,7 +112,7 @@ impl Catalog {
         let client = CatalogClient::new(cluster);
         let mut cache = CatalogCache::new(Topology::from_spec(&spec));
         load_stored_copy(&*storage, &cache);
-        // No request to this process precedes a deletion or rotation in the stored copy.
+        // No request to this process precedes a deletion in the stored copy.
         let cluster = client.cluster.clone();
         cache.successions = SuccessionLog::new(move || cluster.read_clock().monotonic_us);
         let cache = Arc::new(cache);
@@ -243,8 +249,14 @@ impl Catalog {
         match self.get_cached_database(name) {
             Some(record) => Ok(record),
             // Boxed, so that the future of every request on the hot path stays small.
-            None => Box::pin(self.fetch_database(name)).await?.ok_or_else(|| build_not_found_error(name)),
+            None => Box::pin(self.fetch_database(name)).await?.ok_or_else(|| self.describe_absence(name)),
         }
+    }
+
+    /// Returns the error for a `name` that a strong read has just found unused or deleted.
+    fn describe_absence(&self, name: &str) -> RequestError {
+        let tombstone = self.cache.get_database(name);
+        build_absence_error(name, tombstone.map(|record| record.get_current_or_next_incarnation()))
     }
 
     /// Reads `name` with strong consistency.
@@ -281,8 +293,8 @@ impl Catalog {
             .await
     }
 
-    /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches. For `received_us`, see
-    /// [`Self::require_receipt_after_deletion`]. Before each insertion, `count_free_names` refuses the remaining
+    /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches. The request was received at the
+    /// monotonic time `received_us`. Before each insertion, `count_free_names` refuses the remaining
     /// definitions, or returns the number of names that may be added to those in this node's copy.
     pub async fn create_databases_as<'a, F: Future<Output = Result<usize, Unknown>> + Send + 'a>(
         &self,
@@ -329,12 +341,14 @@ impl Catalog {
         for _ in 0..MAX_ROUND_COUNT {
             let names: Vec<&str> = indexes.iter().map(|&index| definitions[index].name.as_str()).collect();
             let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
-                let incarnation = current.map(DatabaseRecord::get_current_or_next_incarnation);
-                grant.authorize_incarnation(names[position], incarnation.unwrap_or_default())?;
-                let change =
-                    definitions[indexes[position]].plan_change(home_regions[indexes[position]], current)?;
+                let (name, definition) = (names[position], &definitions[indexes[position]]);
+                let incarnation =
+                    current.map(DatabaseRecord::get_current_or_next_incarnation).unwrap_or_default();
+                grant.authorize_incarnation(name, incarnation)?;
+                let change = definition.plan_change(home_regions[indexes[position]], current)?;
+                definition.get_binding(&change).require_match(grant, name, incarnation)?;
                 if let Some(record) = current {
-                    self.require_receipt_after_deletion(record, received_us)?;
+                    self.require_receipt_after_deletion(definition, record, received_us)?;
                 }
                 Ok(change)
             };
@@ -444,10 +458,10 @@ impl Catalog {
         allows_stale_record: bool,
     ) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database(name).await?;
-        let route = self.authorize_database(grant, &record)?.route;
+        let authorized = self.authorize_database(grant, &record)?;
         let cluster = &self.client.cluster;
         let (database_result, mut shard_result) = future::join(
-            cluster.call_operation(route, &Operation::Describe, DESCRIBE_TIMEOUT),
+            cluster.call_operation(authorized.route, &Operation::Describe, DESCRIBE_TIMEOUT),
             cluster.call_operation(
                 record.route,
                 &Operation::Shard(ShardOperation::Describe),
@@ -458,7 +472,7 @@ impl Catalog {
         let mut database = match database_result {
             Ok(Response::Database(status)) => Some(status),
             Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
-                return Err(build_not_found_error(name));
+                return Err(build_absence_error(name, Some(authorized.get_incarnation().get_successor())));
             }
             Err(_) => None,
             result => self.resolve_fenced_result(result).map(|_| None)?,
@@ -477,7 +491,7 @@ impl Catalog {
             })
         {
             let described_route = record.route;
-            record = self.fetch_database(name).await?.ok_or_else(|| build_not_found_error(name))?;
+            record = self.fetch_database(name).await?.ok_or_else(|| self.describe_absence(name))?;
             grant.authorize_incarnation(name, record.get_incarnation())?;
             // The name may have been deleted and created since the shard answered.
             database.take_if(|status| status.revision < record.get_incarnation().get_first_revision());

@@ -310,16 +310,15 @@ impl CatalogClient {
         &self,
         writes: &[(Option<Versionstamp>, Record)],
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
-        self.swap_and_derive_records(writes, None, |_| None).await
+        self.swap_limited_records(writes, None).await
     }
 
-    /// Like [`Self::swap_records`]. The result of `derive_record` is written atomically with each record. A
-    /// bundle that would raise [`Record::InsertedNameCount`] above `max_inserted_count` has the result `Ok(None)`.
-    pub(crate) async fn swap_and_derive_records(
+    /// Like [`Self::swap_records`]. A bundle that would raise [`Record::InsertedNameCount`] above `max_inserted_count`
+    /// has the result `Ok(None)`.
+    pub(crate) async fn swap_limited_records(
         &self,
         writes: &[(Option<Versionstamp>, Record)],
         max_inserted_count: Option<i64>,
-        derive_record: impl Fn(&Record) -> Option<Record>,
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
         let bundles = writes.chunks(MAX_CHECK_COUNT).map(|writes| Bundle {
             checks: writes
@@ -330,7 +329,6 @@ impl CatalogClient {
                 })
                 .collect(),
             mutations: (writes.iter().map(|(_, record)| record.build_mutation()))
-                .chain(writes.iter().filter_map(|(_, record)| Some(derive_record(record)?.build_mutation())))
                 .chain(build_name_addition(writes, max_inserted_count))
                 .collect(),
         });

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::incarnation::require_spare_revision;
 use crate::membership::build_conflict;
-use crate::{Incarnation, MoveTarget, Survive};
+use crate::{Binding, Incarnation, MoveTarget, Survive};
 
 /// The length of a database name.
 pub const MAX_DATABASE_NAME_BYTES: usize = 128;
@@ -264,6 +264,8 @@ pub struct DatabaseDefinition {
     pub settings: SettingsUpdate,
     /// Limits the request to the database that had this revision. With 0, it changes no existing database.
     pub revision: Option<u64>,
+    /// Limits the request to the creation or update of this incarnation.
+    pub incarnation: Option<u64>,
 }
 
 /// The change that a request makes to a name whose record is not pending.
@@ -281,7 +283,26 @@ impl DatabaseDefinition {
     /// Defines a database with default settings.
     pub fn new(name: impl Into<String>, home_region: impl Into<String>) -> Self {
         let (name, home_region) = (name.into(), home_region.into());
-        Self { name, home_region, survive: None, settings: SettingsUpdate::default(), revision: None }
+        Self {
+            name,
+            home_region,
+            survive: None,
+            settings: SettingsUpdate::default(),
+            revision: None,
+            incarnation: None,
+        }
+    }
+
+    /// Returns the binding under which the request may make `change`. Only an update can harm a later database.
+    pub(crate) fn get_binding(&self, change: &PlannedChange) -> Binding {
+        match change {
+            PlannedChange::Replace(record)
+                if record.state == DatabaseState::Updating && self.revision.is_none() =>
+            {
+                Binding::for_change(self.incarnation)
+            }
+            _ => Binding::for_query(self.incarnation),
+        }
     }
 
     /// Plans the creation or update. `home_region` is the id of `self.home_region`.

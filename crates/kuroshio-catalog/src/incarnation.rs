@@ -1,14 +1,19 @@
-//! The identity of one database among those that have had the same name.
+//! The identity of one database among those that have had the same name, and the binding of a request to it.
+//!
+//! A deletion discards the records of string ids, so a delayed copy of a request looks new to the next database. A
+//! request that could take effect twice therefore names its incarnation, by a parameter or by its token. One that names
+//! none reaches only the first. Equal requests thus never take effect in two databases, however long they are delayed.
 
-use kuroshio_proto::{REVISIONS_PER_INCARNATION, RequestError};
+use kuroshio_proto::{Operation, REVISIONS_PER_INCARNATION, RequestError, RequestId, Unknown, UnknownReason};
 use serde::{Deserialize, Serialize};
 
+use crate::Grant;
 use crate::membership::build_conflict;
 
 /// The number of times that a name was created again. Each incarnation owns an interval of revisions, so a shard
 /// tells incarnations apart by the revision alone.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Incarnation(u64);
+pub struct Incarnation(pub u64);
 
 impl Incarnation {
     /// The binding of a token whose database cannot be identified. No revision belongs to it.
@@ -31,6 +36,60 @@ impl Incarnation {
 
     pub(crate) fn get_successor(self) -> Self {
         Self(self.0 + 1)
+    }
+}
+
+/// The incarnations that a request may reach, within the limit of its token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Binding {
+    /// Any, because the request changes nothing, or its record outlasts a deletion.
+    Any,
+    /// The one that the token implies, or else the first.
+    Implied,
+    /// The one that the request names.
+    Explicit(Incarnation),
+}
+
+impl Binding {
+    /// Returns the binding of a request that changes nothing, and has the parameter `incarnation`.
+    pub fn for_query(incarnation: Option<u64>) -> Self {
+        incarnation.map(Incarnation).map_or(Self::Any, Self::Explicit)
+    }
+
+    /// Returns the binding of a change that a later database could not recognize as a copy.
+    pub fn for_change(incarnation: Option<u64>) -> Self {
+        incarnation.map(Incarnation).map_or(Self::Implied, Self::Explicit)
+    }
+
+    /// Returns the binding of a client's `operation`.
+    pub fn for_operation(operation: &Operation, incarnation: Option<u64>) -> Self {
+        match operation {
+            Operation::Commit { request_id: RequestId::Permanent(_), .. }
+            | Operation::Cancel(RequestId::Permanent(_)) => Self::for_change(incarnation),
+            _ => Self::for_query(incarnation),
+        }
+    }
+
+    /// Refuses unless a request of `grant` with this binding may reach the `current` incarnation of `name`.
+    pub fn require_match(self, grant: &Grant, name: &str, current: Incarnation) -> Result<(), Unknown> {
+        let Incarnation(number) = current;
+        let refusal = match self {
+            Self::Implied if number > 0 && !grant.implies_incarnation(name) => Unknown::new(
+                UnknownReason::IncarnationRequired,
+                format!(
+                    "database {name:?} was deleted and created again, expected incarnation {number} in a new request; \
+                     a retry must keep the incarnation of its first attempt"
+                ),
+            ),
+            Self::Explicit(Incarnation(bound)) if bound != number => Unknown::new(
+                UnknownReason::Conflict,
+                format!(
+                    "the request is bound to incarnation {bound} of database {name:?}, expected {number}"
+                ),
+            ),
+            _ => return Ok(()),
+        };
+        Err(Unknown { incarnation: Some(number), ..refusal })
     }
 }
 

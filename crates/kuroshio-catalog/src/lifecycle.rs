@@ -366,7 +366,7 @@ impl Lifecycle {
         self.swap_limited_records(progress, records, None).await
     }
 
-    /// Like [`Self::swap_records`]. For `max_inserted_count`, see [`CatalogClient::swap_and_derive_records`].
+    /// Like [`Self::swap_records`]. For `max_inserted_count`, see [`CatalogClient::swap_limited_records`].
     async fn swap_limited_records(
         &self,
         progress: &mut [Progress],
@@ -381,15 +381,7 @@ impl Lifecycle {
                 (expected, Record::Database(record.clone()))
             })
             .collect();
-        let build_deletion = |record: &Record| match record {
-            Record::Database(record) if record.state == DatabaseState::Deleted => Some(Record::Deletion(
-                record.route.database,
-                record.get_incarnation(),
-                self.client.estimate_time_ms(),
-            )),
-            _ => None,
-        };
-        let results = self.client.swap_and_derive_records(&writes, max_inserted_count, build_deletion).await;
+        let results = self.client.swap_limited_records(&writes, max_inserted_count).await;
         let mut first_error = None;
         for ((index, record), result) in records.into_iter().zip(results) {
             let progress = &mut progress[index];

@@ -26,7 +26,7 @@ use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::shard_probe::select_available_shards;
-use crate::{Catalog, DatabaseRecord, DatabaseState, Grant, Survive, validate_database_name};
+use crate::{Binding, Catalog, DatabaseRecord, DatabaseState, Grant, Survive, validate_database_name};
 
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The polls for which a driver waits until its node's copy of the catalog shows the move.
@@ -93,10 +93,10 @@ impl Catalog {
         home_region: &str,
         survive: Option<Survive>,
     ) -> Result<(), RequestError> {
-        self.move_database_as(&Grant::ClusterAdmin, name, home_region, survive, None).await
+        self.move_database_as(&Grant::ClusterAdmin, name, home_region, survive, None, Binding::Any).await
     }
 
-    /// Like [`Self::move_database`], only for an incarnation that `grant` reaches and that has had `revision`.
+    /// Like [`Self::move_database`], only for an incarnation that `grant` and `binding` reach and that has had `revision`.
     pub async fn move_database_as(
         &self,
         grant: &Grant,
@@ -104,6 +104,7 @@ impl Catalog {
         home_region: &str,
         survive: Option<Survive>,
         revision: Option<u64>,
+        binding: Binding,
     ) -> Result<(), RequestError> {
         let region =
             self.resolve_topology(&[home_region]).await?.parse_current_region("home_region", home_region)?;
@@ -112,6 +113,7 @@ impl Catalog {
                 return Err(build_not_found_error(name));
             }
             grant.authorize_incarnation(name, record.get_incarnation())?;
+            binding.require_match(grant, name, record.get_incarnation())?;
             revision.map_or(Ok(()), |revision| require_same_database(name, Some(record), revision))
         };
         self.start_move(name, Destination::Placement(region, survive), check_record).await

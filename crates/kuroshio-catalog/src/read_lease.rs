@@ -14,10 +14,10 @@ use std::time::Duration;
 use dashmap::DashMap;
 use foldhash::fast::RandomState;
 use futures::future;
-use kuroshio_proto::{DatabaseId, Now, Operation, RequestError, Unknown};
+use kuroshio_proto::DELETION_MARGIN;
+use kuroshio_proto::{DatabaseId, Now, RequestError, Unknown};
 use parking_lot::RwLock;
 
-use crate::succession::DRAIN_DURATION;
 use crate::{AuthorizedDatabase, Catalog};
 
 /// Covers a failover of the catalog, and a lookup through a silent parent.
@@ -34,10 +34,6 @@ pub(crate) struct ReadLeases {
 impl Catalog {
     /// Renews the lease that covers all databases. It never returns.
     pub async fn run_lease_renewal(&self) {
-        future::join(self.detect_stalls(), self.renew_leases()).await;
-    }
-
-    async fn renew_leases(&self) {
         // The first attempt may precede the catalog's election.
         let mut interval = RENEWAL_INTERVAL / 32;
         loop {
@@ -54,7 +50,6 @@ impl Catalog {
         let start = self.client.cluster.read_clock();
         self.wait_for_latest_request().await?;
         *self.read_leases.node.write() = Some(start);
-        self.cache.successions.record_lease(start.monotonic_us + LEASE_DURATION.as_micros() as u64);
         Ok(())
     }
 
@@ -81,12 +76,8 @@ impl Catalog {
         timeout: Duration,
     ) -> Result<(), RequestError> {
         if !self.has_read_lease(database) {
-            let cluster = &self.client.cluster;
-            let start = cluster.read_clock();
-            // Boxed, so that the future of an idle stream stays small.
-            let result =
-                Box::pin(cluster.call_operation(database.route, &Operation::Describe, timeout)).await;
-            self.resolve_fenced_result(result)?;
+            let start = self.client.cluster.read_clock();
+            self.confirm_existence(database, timeout).await?;
             self.read_leases.databases.insert(database.route.route.database, start);
         }
         Ok(())
@@ -103,7 +94,7 @@ impl Catalog {
         };
         future::select(pin!(confirmation), self.client.cluster.sleep_for(LEASE_DURATION)).await;
         // This is also the margin for clocks that run at different rates.
-        self.client.cluster.sleep_for(DRAIN_DURATION).await;
+        self.client.cluster.sleep_for(DELETION_MARGIN).await;
         Ok(())
     }
 }

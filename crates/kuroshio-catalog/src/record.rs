@@ -25,7 +25,7 @@ pub(crate) enum Table {
     /// of a snapshot.
     Confirmation = b'c',
     Database = b'd',
-    /// The latest deletion of each database id.
+    /// See [`Record::Deletion`].
     Deletion = b'e',
     /// The versions that guard writes to the topology.
     Fence = b'f',
@@ -55,10 +55,6 @@ impl Table {
 
 pub(crate) fn build_placement_key(home_region: RegionId, survive: Survive) -> Key {
     Table::PlacementCounter.build_key(codec::encode(&(home_region, survive)))
-}
-
-pub(crate) fn build_deletion_key(database: DatabaseId) -> Key {
-    Table::Deletion.build_key(database.0.to_be_bytes())
 }
 
 pub(crate) fn build_shard_key(shard: ShardId) -> Key {
@@ -93,7 +89,7 @@ pub enum Record {
     /// A counter with the latest time in milliseconds at which a node allocated ids or requested a confirmation. Unlike
     /// the other counters, it does not repeat its values after the catalog has resumed from old disks.
     MaxTime(u64),
-    /// The last deleted incarnation of a database, and the time in milliseconds at which its shard had confirmed that.
+    /// Ignored. Release `08ba9a9b` stored the time of the latest deletion of each name.
     Deletion(DatabaseId, Incarnation, u64),
     /// A counter to which each bundle adds the database names that it inserts. It omits those of earlier releases.
     InsertedNameCount(u64),
@@ -104,7 +100,7 @@ impl Record {
     pub fn build_key(&self) -> Key {
         match self {
             Self::Database(database) => Table::Database.build_key(&database.name),
-            Self::Deletion(id, ..) => build_deletion_key(*id),
+            Self::Deletion(id, ..) => Table::Deletion.build_key(id.0.to_be_bytes()),
             Self::Token(token) => Table::Token.build_key(&token.id),
             Self::RevokedToken(id) => Table::Token.build_key(id),
             Self::ConfirmationRequest => Table::Confirmation.build_key([]),

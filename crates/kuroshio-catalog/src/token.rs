@@ -53,20 +53,34 @@ pub enum DatabaseScope {
         /// Whether the token has deleted that database itself, and may therefore create its successor.
         may_recreate: bool,
     },
+    /// Like `BoundName`, for a token that has also reached an earlier database of the name.
+    ReboundName {
+        /// The name.
+        name: String,
+        /// The only database of that name that the scope reaches now.
+        incarnation: Incarnation,
+        /// As in `BoundName`.
+        may_recreate: bool,
+    },
 }
 
 impl DatabaseScope {
     /// Returns whether the scope contains `database_name`.
     pub fn contains_name(&self, database_name: &str) -> bool {
         match self {
-            Self::Name(name) | Self::BoundName { name, .. } => database_name == name,
+            Self::Name(name) | Self::BoundName { name, .. } | Self::ReboundName { name, .. } => {
+                database_name == name
+            }
             Self::Prefix(prefix) => database_name.starts_with(prefix),
         }
     }
 
     /// Returns the lower bound of the scope's names: the name or the prefix.
     pub fn get_first_name(&self) -> &str {
-        let (Self::Name(name) | Self::Prefix(name) | Self::BoundName { name, .. }) = self;
+        let (Self::Name(name)
+        | Self::Prefix(name)
+        | Self::BoundName { name, .. }
+        | Self::ReboundName { name, .. }) = self;
         name
     }
 
@@ -75,7 +89,7 @@ impl DatabaseScope {
         match self {
             Self::Name(_) => Some(Incarnation::default()),
             Self::Prefix(_) => None,
-            Self::BoundName { incarnation, .. } => Some(*incarnation),
+            Self::BoundName { incarnation, .. } | Self::ReboundName { incarnation, .. } => Some(*incarnation),
         }
     }
 
@@ -102,7 +116,9 @@ impl FromStr for DatabaseScope {
 impl fmt::Display for DatabaseScope {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Name(name) | Self::BoundName { name, .. } => formatter.write_str(name),
+            Self::Name(name) | Self::BoundName { name, .. } | Self::ReboundName { name, .. } => {
+                formatter.write_str(name)
+            }
             Self::Prefix(prefix) => write!(formatter, "{prefix}*"),
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A new token is bound to the database that has the name, or else to the next one. The binding changes in one case:
 //! a token that deleted its database, and then creates the name again, is bound to the new database in the
-//! transaction that creates it. So a token never reaches a later database that anyone else created.
+//! transaction that creates it. So a token never reaches a later database that anyone else created. But its delayed
+//! requests could reach the new one, so from then on it implies no incarnation.
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use crate::database::PlannedChange;
 use crate::lifecycle::{ChangePlanner, MAX_ROUND_COUNT, build_contention_error};
 use crate::record::{Record, Table};
 use crate::{
-    Catalog, DatabaseDefinition, DatabaseRecord, DatabaseScope, DatabaseState, Grant, Incarnation,
+    Binding, Catalog, DatabaseDefinition, DatabaseRecord, DatabaseScope, DatabaseState, Grant, Incarnation,
     TokenRecord,
 };
 
@@ -22,19 +23,37 @@ impl TokenRecord {
     pub(crate) fn rebind_name(&self, name: &str, incarnation: Incarnation, may_recreate: bool) -> Arc<Self> {
         let mut record = self.clone();
         for scope in &mut record.definition.scopes {
-            if scope.get_incarnation().is_some() && scope.contains_name(name) {
-                *scope = DatabaseScope::BoundName { name: name.into(), incarnation, may_recreate };
-            }
+            let Some(previous) = scope.get_incarnation().filter(|_| scope.contains_name(name)) else {
+                continue;
+            };
+            let is_rebound = match scope {
+                DatabaseScope::BoundName { .. } => previous != incarnation,
+                _ => matches!(scope, DatabaseScope::ReboundName { .. }),
+            };
+            *scope = match is_rebound {
+                true => DatabaseScope::ReboundName { name: name.into(), incarnation, may_recreate },
+                false => DatabaseScope::BoundName { name: name.into(), incarnation, may_recreate },
+            };
         }
         Arc::new(record)
     }
 
     fn permits_recreation(&self, name: &str, incarnation: Incarnation) -> bool {
-        self.definition.scopes.contains(&DatabaseScope::BoundName {
-            name: name.into(),
-            incarnation,
-            may_recreate: true,
+        use DatabaseScope::{BoundName, ReboundName};
+        self.definition.scopes.iter().any(|scope| {
+            matches!(scope, BoundName { may_recreate: true, .. } | ReboundName { may_recreate: true, .. })
+                && scope.contains_name(name)
+                && scope.get_incarnation() == Some(incarnation)
         })
+    }
+}
+
+impl Grant {
+    /// Returns whether the caller's token reaches one database named `name`, and has never reached another.
+    pub(crate) fn implies_incarnation(&self, name: &str) -> bool {
+        let Self::Scoped(token) = self else { return false };
+        let mut scopes = token.definition.scopes.iter().filter(|scope| scope.contains_name(name));
+        scopes.all(|scope| matches!(scope, DatabaseScope::BoundName { .. }))
     }
 }
 
@@ -133,7 +152,12 @@ impl Catalog {
             {
                 return Ok(false);
             }
-            self.require_receipt_after_deletion(&tombstone.record, received_us)?;
+            Binding::for_query(definition.incarnation).require_match(
+                grant,
+                name,
+                incarnation.get_successor(),
+            )?;
+            self.require_receipt_after_deletion(definition, &tombstone.record, received_us)?;
             let PlannedChange::Replace(database) =
                 definition.plan_change(home_region, Some(&tombstone.record))?
             else {

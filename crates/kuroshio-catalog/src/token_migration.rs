@@ -109,7 +109,9 @@ impl Catalog {
         {
             let scopes = &record.definition.scopes;
             // The binding of another name has rewritten the record since its secret was issued.
-            let is_rewritten = scopes.iter().any(|scope| matches!(scope, DatabaseScope::BoundName { .. }));
+            let is_rewritten = scopes.iter().any(|scope| {
+                matches!(scope, DatabaseScope::BoundName { .. } | DatabaseScope::ReboundName { .. })
+            });
             let (issued_at, mut token) = ((!is_rewritten).then_some(versionstamp), record.clone());
             for scope in scopes {
                 let name = scope.get_first_name();

@@ -69,12 +69,22 @@ pub struct DatabaseDescription {
     pub move_count: u64,
     /// Increases with every creation, deletion and change of the settings under this name.
     pub revision: u64,
+    /// 0 for the first database of the name. Each later one has a higher number.
+    pub incarnation: u64,
     /// Differs between any two databases of one name, also in different clusters.
     pub instance_id: String,
     /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if there is no leader.
     pub min_next_time_ms: u64,
     /// The commit time of the latest trimmed event, if a leader knows it.
     pub feed_trimmed_time_ms: Option<u64>,
+}
+
+/// The state of a name to which all attempts of a change are bound.
+struct NameVersion {
+    /// 0, which no database has, if the name is unused or deleted.
+    revision: u64,
+    /// The incarnation that has the name, or that will have it next.
+    incarnation: u64,
 }
 
 impl DatabaseDefinition {
@@ -87,7 +97,13 @@ impl DatabaseDefinition {
 
 impl From<DatabaseDefinition> for v1::DatabaseDefinition {
     fn from(DatabaseDefinition { name, home_region, survive, settings }: DatabaseDefinition) -> Self {
-        Self { name, home_region, survive: survive.map(Into::into), settings: Some(settings), revision: None }
+        Self {
+            name,
+            home_region,
+            survive: survive.map(Into::into),
+            settings: Some(settings),
+            ..Self::default()
+        }
     }
 }
 
@@ -130,10 +146,12 @@ impl Client {
     ) -> Result<Vec<bool>, RequestError> {
         let mut created_flags = Vec::with_capacity(definitions.len());
         for chunk in definitions.chunks(CREATION_CHUNK_LENGTH) {
-            // Revision 0 changes no existing database, so a creation needs no description first.
-            let databases = chunk
-                .iter()
-                .map(|definition| v1::DatabaseDefinition { revision: Some(0), ..definition.clone().into() });
+            // Revision 0 changes no existing database, so the first creation of a name needs no description.
+            let databases = chunk.iter().map(|definition| v1::DatabaseDefinition {
+                revision: Some(0),
+                incarnation: Some(0),
+                ..definition.clone().into()
+            });
             let mut request = v1::CreateDatabasesRequest { databases: databases.collect() };
             let send = |mut stub: GatewayStub, request| async move { stub.create_databases(request).await };
             let response = match self.call_unary(request.clone(), send).await {
@@ -141,12 +159,12 @@ impl Client {
                     for definitions in request.databases.chunks_mut(CONCURRENT_DESCRIPTION_COUNT) {
                         let fetches: Vec<_> = definitions
                             .iter()
-                            .map(|definition| self.fetch_revision(&definition.name))
+                            .map(|definition| self.fetch_version(&definition.name))
                             .collect();
-                        for (revision, definition) in
-                            try_join_all(fetches).await?.into_iter().zip(definitions)
+                        for (version, definition) in try_join_all(fetches).await?.into_iter().zip(definitions)
                         {
-                            definition.revision = Some(revision);
+                            definition.revision = Some(version.revision);
+                            definition.incarnation = Some(version.incarnation);
                         }
                     }
                     self.call_unary(request, send).await?
@@ -172,11 +190,15 @@ impl Client {
         self.call_unary(request, send).await.map(drop)
     }
 
-    /// Returns the revision of a database, or 0, which no database has, if it does not exist.
-    async fn fetch_revision(&self, name: &str) -> Result<u64, RequestError> {
+    async fn fetch_version(&self, name: &str) -> Result<NameVersion, RequestError> {
         match self.describe_database(name).await {
-            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => Ok(0),
-            result => Ok(result?.revision),
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => {
+                Ok(NameVersion { revision: 0, incarnation: cause.incarnation.unwrap_or(0) })
+            }
+            result => result.map(|DatabaseDescription { revision, incarnation, .. }| NameVersion {
+                revision,
+                incarnation,
+            }),
         }
     }
 
@@ -206,6 +228,7 @@ impl Client {
             moving_to,
             move_count,
             revision,
+            incarnation,
             instance_id,
             min_next_time_ms,
             feed_trimmed_time_ms,
@@ -226,6 +249,7 @@ impl Client {
             moving_to,
             move_count,
             revision,
+            incarnation,
             instance_id,
             min_next_time_ms,
             feed_trimmed_time_ms,
@@ -263,7 +287,8 @@ impl Client {
             name: name.into(),
             home_region: home_region.into(),
             survive: survive.map(Into::into),
-            revision: Some(self.fetch_revision(name).await?),
+            revision: Some(self.fetch_version(name).await?.revision),
+            incarnation: None,
         };
         let send = |mut stub: GatewayStub, request| async move { stub.move_database(request).await };
         self.call_unary(request, send).await.map(drop)
@@ -285,7 +310,7 @@ impl Client {
     /// Another call could, so after an error use [`Client::delete_database_at_revision`] with the revision in its message.
     pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
         // With revision 0, the request still finishes an interrupted deletion.
-        self.delete_database_at_revision(name, self.fetch_revision(name).await?).await
+        self.delete_database_at_revision(name, self.fetch_version(name).await?.revision).await
     }
 
     /// Like [`Client::delete_database`], for the `revision` of a description on which the caller based its decision.

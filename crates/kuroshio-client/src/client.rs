@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
-use kuroshio_grpc::v1::{CommitRequest, Consistency, OutcomeRequest, StreamRequest, stream_request};
-use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, RequestId, Unknown};
+use kuroshio_grpc::v1::{Consistency, StreamRequest, stream_request};
+use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, Unknown};
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 
+use crate::binding::BindingTable;
 use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
-use crate::dispatcher::CallOptions;
+use crate::dispatcher::{CallOptions, Deadline};
 use crate::throttle::ThrottleKey;
 use crate::transaction::ValueCache;
 use crate::{ClientConfig, ClientMetrics, Database};
 
-/// The field number and length that precede a request in a batch, and the `elapsed_ms` of a retry.
-const BATCH_FRAMING_BYTES: usize = 11;
+/// The field number and length that precede a request in a batch.
+const BATCH_FRAMING_BYTES: usize = 5;
 /// The size of a request from which its call is a bulk call.
 const MIN_BULK_REQUEST_BYTES: usize = 4096;
 
@@ -41,6 +43,7 @@ pub(crate) struct ClientState {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) stubs: Vec<watch::Receiver<GatewayStub>>,
     pub(crate) cache: ValueCache,
+    pub(crate) bindings: Mutex<BindingTable>,
     next_tag: AtomicU64,
     /// Dropping the set aborts the tasks.
     _background_tasks: JoinSet<()>,
@@ -76,6 +79,7 @@ impl Client {
             shared,
             stubs,
             cache,
+            bindings: Mutex::default(),
             next_tag,
             _background_tasks: background_tasks,
         })))
@@ -83,7 +87,7 @@ impl Client {
 
     /// Returns a handle to the database `name`. It sends no request.
     pub fn get_database(&self, name: impl AsRef<str>) -> Database {
-        Database { client: self.clone(), name: name.as_ref().into() }
+        Database { client: self.clone(), name: name.as_ref().into(), incarnation: None }
     }
 
     /// Returns the counters of the data operations.
@@ -91,13 +95,17 @@ impl Client {
         self.0.shared.dispatcher.lock().get_metrics()
     }
 
+    pub(crate) fn read_clock_ms(&self) -> u64 {
+        self.0.shared.read_clock_ms()
+    }
+
     /// Sends `operation` until it is answered or its deadline passes. The returned future does not hold
-    /// `operation`, which keeps the future of a call small. `total_timeout` applies only with `has_deadline`.
+    /// `operation`, which keeps the future of a call small.
     pub(crate) fn start_call(
         &self,
         database: &Arc<str>,
         operation: stream_request::Operation,
-        has_deadline: bool,
+        deadline: Deadline,
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
         let wait_ms =
             if let stream_request::Operation::Changes(request) = &operation { request.wait_ms } else { 0 };
@@ -109,20 +117,14 @@ impl Client {
             }
             stream_request::Operation::Read(_) | stream_request::Operation::Lookup(_) => RequestClass::Read,
             stream_request::Operation::Changes(_) => RequestClass::Feed,
+            stream_request::Operation::GetIncarnation(_) => RequestClass::Control,
         };
         let can_have_large_reply = match &operation {
             stream_request::Operation::Read(request) => request.keys.len() > 1 || !request.ranges.is_empty(),
             _ => class == RequestClass::Feed,
         };
-        let has_string_id = match &operation {
-            stream_request::Operation::Commit(CommitRequest { request_id, .. })
-            | stream_request::Operation::Cancel(OutcomeRequest { request_id, .. }) => {
-                matches!(request_id.parse(), Ok(RequestId::Permanent(_)))
-            }
-            _ => false,
-        };
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
-        let request = StreamRequest { tag, operation: Some(operation), elapsed_ms: 0 }.encode_to_vec();
+        let request = StreamRequest { tag, operation: Some(operation), ..Default::default() }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
         if request.len() > max_bytes {
             let message = format!("the request has {} bytes, expected at most {max_bytes}", request.len());
@@ -137,7 +139,7 @@ impl Client {
             tag,
             ThrottleKey { database: database.clone(), class },
             request.into(),
-            CallOptions { wait_ms, is_bulk, has_deadline, has_string_id },
+            CallOptions { wait_ms, is_bulk, deadline },
             sender,
         );
         if start_result == Ok(true) {

@@ -4,15 +4,17 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use futures::future::Either;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use kuroshio_grpc::v1::{self, stream_request::Operation};
 use kuroshio_proto::{
     Bundle, ChangesRequest, ChangesResponse, Check, Entry, FeedEvent, FeedPosition, InvalidRequest, Key,
-    KeyRange, Mutation, Outcome, RangeRead, RangeResult, ReadRequest, ReadResponse, RequestError, RequestId,
-    Response, Unknown, UnknownReason, Value, limits,
+    KeyRange, Mutation, OperationResult, Outcome, RangeRead, RangeResult, ReadRequest, ReadResponse,
+    RequestError, RequestId, Response, Unknown, UnknownReason, Value, limits,
 };
 use tokio::time::sleep;
 
+use crate::dispatcher::Deadline;
 use crate::retry::draw_backoff;
 use crate::{Client, CommitOutcome};
 
@@ -27,6 +29,8 @@ const WATCH_WAIT_MS: u32 = 5000;
 pub struct Database {
     pub(crate) client: Client,
     pub(crate) name: Arc<str>,
+    /// See [`Self::bind_incarnation`].
+    pub(crate) incarnation: Option<u64>,
 }
 
 /// Returns a new UUIDv7.
@@ -95,47 +99,55 @@ impl Database {
         request_id: &RequestId,
         bundle: Bundle,
         read: Option<v1::CommitRead>,
-    ) -> Result<impl Future<Output = Result<Response, RequestError>> + use<>, RequestError> {
+    ) -> Result<impl Future<Output = OperationResult>, RequestError> {
         bundle.validate_limits()?;
         validate_text_values(&bundle)?;
-        self.client.start_call(
-            &self.name,
-            Operation::Commit(v1::CommitRequest {
-                read,
-                ..v1::CommitRequest::new(self.name.to_string(), request_id, bundle)
-            }),
-            true,
-        )
+        let request = v1::CommitRequest::new(self.name.to_string(), request_id, bundle);
+        self.start_change(request_id, |incarnation| {
+            Operation::Commit(v1::CommitRequest { incarnation, read, ..request })
+        })
+    }
+
+    /// Starts the commit or cancellation that `build_operation` returns for its incarnation.
+    fn start_change(
+        &self,
+        request_id: &RequestId,
+        build_operation: impl FnOnce(Option<u64>) -> Operation,
+    ) -> Result<impl Future<Output = OperationResult>, RequestError> {
+        if self.requires_binding(request_id) {
+            // Boxed, so that the future of a commit under a UUIDv7 stays small.
+            return Ok(Either::Left(Box::pin(self.send_bound_call(request_id, build_operation))));
+        }
+        self.client
+            .start_call(&self.name, build_operation(self.incarnation), Deadline::FromNow)
+            .map(Either::Right)
     }
 
     /// Returns the recorded outcome of `request_id`. If there is none, records a cancellation, after which no
     /// copy of that request can commit.
     pub async fn cancel(&self, request_id: RequestId) -> CommitOutcome {
-        self.request_outcome(request_id, Operation::Cancel).await
+        let build_operation =
+            |incarnation| Operation::Cancel(self.build_outcome_request(&request_id, incarnation));
+        let result = async { self.start_change(&request_id, build_operation)?.await }.await;
+        CommitOutcome::from_result(request_id, result.and_then(extract_outcome).map_err(convert_to_unknown))
     }
 
     /// Returns the recorded outcome of `request_id`, or `Unknown` with the reason `NotSeen`. Changes nothing.
     pub async fn lookup(&self, request_id: RequestId) -> CommitOutcome {
-        self.request_outcome(request_id, Operation::Lookup).await
+        let result = self.send_lookup(&request_id).await;
+        CommitOutcome::from_result(request_id, result.and_then(extract_outcome).map_err(convert_to_unknown))
     }
 
-    async fn request_outcome(
+    pub(crate) fn build_outcome_request(
         &self,
-        request_id: RequestId,
-        build_operation: fn(v1::OutcomeRequest) -> Operation,
-    ) -> CommitOutcome {
-        let request =
-            v1::OutcomeRequest { database: self.name.to_string(), request_id: request_id.to_string() };
-        let result = async {
-            extract_outcome(self.client.start_call(&self.name, build_operation(request), true)?.await?)
+        request_id: &RequestId,
+        incarnation: Option<u64>,
+    ) -> v1::OutcomeRequest {
+        v1::OutcomeRequest {
+            database: self.name.to_string(),
+            request_id: request_id.to_string(),
+            incarnation,
         }
-        .await;
-        // An invalid cancellation or lookup proves nothing about the commit that it asks about.
-        let result = result.map_err(|error| match error {
-            RequestError::Invalid(error) => Unknown::new(UnknownReason::Conflict, error.message).into(),
-            unknown => unknown,
-        });
-        CommitOutcome::from_result(request_id, result)
     }
 
     /// Reads keys and one page of each range, from one snapshot.
@@ -146,7 +158,7 @@ impl Database {
         let call = self.client.start_call(
             &self.name,
             Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)),
-            true,
+            Deadline::FromNow,
         )?;
         match call.await? {
             Response::Read(response)
@@ -187,20 +199,20 @@ impl Database {
 
     /// Reads one page of the change feed.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse, RequestError> {
-        self.request_changes(request, true).await
+        self.request_changes(request, Deadline::FromNow).await
     }
 
     async fn request_changes(
         &self,
         request: ChangesRequest,
-        has_deadline: bool,
+        deadline: Deadline,
     ) -> Result<ChangesResponse, RequestError> {
         request.validate_limits()?;
         require_default("min_revision", request.min_revision)?;
         let call = self.client.start_call(
             &self.name,
             Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)),
-            has_deadline,
+            deadline,
         )?;
         match call.await? {
             Response::Changes(response) => Ok(response),
@@ -227,7 +239,7 @@ impl Database {
         let pages = stream::try_unfold((self.clone(), request), |(database, request)| async move {
             let page = loop {
                 // A deadline would discard every page that takes longer to arrive.
-                match database.request_changes(request.clone(), false).await {
+                match database.request_changes(request.clone(), Deadline::Never).await {
                     // The call has already backed off, unless the client itself refused it.
                     Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
                         sleep(draw_backoff(2)).await
@@ -266,7 +278,15 @@ fn extract_outcome(response: Response) -> Result<Outcome, RequestError> {
     }
 }
 
-fn describe_mismatched_reply() -> RequestError {
+/// For the error of a request other than the commit, whose invalidity proves nothing about the commit.
+pub(crate) fn convert_to_unknown(error: RequestError) -> RequestError {
+    match error {
+        RequestError::Invalid(error) => Unknown::new(UnknownReason::Conflict, error.message).into(),
+        unknown => unknown,
+    }
+}
+
+pub(crate) fn describe_mismatched_reply() -> RequestError {
     Unknown::new(UnknownReason::Unavailable, "the gateway's reply does not match the request").into()
 }
 

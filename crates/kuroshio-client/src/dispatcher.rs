@@ -22,9 +22,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use indexmap::IndexMap;
 use kuroshio_grpc::RequestBatch;
-use kuroshio_grpc::v1::{ReplyBatch, StreamReply, StreamRequest, stream_reply};
+use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
 use kuroshio_proto::{RequestClass, RequestError, Unknown, UnknownReason};
-use prost::Message;
 use tokio::sync::{Notify, oneshot};
 
 use crate::ClientConfig;
@@ -53,22 +52,24 @@ const MIN_SEGMENT_BYTES: usize = 496;
 /// A stream is busy if transfers take more than one part in this many of the attempt timeout.
 const BUSY_LINK_DIVISOR: u64 = 4;
 
+/// The time from which `total_timeout` counts.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Deadline {
+    #[default]
+    FromNow,
+    /// The time in milliseconds at which the application's call began with another request.
+    FromStart(u64),
+    Never,
+}
+
 /// The properties of a call that determine its timers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct CallOptions {
     /// The time for which the gateway may hold the request by design.
     pub(crate) wait_ms: u32,
     /// Whether the request is large, or its reply can be.
     pub(crate) is_bulk: bool,
-    pub(crate) has_deadline: bool,
-    /// Whether a retry could execute in a later database of the name, and therefore needs `elapsed_ms`.
-    pub(crate) has_string_id: bool,
-}
-
-impl Default for CallOptions {
-    fn default() -> Self {
-        Self { wait_ms: 0, is_bulk: false, has_deadline: true, has_string_id: false }
-    }
+    pub(crate) deadline: Deadline,
 }
 
 /// Receives the reply that completes a call, or the reason that there is none.
@@ -106,7 +107,6 @@ enum CallState {
 struct Call {
     throttle_key: ThrottleKey,
     request: Bytes,
-    has_string_id: bool,
     sender: CallSender,
     state: CallState,
     /// The client's attempt timeout plus the time for which the request asks to be held.
@@ -138,32 +138,6 @@ struct BulkState {
 }
 
 impl Call {
-    /// An earlier release refuses `elapsed_ms` as invalid, although the first attempt may have committed.
-    fn convert_invalid_retry(&self, reply: StreamReply) -> StreamReply {
-        if self.has_string_id
-            && self.attempt_count > 1
-            && let Some(stream_reply::Result::Error(error)) = &reply.result
-            && let RequestError::Invalid(error) = error.clone().into()
-        {
-            return StreamReply::new(
-                reply.tag,
-                Err(Unknown::new(UnknownReason::Conflict, error.message).into()),
-            );
-        }
-        reply
-    }
-
-    fn encode_attempt(&self, now_ms: u64) -> Bytes {
-        if !self.has_string_id || self.attempt_count == 1 {
-            return self.request.clone();
-        }
-        let elapsed_ms = u32::try_from(now_ms.saturating_sub(self.start_ms)).unwrap_or(u32::MAX);
-        // Protobuf merges concatenated messages.
-        [&self.request[..], &StreamRequest { elapsed_ms, ..StreamRequest::default() }.encode_to_vec()]
-            .concat()
-            .into()
-    }
-
     fn has_open_bulk_attempt(&self, index: usize) -> bool {
         self.bulk_state
             .as_ref()
@@ -355,7 +329,7 @@ impl Dispatcher {
         tag: u64,
         throttle_key: ThrottleKey,
         request: Bytes,
-        CallOptions { wait_ms, is_bulk, has_deadline, has_string_id }: CallOptions,
+        CallOptions { wait_ms, is_bulk, deadline }: CallOptions,
         sender: CallSender,
     ) -> Result<bool, Unknown> {
         let max_count = self.config.max_pending_call_count;
@@ -367,16 +341,19 @@ impl Dispatcher {
         let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
             .then(|| self.feed_affinity.start_poll(now_ms, &throttle_key.database))
             .unzip();
-        let total_timeout = if has_deadline { self.config.total_timeout } else { Duration::MAX };
+        let deadline_ms = match deadline {
+            Deadline::FromNow => now_ms + convert_to_ms(self.config.total_timeout),
+            Deadline::FromStart(start_ms) => now_ms.max(start_ms + convert_to_ms(self.config.total_timeout)),
+            Deadline::Never => now_ms + convert_to_ms(Duration::MAX),
+        };
         let call = Call {
             throttle_key,
             request,
-            has_string_id,
             sender,
             state: CallState::Unassigned,
             attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
             start_ms: now_ms,
-            deadline_ms: now_ms + convert_to_ms(total_timeout) + u64::from(wait_ms),
+            deadline_ms: deadline_ms + u64::from(wait_ms),
             timer_ms: 0,
             attempt_count: 0,
             ineffective_attempt_count: 0,
@@ -493,7 +470,7 @@ impl Dispatcher {
                     bulk.open_attempts.push((index, now_ms));
                 }
                 deadline_ms = deadline_ms.max(call.deadline_ms);
-                requests.push(call.encode_attempt(now_ms));
+                requests.push(call.request.clone());
             }
             gateway.queue.pop_front();
         }
@@ -599,7 +576,6 @@ impl Dispatcher {
             if let Some(refusal) = get_refusal(&reply) {
                 self.handle_refusal(now_ms, index, &reply, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
-                let reply = call.convert_invalid_retry(reply);
                 self.record_bulk_answer(now_ms, index, &call, batch_bytes);
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
                 self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);

@@ -23,6 +23,7 @@
 
 mod admin;
 mod affinity;
+mod binding;
 mod builder;
 mod client;
 mod cluster_file;

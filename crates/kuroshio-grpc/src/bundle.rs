@@ -17,6 +17,7 @@ impl v1::CommitRequest {
             request_id: request_id.to_string(),
             checks: convert_list(bundle.checks),
             mutations: convert_list(bundle.mutations),
+            incarnation: None,
             read: None,
         }
     }
@@ -35,6 +36,7 @@ impl TryFrom<v1::CommitRequest> for DatabaseOperation {
         let read = request.read.map(ReadRequest::try_from).transpose()?;
         Ok(Self {
             database: request.database,
+            incarnation: request.incarnation,
             operation: Operation::new_commit_with_read(request_id, bundle, read),
         })
     }

@@ -30,6 +30,7 @@ convert_enumeration!(UnknownReason {
     FeedTrimmed,
     Conflict,
     RequestIdQuotaExceeded,
+    IncarnationRequired,
 });
 
 impl From<RequestError> for v1::Error {
@@ -38,12 +39,17 @@ impl From<RequestError> for v1::Error {
             RequestError::Invalid(InvalidRequest { message, is_too_large, .. }) => {
                 Self { message, kind: Some(Kind::Invalid(v1::InvalidRequest { is_too_large })) }
             }
-            RequestError::Unknown(Unknown { reason, message, oldest_sequence, .. }) => {
+            RequestError::Unknown(Unknown { reason, message, oldest_sequence, incarnation, .. }) => {
                 let retryable = reason.is_retryable();
                 let reason = v1::UnknownReason::from(reason).into();
                 Self {
                     message,
-                    kind: Some(Kind::Unknown(v1::Unknown { reason, retryable, oldest_sequence })),
+                    kind: Some(Kind::Unknown(v1::Unknown {
+                        reason,
+                        retryable,
+                        oldest_sequence,
+                        incarnation,
+                    })),
                 }
             }
         }
@@ -59,7 +65,8 @@ impl From<v1::Error> for RequestError {
             }
             Some(Kind::Unknown(unknown)) => {
                 let reason = unknown.reason().convert_to_model().unwrap_or(UnknownReason::Unavailable);
-                Unknown { oldest_sequence: unknown.oldest_sequence, ..Unknown::new(reason, message) }.into()
+                let v1::Unknown { oldest_sequence, incarnation, .. } = unknown;
+                Unknown { oldest_sequence, incarnation, ..Unknown::new(reason, message) }.into()
             }
             None => Unknown::new(UnknownReason::Unavailable, message).into(),
         }
@@ -81,7 +88,9 @@ pub fn convert_to_status(error: impl Into<RequestError>) -> Status {
             Unauthenticated => Code::Unauthenticated,
             PermissionDenied => Code::PermissionDenied,
             RequestIdConflict => Code::AlreadyExists,
-            RequestIdExpired | Conflict | RequestIdQuotaExceeded => Code::FailedPrecondition,
+            RequestIdExpired | Conflict | RequestIdQuotaExceeded | IncarnationRequired => {
+                Code::FailedPrecondition
+            }
             FeedTrimmed => Code::OutOfRange,
         },
     };

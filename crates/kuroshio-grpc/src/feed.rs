@@ -51,7 +51,7 @@ impl TryFrom<v1::ChangesRequest> for DatabaseOperation {
 
     fn try_from(request: v1::ChangesRequest) -> Result<Self, InvalidRequest> {
         let (database, request) = request.parse_request()?;
-        Ok(Self { database, operation: Operation::Changes(request) })
+        Ok(Self { database, incarnation: None, operation: Operation::Changes(request) })
     }
 }
 

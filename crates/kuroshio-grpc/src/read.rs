@@ -71,7 +71,7 @@ impl TryFrom<v1::ReadRequest> for DatabaseOperation {
 
     fn try_from(request: v1::ReadRequest) -> Result<Self, InvalidRequest> {
         let (database, read) = request.parse_request()?;
-        Ok(Self { database, operation: Operation::Read(read) })
+        Ok(Self { database, incarnation: None, operation: Operation::Read(read) })
     }
 }
 

@@ -37,7 +37,9 @@ impl RequestBatch {
 pub struct DatabaseOperation {
     /// The name of the database, which the catalog validates.
     pub database: String,
-    /// A commit, cancellation, lookup, read or feed request.
+    /// The only database of that name that the request may reach.
+    pub incarnation: Option<u64>,
+    /// A commit, cancellation, lookup, read or feed request, or `Describe` for a request for the current incarnation.
     pub operation: Operation,
 }
 
@@ -46,10 +48,8 @@ pub struct DatabaseOperation {
 struct Envelope {
     #[prost(uint64, tag = "1")]
     tag: u64,
-    #[prost(oneof = "EncodedOperation", tags = "2, 3, 4, 5, 6")]
+    #[prost(oneof = "EncodedOperation", tags = "2, 3, 4, 5, 6, 8")]
     operation: Option<EncodedOperation>,
-    #[prost(uint32, tag = "7")]
-    elapsed_ms: u32,
 }
 
 #[derive(prost::Oneof)]
@@ -64,18 +64,20 @@ enum EncodedOperation {
     Read(Bytes),
     #[prost(bytes = "bytes", tag = "6")]
     Changes(Bytes),
+    #[prost(bytes = "bytes", tag = "8")]
+    GetIncarnation(Bytes),
 }
 
-/// Decodes and validates one element of a [`RequestBatch`], and returns its tag, the result and `elapsed_ms`. The outer
+/// Decodes and validates one element of a [`RequestBatch`], and returns its tag and the result. The outer
 /// error means that the tag is unreadable, so that no reply is possible.
 pub fn decode_stream_request(
     encoded_request: Bytes,
-) -> Result<(u64, Result<DatabaseOperation, InvalidRequest>, u32), InvalidRequest> {
+) -> Result<(u64, Result<DatabaseOperation, InvalidRequest>), InvalidRequest> {
     let envelope: Envelope = decode_bounded(encoded_request.clone())?;
     let operation = v1::StreamRequest::SCHEMA
         .validate_fields(&encoded_request)
         .and_then(|()| require_field(envelope.operation, "operation"));
-    Ok((envelope.tag, operation.and_then(decode_operation), envelope.elapsed_ms))
+    Ok((envelope.tag, operation.and_then(decode_operation)))
 }
 
 fn decode_operation(operation: EncodedOperation) -> Result<DatabaseOperation, InvalidRequest> {
@@ -85,6 +87,10 @@ fn decode_operation(operation: EncodedOperation) -> Result<DatabaseOperation, In
         EncodedOperation::Lookup(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_lookup(),
         EncodedOperation::Read(bytes) => decode_bounded::<v1::ReadRequest>(bytes)?.try_into(),
         EncodedOperation::Changes(bytes) => decode_bounded::<v1::ChangesRequest>(bytes)?.try_into(),
+        EncodedOperation::GetIncarnation(bytes) => {
+            let v1::IncarnationRequest { database } = decode_bounded(bytes)?;
+            Ok(DatabaseOperation { database, incarnation: None, operation: Operation::Describe })
+        }
     }
 }
 
@@ -94,6 +100,7 @@ impl v1::OutcomeRequest {
         Ok(DatabaseOperation {
             operation: Operation::Cancel(self.request_id.parse()?),
             database: self.database,
+            incarnation: self.incarnation,
         })
     }
 
@@ -102,6 +109,7 @@ impl v1::OutcomeRequest {
         Ok(DatabaseOperation {
             operation: Operation::Lookup(self.request_id.parse()?),
             database: self.database,
+            incarnation: self.incarnation,
         })
     }
 }
@@ -115,6 +123,7 @@ impl From<OperationResult> for stream_reply::Result {
             }
             Ok(Response::Read(response)) => Self::Read(response.into()),
             Ok(Response::Changes(response)) => Self::Changes(response.into()),
+            Ok(Response::Incarnation(incarnation)) => Self::Incarnation(incarnation),
             Ok(_) => {
                 let message = "the shard answered a data operation with an administrative response";
                 Self::from(Err(Unknown::new(UnknownReason::Unavailable, message).into()))
@@ -136,6 +145,7 @@ impl v1::StreamReply {
             Ok(stream_reply::Result::Outcome(outcome)) => OutcomeReply::try_from(outcome).map(Response::from),
             Ok(stream_reply::Result::Read(response)) => response.try_into().map(Response::Read),
             Ok(stream_reply::Result::Changes(response)) => response.try_into().map(Response::Changes),
+            Ok(stream_reply::Result::Incarnation(incarnation)) => Ok(Response::Incarnation(incarnation)),
             Ok(stream_reply::Result::Error(error)) => return Err(error.into()),
             Err(error) => Err(error),
         };

@@ -16,8 +16,8 @@ fn encode_request(operation: stream_request::Operation) -> Vec<u8> {
 }
 
 fn send_request(operation: stream_request::Operation) -> Result<Operation, InvalidRequest> {
-    let (tag, request, _) = decode_stream_request(encode_request(operation).into()).unwrap();
-    let DatabaseOperation { database, operation } = request?;
+    let (tag, request) = decode_stream_request(encode_request(operation).into()).unwrap();
+    let DatabaseOperation { database, operation, .. } = request?;
     assert_eq!((tag, &*database), (9, "game"));
     Ok(operation)
 }
@@ -78,7 +78,8 @@ fn every_request_round_trips() {
     let commit = v1::CommitRequest::new("game".into(), &request_id, build_full_bundle());
     assert_eq!(send_commit(commit), Ok(Operation::new_commit(request_id.clone(), build_full_bundle())));
 
-    let request = v1::OutcomeRequest { database: "game".into(), request_id: request_id.to_string() };
+    let request =
+        v1::OutcomeRequest { database: "game".into(), request_id: request_id.to_string(), incarnation: None };
     assert_eq!(send_request(Cancel(request.clone())), Ok(Operation::Cancel(request_id.clone())));
     assert_eq!(send_request(Lookup(request)), Ok(Operation::Lookup(request_id)));
 
@@ -208,7 +209,7 @@ fn invalid_text_and_unknown_operations_keep_their_tag() {
     // Tag 9, then an empty message in field 15.
     let unknown_operation = vec![0x08, 9, 0x7a, 0];
     for encoded_request in [invalid_text, unknown_operation] {
-        assert!(matches!(decode_stream_request(encoded_request.into()), Ok((9, Err(_), _))));
+        assert!(matches!(decode_stream_request(encoded_request.into()), Ok((9, Err(_)))));
     }
 }
 
@@ -273,7 +274,7 @@ proptest! {
         for (index, byte) in edits {
             *index.get_mut(&mut bytes) = byte;
         }
-        if let Ok((_, Ok(DatabaseOperation { operation, .. }), _)) = decode_stream_request(bytes.into())
+        if let Ok((_, Ok(DatabaseOperation { operation, .. }))) = decode_stream_request(bytes.into())
             && let Operation::Commit { request_id, bundle, .. } = operation.clone()
         {
             prop_assert_eq!(send_commit(v1::CommitRequest::new("game".into(), &request_id, bundle)), Ok(operation));

@@ -49,7 +49,7 @@ impl ErrorReply {
                 Unauthenticated => 401,
                 PermissionDenied | RequestIdQuotaExceeded => 403,
                 DatabaseNotFound | NotSeen => 404,
-                RequestIdConflict | Conflict => 409,
+                RequestIdConflict | Conflict | IncarnationRequired => 409,
                 RequestIdExpired | FeedTrimmed => 410,
                 Overloaded | RateLimited => 429,
                 DiskFull | Unavailable | Timeout => 503,
@@ -72,6 +72,7 @@ impl ToJson for ErrorReply {
                 object.add_serialized_field("reason", &unknown.reason);
                 object.add_field("message", &unknown.message);
                 object.add_optional_field("oldest_sequence", &unknown.oldest_sequence);
+                object.add_optional_field("incarnation", &unknown.incarnation);
             }
             Self::Misdirected { reason, message, .. } => {
                 object.add_field("status", "unknown");

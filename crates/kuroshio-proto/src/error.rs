@@ -59,10 +59,12 @@ pub enum UnknownReason {
     RequestIdExpired,
     /// The requested feed position is no longer retained.
     FeedTrimmed,
-    /// An administrative request contradicts the current state.
+    /// An administrative request contradicts the current state, or a request is bound to another incarnation.
     Conflict,
     /// The database's request records have reached a limit that its size quota sets.
     RequestIdQuotaExceeded,
+    /// The name was deleted and created again, and the request does not say which of its databases it addresses.
+    IncarnationRequired,
     /// The read of a commit is invalid, or its result is too large.
     InvalidRequest,
 }
@@ -101,6 +103,8 @@ pub struct Unknown {
     pub message: String,
     /// With `FeedTrimmed`, the sequence number of the oldest retained event.
     pub oldest_sequence: Option<u64>,
+    /// If the refusal concerns the identity of the database, the incarnation that has its name or will have it next.
+    pub incarnation: Option<u64>,
     /// For the router of the gateway. No client receives it.
     pub shortage: Option<Shortage>,
 }
@@ -108,7 +112,7 @@ pub struct Unknown {
 impl Unknown {
     /// Combines a `reason` with its `message`.
     pub fn new(reason: UnknownReason, message: impl Into<String>) -> Self {
-        Self { reason, message: message.into(), oldest_sequence: None, shortage: None }
+        Self { reason, message: message.into(), oldest_sequence: None, incarnation: None, shortage: None }
     }
 
     /// Attributes this refusal to `shortage`.

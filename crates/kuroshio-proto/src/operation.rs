@@ -191,6 +191,10 @@ pub struct DatabaseStatus {
 /// shows its incarnation.
 pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
+/// The time from the last moment at which any node reports an incarnation as current until its deletion returns. A call
+/// that a client binds to an incarnation that it has seen within this time therefore began before that return.
+pub const DELETION_MARGIN: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// The terms that a replica skips when it continues without committed entries at the operator's request. Elections never
 /// use that many, so the quotient of a term by this number counts the accepted losses of its shard.
 pub const TERMS_PER_ACCEPTED_LOSS: u64 = 1 << 32;
@@ -238,6 +242,8 @@ pub enum Response {
         /// A committed revision of a later database.
         revision: u64,
     },
+    /// A gateway's own answer to a client's request for the current incarnation.
+    Incarnation(u64),
     /// Answers `DescribeWrites`.
     Writes(WriteProgress),
 }

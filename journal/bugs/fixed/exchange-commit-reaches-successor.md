@@ -10,6 +10,8 @@ Found by a model-run test. `46e4bfa` has it too.
 - **Rejected.** One time for the whole buffer would also refuse the commits that were sent after the creation.
 - **Cost.** A clock read for each frame of such a stream and each read of an HTTP/1.1 socket. The time of a pipelined request is a lower bound,
   so one that was sent after the creation can get `unavailable`, or `conflict` if it is a retry with `Kuroshio-Elapsed-Ms`.
-- **What remains.** Input that flow control keeps in the client is a [late request](../open/late-string-id-reaches-successor.md). By reading, so is
+- **What remains.** Input that flow control keeps in the client is a [late request](late-string-id-reaches-successor.md). By reading, so is
   input in the socket of an HTTP/2 connection that is no longer read, because its client does not read that socket and its share is full.
 - **Tests.** `delayed_input.rs` of the gateway.
+
+This mechanism and its tests were replaced by [incarnations](../../decisions/incarnations.md).

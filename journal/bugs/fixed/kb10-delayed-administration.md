@@ -14,3 +14,5 @@ A delayed creation therefore does not undo a deletion either.
 **Cost.** Every rotation takes 1 s more.
 
 **Tests.** `gateway_refuses_the_changes_that_it_reads_together_with_a_deletion`, `delayed_creation_does_not_undo_a_deletion`, `delayed_rotation_keeps_the_secret_of_its_retry`.
+
+**Replaced.** A copy that arrived after that second still changed the successor. [Incarnations](../../decisions/incarnations.md) close that, and only a token's first rotation may omit `issued_at_ms`.

@@ -21,3 +21,5 @@ has the bytes of a new request, which must execute. A UUIDv7 or a token of one n
 **Cost.** Every deletion takes 1 s more.
 
 **Test.** `gateway_refuses_the_changes_that_it_reads_together_with_a_deletion`.
+
+This mechanism and its tests were replaced by [incarnations](../../decisions/incarnations.md).

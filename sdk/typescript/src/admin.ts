@@ -43,6 +43,8 @@ export interface DatabaseDescription extends DatabaseRecord {
   moveCount: Integer;
   /** Increases with every creation, deletion and change of the settings under this name. */
   revision: Integer;
+  /** 0 for the first database of the name. Each later one has a higher number. */
+  incarnation: Integer;
   leader: string | null;
   replicas: string[];
   sequence: bigint | null;
@@ -97,6 +99,7 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   moving_to: string | null;
   move_count: WireInteger;
   revision: WireInteger;
+  incarnation: WireInteger;
   leader: string | null;
   replicas: string[];
   sequence: WireInteger | null;
@@ -184,6 +187,7 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     movingTo: reply.moving_to,
     moveCount: decodeInteger(reply.move_count),
     revision: decodeInteger(reply.revision),
+    incarnation: decodeInteger(reply.incarnation),
     leader: reply.leader,
     replicas: [...reply.replicas],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),

@@ -41,6 +41,8 @@ export interface CallOptions {
   isSingleAttempt?: boolean;
   /** Restarts the total timeout whenever a part of the reply arrives, because the caller would repeat the call. */
   extendsDeadline?: boolean;
+  /** The time from which the total timeout counts, if the application's call began with another request. */
+  startMs?: number;
   signal?: AbortSignal;
 }
 
@@ -72,7 +74,7 @@ export interface CallContext {
 }
 
 /** Returns whether `error` promises that the attempt which received it has no effect. */
-function excludesEffect(error: unknown): error is RequestError {
+export function excludesEffect(error: unknown): error is RequestError {
   return error instanceof RequestError && (error.reason === "overloaded" || error.reason === "rate_limited");
 }
 
@@ -93,7 +95,6 @@ export class Call {
   previous: Call | undefined;
   next: Call | undefined;
   readonly #context: CallContext;
-  #firstAttemptMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #failureCount = 0;
   #hasTakenToken = false;
@@ -110,7 +111,7 @@ export class Call {
     private readonly reject: (error: unknown) => void,
   ) {
     this.#context = context;
-    this.deadlineMs = performance.now() + context.config.totalTimeoutMs + (options.waitMs ?? 0);
+    this.deadlineMs = (options.startMs ?? performance.now()) + context.config.totalTimeoutMs + (options.waitMs ?? 0);
     options.signal?.addEventListener("abort", this);
   }
 
@@ -121,16 +122,11 @@ export class Call {
 
   startAttempt(carrier: Carrier): void {
     this.state = "sent";
-    if (this.attemptCount++ === 0) this.#firstAttemptMs = carrier.startMs;
+    this.attemptCount++;
     // `push` would allocate room for 17 elements.
     this.carriers = this.carriers.length === 0 ? [carrier] : [...this.carriers, carrier];
     const { isSingleAttempt, waitMs = 0 } = this.options;
     this.#setTimer(isSingleAttempt ? Infinity : this.#context.config.attemptTimeoutMs + waitMs);
-  }
-
-  /** Returns the time from the first attempt to that in `carrier`, which keeps a retry out of a later database. */
-  getElapsedMs(carrier: Carrier): number {
-    return Math.min(Math.floor(carrier.startMs - this.#firstAttemptMs), 2 ** 32 - 1);
   }
 
   /** Returns the gateways that have an open attempt or an element in `gatewayFailures`. */

@@ -75,11 +75,9 @@ export class HttpCarrier implements Carrier {
     const request = this.#isBatch ? this.#prepareBatch(calls) : calls[0]!.request;
     [this.#initialInputLength, this.#transferLength] = [gateway.inputLength, request.body?.length ?? 0];
     if (request.body && request.body.length >= MIN_UPLOAD_LENGTH) this.#startUpload(request.body.length);
-    const isRetry = calls.some((call) => call.attemptCount > 1);
-    const headers = isRetry && { "kuroshio-elapsed-ms": calls.map((call) => call.getElapsedMs(this)).join() };
     this.#exchange = context.startExchange(
       gateway,
-      headers ? { ...request, headers } : request,
+      request,
       this.#isBatch ? (text) => this.#handleChunk(text) : undefined,
       (length) => this.#recordInput(length, true),
     );

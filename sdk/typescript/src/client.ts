@@ -24,8 +24,9 @@ import {
   type WireDefinition,
   type WireToken,
 } from "./admin.js";
+import { BindingTable } from "./binding.js";
 import { resolveConfig, type ClientConfig } from "./config.js";
-import { Database, formatDatabasePath } from "./database.js";
+import { Database, formatDatabasePath, requestIncarnation } from "./database.js";
 import { appendQuery, Dispatcher, type ClientMetrics } from "./dispatcher.js";
 import { RequestError, type ErrorReason } from "./errors.js";
 import { FeedPoller } from "./feed.js";
@@ -74,6 +75,7 @@ export class Client {
   readonly #dispatcher: Dispatcher;
   readonly #cache: ValueCache;
   readonly #feedPoller = new FeedPoller();
+  readonly #bindings = new BindingTable((name, startMs) => requestIncarnation(this.#dispatcher, name, startMs));
 
   constructor(config: ClientConfig) {
     checkArgumentCount("Client", arguments.length, 1);
@@ -85,7 +87,7 @@ export class Client {
   /** Returns a handle without a request. */
   getDatabase(name: string): Database {
     checkArgumentCount("getDatabase", arguments.length, 1);
-    return new Database(name, this.#dispatcher, this.#cache, this.#feedPoller);
+    return new Database(name, this.#dispatcher, this.#cache, this.#feedPoller, this.#bindings);
   }
 
   getMetrics(): ClientMetrics {
@@ -114,15 +116,15 @@ export class Client {
     };
     const createdFlags = [];
     for (const batch of splitIntoBatches(definitions, CREATION_BATCH_SIZE)) {
-      // Every attempt names a revision, so none can change a later database. Only an update needs a description.
-      const databases = batch.map((definition) => ({ ...definition, revision: ABSENT_REVISION }));
+      // Every attempt is bound, so none can create or change a later database. A new name needs no description.
+      const databases = batch.map((definition) => ({ ...definition, revision: ABSENT_REVISION, incarnation: "0" }));
       try {
         createdFlags.push(...(await sendBatch(databases)));
       } catch (error) {
         if (!hasReason(error, "conflict")) throw error;
         for (const group of splitIntoBatches(databases, CONCURRENT_DESCRIPTION_COUNT)) {
           await Promise.all(
-            group.map(async (database) => (database.revision = await this.#fetchRevision(database.name))),
+            group.map(async (database) => Object.assign(database, await this.#fetchVersion(database.name))),
           );
         }
         createdFlags.push(...(await sendBatch(databases)));
@@ -131,12 +133,14 @@ export class Client {
     return createdFlags;
   }
 
-  async #fetchRevision(name: string): Promise<string> {
+  /** For an unused or deleted name, returns the incarnation that will have it next. */
+  async #fetchVersion(name: string): Promise<{ revision: string; incarnation: string }> {
     try {
-      return String((await this.describeDatabase(name)).revision);
+      const { revision, incarnation } = await this.describeDatabase(name);
+      return { revision: String(revision), incarnation: String(incarnation) };
     } catch (error) {
-      if (hasReason(error, "database_not_found")) return ABSENT_REVISION;
-      throw error;
+      if (!(error instanceof RequestError && error.reason === "database_not_found")) throw error;
+      return { revision: ABSENT_REVISION, incarnation: String(error.incarnation ?? 0) };
     }
   }
 
@@ -169,7 +173,9 @@ export class Client {
       home_region: parseString("homeRegion", homeRegion),
       survive: parseSurvive("survive", survive),
     });
-    const path = appendQuery(`${formatDatabasePath(name)}/move`, { revision: await this.#fetchRevision(name) });
+    const path = appendQuery(`${formatDatabasePath(name)}/move`, {
+      revision: (await this.#fetchVersion(name)).revision,
+    });
     return await this.#sendRequest({ method: "POST", path, body }, decodeMoveReply);
   }
 
@@ -180,7 +186,9 @@ export class Client {
   async deleteDatabase(name: string, options?: { revision?: DatabaseDescription["revision"] }): Promise<boolean> {
     checkArgumentCount("deleteDatabase", arguments.length, 2);
     // With `ABSENT_REVISION`, the request still finishes an interrupted deletion.
-    const revision = String(parseOptions(options, DELETION_FIELDS).revision ?? (await this.#fetchRevision(name)));
+    const revision = String(
+      parseOptions(options, DELETION_FIELDS).revision ?? (await this.#fetchVersion(name)).revision,
+    );
     const path = appendQuery(formatDatabasePath(name), { revision });
     try {
       await this.#sendRequest({ method: "DELETE", path }, decodeUnconfirmedNodes);

@@ -1,5 +1,6 @@
 /** The operations on one database. */
 
+import type { BindingTable } from "./binding.js";
 import { BundleBuilder } from "./bundle.js";
 import type { CallRequest } from "./call.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
@@ -27,7 +28,7 @@ import {
   type ReadResult,
   type WireCommitRead,
 } from "./read.js";
-import { generateRequestId } from "./request-id.js";
+import { generateRequestId, isStringId } from "./request-id.js";
 import type { ValueCache } from "./transaction/cache.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
 import {
@@ -43,8 +44,9 @@ import {
   parsePositive,
   parseString,
   parseTotalLimit,
+  parseUnsigned,
 } from "./validation.js";
-import type { Entry } from "./value.js";
+import type { Entry, WireInteger } from "./value.js";
 
 const LIST_PAGE_ENTRY_COUNT = 1000;
 /** A larger call is sent alone, because it would delay the others of a batch. */
@@ -54,6 +56,8 @@ const MAX_WAIT_MS = 60_000n;
 
 /** The calls of one database and class share credits. */
 type RequestClass = "commit" | "cancel" | Consistency;
+
+type OutcomeOperation = "commit" | "cancel" | "lookup";
 
 export interface ListOptions {
   /** The most entries in total. The default is all. */
@@ -81,6 +85,20 @@ export function formatDatabasePath(name: string): string {
   return `/v1/databases/${encodeURIComponent(parsePathSegment("name", name))}`;
 }
 
+/** Asks a gateway for the current incarnation of `name`, within the total timeout from `startMs`. */
+export function requestIncarnation(dispatcher: Dispatcher, name: string, startMs: number): Promise<bigint> {
+  const path = `${formatDatabasePath(name)}/incarnation`;
+  const batchLine = JSON.stringify({ database: name, get_incarnation: {} });
+  const decodeReply = (reply: { incarnation: WireInteger }) => BigInt(reply.incarnation);
+  return dispatcher.sendRequest({ method: "GET", path, batchLine, throttleKey: path }, decodeReply, { startMs });
+}
+
+function bindRequest(request: CallRequest, incarnation: bigint | undefined): CallRequest {
+  if (incarnation === undefined) return request;
+  const batchLine = request.batchLine && `{"incarnation":${incarnation},${request.batchLine.slice(1)}`;
+  return { ...request, path: appendQuery(request.path, { incarnation }), batchLine };
+}
+
 /** A handle to one database, from `Client.getDatabase`. Reads throw a `RequestError` if they fail. */
 export class Database {
   readonly name: string;
@@ -89,15 +107,38 @@ export class Database {
   readonly #dispatcher: Dispatcher;
   readonly #cache: ValueCache;
   readonly #feedPoller: FeedPoller;
+  readonly #bindings: BindingTable;
+  #incarnation: bigint | undefined;
 
   /** @internal */
-  constructor(name: string, dispatcher: Dispatcher, cache: ValueCache, feedPoller: FeedPoller) {
+  constructor(name: string, dispatcher: Dispatcher, cache: ValueCache, feedPoller: FeedPoller, bindings: BindingTable) {
     this.name = name;
     this.#path = formatDatabasePath(name);
     this.#nameText = JSON.stringify(name);
     this.#dispatcher = dispatcher;
     this.#cache = cache;
     this.#feedPoller = feedPoller;
+    this.#bindings = bindings;
+  }
+
+  /**
+   * Returns the number that tells the current database of this name from the deleted ones, or that of
+   * `bindIncarnation`. The client's cache or a gateway answers, normally without a round trip to the home region.
+   */
+  async getIncarnation(): Promise<bigint> {
+    checkArgumentCount("getIncarnation", arguments.length, 0);
+    return this.#incarnation ?? (await this.#bindings.resolveIncarnation(this.name, performance.now()));
+  }
+
+  /**
+   * Returns a handle whose commits, cancellations and lookups reach only `incarnation`, and are a `conflict` in any
+   * other. Use it for a string id that another client has sent first.
+   */
+  bindIncarnation(incarnation: number | bigint): Database {
+    checkArgumentCount("bindIncarnation", arguments.length, 1);
+    const database = new Database(this.name, this.#dispatcher, this.#cache, this.#feedPoller, this.#bindings);
+    database.#incarnation = BigInt(parseUnsigned("incarnation", incarnation));
+    return database;
   }
 
   /** Commits `bundle`, or returns the recorded outcome of `requestId`. A failure is an outcome, not an exception. */
@@ -109,7 +150,7 @@ export class Database {
     if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
     const request = this.#buildRequest("commit", "commit", bundle.formatRequest(requestId));
     // An `await` would keep `bundle` alive during the round trip.
-    return this.#requestOutcome(requestId, request, true) as Promise<CommitOutcome<Results>>;
+    return this.#requestOutcome(requestId, request, "commit") as Promise<CommitOutcome<Results>>;
   }
 
   /**
@@ -127,7 +168,7 @@ export class Database {
     if (read.consistency !== "strong") throw describeMismatch("request.consistency", read.consistency, "strong");
     const body = `${bundle.formatRequest(requestId).slice(0, -1)},"read":${read.body}}`;
     const callRequest = this.#buildRequest("commit", "commit", body, read.maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
-    const outcome = (await this.#requestOutcome(requestId, callRequest, true)) as CommitAndReadOutcome<Results>;
+    const outcome = (await this.#requestOutcome(requestId, callRequest, "commit")) as CommitAndReadOutcome<Results>;
     if (!outcome.readError?.retryable) return outcome;
     try {
       return { ...outcome, read: await this.#sendRead(read), readError: undefined };
@@ -147,7 +188,7 @@ export class Database {
       body,
       ...this.#buildBatchForm("cancel", "cancel", body),
     } as const;
-    return await this.#requestOutcome(requestId, request, false);
+    return await this.#requestOutcome(requestId, request, "cancel");
   }
 
   /** Returns the recorded outcome of `requestId`, or `unknown` with the reason `not_seen`. Changes nothing. */
@@ -158,7 +199,7 @@ export class Database {
       ? ""
       : `${this.#path}/requests/${encodeURIComponent(parsePathSegment("requestId", requestId))}`;
     const batchForm = this.#buildBatchForm("lookup", "strong", JSON.stringify({ request_id: requestId }));
-    return await this.#requestOutcome(requestId, { method: "GET", path, isBatchOnly, ...batchForm }, false);
+    return await this.#requestOutcome(requestId, { method: "GET", path, isBatchOnly, ...batchForm }, "lookup");
   }
 
   #buildBatchForm(operation: string, requestClass: RequestClass, body: string) {
@@ -180,12 +221,18 @@ export class Database {
     return { method: "POST", path, body, batchLine, throttleKey, database: this.name, isReadOnly };
   }
 
-  #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {
+  #requestOutcome(requestId: string, request: CallRequest, operation: OutcomeOperation): Promise<CommitOutcome> {
     const decodeReply = (reply: WireOutcome & WireCommitRead) => addCommitRead(decodeOutcome(requestId, reply), reply);
-    return this.#dispatcher.sendRequest(request, decodeReply).catch((error: unknown): CommitOutcome => {
+    const send = (incarnation?: bigint, startMs?: number) =>
+      this.#dispatcher.sendRequest(bindRequest(request, incarnation), decodeReply, { startMs });
+    let result;
+    if (this.#incarnation !== undefined || !isStringId(requestId)) result = send(this.#incarnation);
+    else if (operation === "lookup") result = this.#bindings.sendLookup(this.name, requestId, send);
+    else result = this.#bindings.sendBoundCall(this.name, requestId, send);
+    return result.catch((error: unknown): CommitOutcome => {
       if (!(error instanceof RequestError)) throw error;
       // An invalid cancellation or lookup proves nothing about the commit that it asks about.
-      if (!isCommit || error.status === "unknown") return convertToUnknown(requestId, error);
+      if (operation !== "commit" || error.status === "unknown") return convertToUnknown(requestId, error);
       return { status: "not_committed", requestId, reason: "invalid_request", message: error.message };
     });
   }

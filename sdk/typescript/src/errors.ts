@@ -13,6 +13,7 @@ export type ErrorReason =
   | "method_not_allowed"
   | "request_id_conflict"
   | "conflict"
+  | "incarnation_required"
   | "request_id_expired"
   | "feed_trimmed"
   | "overloaded"
@@ -36,19 +37,24 @@ export class RequestError extends Error {
   readonly status: "unknown" | "not_committed";
   /** With `feed_trimmed`, the first sequence number that the feed still has. */
   readonly oldestSequence?: bigint;
+  /** If the refusal concerns the identity of the database, the incarnation that has its name or will have it next. */
+  readonly incarnation?: bigint;
   /** With `unavailable`, the nodes that have not confirmed a recorded revocation or rotation. */
   readonly unconfirmedNodes?: string[];
 
   constructor(
     reason: ErrorReason,
     message: string,
-    details: Partial<Pick<RequestError, "retryable" | "status" | "oldestSequence" | "unconfirmedNodes">> = {},
+    details: Partial<
+      Pick<RequestError, "retryable" | "status" | "oldestSequence" | "incarnation" | "unconfirmedNodes">
+    > = {},
   ) {
     super(message);
     this.reason = reason;
     this.retryable = details.retryable ?? false;
     this.status = details.status ?? "unknown";
     this.oldestSequence = details.oldestSequence;
+    this.incarnation = details.incarnation;
     this.unconfirmedNodes = details.unconfirmedNodes;
   }
 }

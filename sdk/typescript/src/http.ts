@@ -11,7 +11,6 @@ export interface HttpRequest {
   method: "GET" | "POST" | "PUT" | "DELETE";
   path: string;
   body?: string;
-  headers?: Record<string, string>;
 }
 
 export interface HttpResponse {
@@ -106,7 +105,7 @@ function createBodyHandler(
 
 function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: object): StartExchange {
   const agents: Record<string, NodeAgent> = {};
-  return ({ url, isUnresponsive }, { method, path, body, headers: requestHeaders }, handleChunk, handleProgress) => {
+  return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
     const module = modules[Number(url.startsWith("https:"))]!;
     const agent = (agents[url] ??= new module.Agent({
       keepAlive: true,
@@ -116,7 +115,7 @@ function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: ob
     if (isUnresponsive) for (const socket of Object.values(agent.freeSockets).flat()) socket.destroy();
     let request: NodeRequest | undefined;
     const response = new Promise<HttpResponse>((resolve, reject) => {
-      const options = { method, headers: { ...(handleChunk ? batchHeaders : headers), ...requestHeaders }, agent };
+      const options = { method, headers: handleChunk ? batchHeaders : headers, agent };
       request = module.request(url + path, options, (message) => {
         const response = parseHead(message.statusCode, (name) => message.headers[name], handleChunk !== undefined);
         message.setEncoding("utf8");
@@ -146,12 +145,7 @@ export function createSender(config: ClientConfig): StartExchange {
     : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
   if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
   const [pooledOptions, unpooledOptions] = config.fetch ? [] : [POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS];
-  return (
-    { url, isUnresponsive, isSilent },
-    { method, path, body, headers: requestHeaders },
-    handleChunk,
-    handleProgress,
-  ) => {
+  return ({ url, isUnresponsive, isSilent }, { method, path, body }, handleChunk, handleProgress) => {
     const [controller, callFetch] = [new AbortController(), config.fetch ?? fetch];
     const sendProbe = (signal: AbortSignal) =>
       callFetch(`${url}/readyz`, { ...pooledOptions, method: "GET", headers, redirect: "manual", signal });
@@ -162,7 +156,7 @@ export function createSender(config: ClientConfig): StartExchange {
       const init = {
         ...(isPooled ? pooledOptions : unpooledOptions),
         method,
-        headers: { ...(handleChunk ? batchHeaders : headers), ...requestHeaders },
+        headers: handleChunk ? batchHeaders : headers,
         body,
         redirect: "manual",
         signal: controller.signal,

@@ -14,6 +14,7 @@ interface WireError {
   message?: string;
   retryable?: boolean;
   oldest_sequence?: WireInteger;
+  incarnation?: WireInteger;
 }
 
 /** Converts the parsed body of a successful response, and throws if it has another form. */
@@ -29,7 +30,8 @@ function decodeError(statusCode: number, reply: WireError, token: string): Reque
   }
   if (status !== "unknown" || typeof retryable !== "boolean") return undefined;
   const oldestSequence = oldest_sequence === undefined ? undefined : BigInt(oldest_sequence);
-  return new RequestError(reason, redactToken(message, token), { retryable, oldestSequence });
+  const incarnation = reply.incarnation === undefined ? undefined : BigInt(reply.incarnation);
+  return new RequestError(reason, redactToken(message, token), { retryable, oldestSequence, incarnation });
 }
 
 /** Returns `undefined`, or throws, if the parsed `reply` does not have a form of the API. */

@@ -67,7 +67,7 @@ for (const [senderName, sender] of [
     for (const gatewayIndex of createRange(gatewayCount)) {
       const server = createServer((message, response) => {
         const handleBody = (body: string) => {
-          const request = { gatewayIndex, path: message.url!, lines: body.split("\n"), response };
+          const request = { gatewayIndex, path: message.url!.split("?")[0]!, lines: body.split("\n"), response };
           handleRequest(request, requests.push(request) - 1);
         };
         text(message).then(handleBody, () => response.destroy());
@@ -77,7 +77,7 @@ for (const [senderName, sender] of [
       gatewayUrls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
     }
     const client = new Client({ gatewayUrls, token: "token", fetch: sender, attemptTimeoutMs: 60_000, ...config });
-    const database = client.getDatabase("game");
+    const database = client.getDatabase("game").bindIncarnation(0);
     const startCommits = (count: number) =>
       createRange(count).map((id) => database.commit(new BundleBuilder(), String(id)));
     const expectCommits = async (count: number) => {
@@ -140,7 +140,7 @@ for (const [senderName, sender] of [
         requests.map(({ lines }) => lines.length),
         [2, 1],
       );
-      assert.equal(requests[0]!.lines[0], `{"database":"game","commit":${requests[1]!.lines[0]}}`);
+      assert.equal(requests[0]!.lines[0], `{"incarnation":0,"database":"game","commit":${requests[1]!.lines[0]}}`);
     }
   });
 
@@ -179,7 +179,7 @@ for (const [senderName, sender] of [
     );
     const outcomes = Promise.all(startCommits(200));
     await waitUntil("the batch is refused", () => requests.length > 0);
-    requireCommitted(await client.getDatabase("other").commit(new BundleBuilder(), "1"));
+    requireCommitted(await client.getDatabase("other").bindIncarnation(0).commit(new BundleBuilder(), "1"));
     for (const outcome of await outcomes) assert.equal(outcome.status === "unknown" && outcome.reason, "overloaded");
     // One probe per 10 ms of the overload timeout, and some while the timers expire.
     assert.ok(client.getMetrics().retryCount < 100, `retryCount is ${client.getMetrics().retryCount}`);
@@ -233,7 +233,7 @@ for (const [senderName, sender] of [
         ...config,
       });
       // The throttle of a client without pending calls would end.
-      const otherCommit = client.getDatabase("other").commit(new BundleBuilder(), "1");
+      const otherCommit = client.getDatabase("other").bindIncarnation(0).commit(new BundleBuilder(), "1");
       await waitUntil("the other commit has arrived", () => requests.length > 0);
       let [totalCount, turnCount, maxTurnCount] = [0, 0, 0];
       const runCaller = async () => {

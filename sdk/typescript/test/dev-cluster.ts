@@ -1,7 +1,7 @@
 /** Starts `kuroshio dev`. `KUROSHIO_PROGRAM` is the path of the program. */
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { spawn, type ChildProcess } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -17,10 +17,20 @@ const PORT_BLOCK_SIZE = 50;
 /** The distance from a node's client port to its peer port. */
 const PEER_PORT_OFFSET = 1000;
 
+interface DevNode {
+  name: string;
+  region: string;
+  url: string;
+  pid: number;
+  command: string[];
+}
+
 export interface DevCluster {
   admin_token: string;
   regions: string[];
-  nodes: { name: string; region: string; url: string; pid: number }[];
+  nodes: DevNode[];
+  /** Kills `node`, starts it again, and waits until it is ready. */
+  restartNode: (node: DevNode) => Promise<void>;
   stopNodes: () => Promise<void>;
 }
 
@@ -74,18 +84,31 @@ export async function startDevCluster(flags: string[]): Promise<DevCluster> {
   const program = process.env.KUROSHIO_PROGRAM ?? assert.fail("KUROSHIO_PROGRAM is not set, expected a path");
   const directory = mkdtempSync(join(tmpdir(), "kuroshio-"));
   const allFlags = [`--data-dir=${directory}`, `--base-port=${await reserveBasePort()}`, ...flags];
-  const dev = spawn(program, ["dev", ...allFlags], { stdio: ["ignore", "ignore", "inherit"] });
-  const exit = once(dev, "exit");
-  process.once("exit", () => dev.kill());
+  const children: ChildProcess[] = [];
+  const exits: Promise<unknown>[] = [];
+  const startProcess = (path: string, processArguments: string[], stderr: "inherit" | "ignore") => {
+    const child = spawn(path, processArguments, { stdio: ["ignore", "ignore", stderr] });
+    children.push(child);
+    exits.push(once(child, "exit"));
+    process.once("exit", () => child.kill());
+    return child;
+  };
+  const dev = startProcess(program, ["dev", ...allFlags], "inherit");
   const clusterPath = join(directory, "cluster.json");
   await waitUntil("cluster.json exists", () => {
     assert.equal(dev.exitCode, null, "`kuroshio dev` ended");
     return existsSync(clusterPath);
   });
+  const restartNode = async (node: DevNode) => {
+    process.kill(node.pid, "SIGKILL");
+    await waitUntil(`${node.name} has ended`, () => !existsSync(`/proc/${node.pid}`));
+    node.pid = startProcess(node.command[0]!, node.command.slice(1), "ignore").pid!;
+    await waitUntil(`${node.name} is ready`, async () => !!(await fetch(`${node.url}/readyz`).catch(() => null))?.ok);
+  };
   const stopNodes = async () => {
-    dev.kill();
-    await exit;
+    for (const child of children) child.kill();
+    await Promise.all(exits);
     rmSync(directory, { recursive: true });
   };
-  return { ...(JSON.parse(readFileSync(clusterPath, "utf8")) as DevCluster), stopNodes };
+  return { ...(JSON.parse(readFileSync(clusterPath, "utf8")) as DevCluster), restartNode, stopNodes };
 }

@@ -1,34 +1,114 @@
-/** A retry does not execute in a later database of the same name. */
+/** No attempt, repetition or cancellation under a string id reaches a later database of the same name. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { BundleBuilder, requireCommitted } from "@kuroshio/client";
+import { BundleBuilder, requireCommitted, type CommitOutcome, type Database } from "@kuroshio/client";
 
 import { createRange, useCluster } from "./harness.js";
 
 const cluster = await useCluster(["--regions=1"]);
-// A deletion lasts longer than the interval in which each node obtains its first read lease.
-await cluster.connectClient().deleteDatabase((await cluster.createDatabase()).database.name);
+const admin = cluster.connectClient();
+const [firstNode, secondNode] = [cluster.nodes[0]!, cluster.nodes[1]!];
+
+async function recreateDatabase(name: string, client = admin): Promise<void> {
+  await client.deleteDatabase(name);
+  await client.createDatabase({ name, homeRegion: cluster.homeRegion });
+}
+
+function commitIncrement(database: Database, index = 0) {
+  return database.commit(new BundleBuilder().addToCounter(["counter"], 1), `reward/${index}`);
+}
+
+function expectConflict(outcome: CommitOutcome): void {
+  assert.equal(outcome.status === "unknown" && outcome.reason, "conflict");
+}
+
+/** Returns a `fetch` that passes each attempt of a commit, and its index, to `intercept`. */
+function interceptCommits(intercept: (index: number, send: () => Promise<Response>) => Promise<Response>) {
+  let attemptCount = 0;
+  return (url: string, init: RequestInit) =>
+    url.includes("/commit") ? intercept(attemptCount++, () => fetch(url, init)) : fetch(url, init);
+}
+
+async function setClockOffset(url: string, offsetMs: number): Promise<void> {
+  const headers = { authorization: `Bearer ${cluster.admin_token}` };
+  const body = JSON.stringify({ clock_offset_ms: offsetMs });
+  assert.equal((await fetch(`${url}/v1/node/faults`, { method: "PUT", headers, body })).status, 200);
+}
 
 for (const [path, callCount] of [
   ["/commit", 1],
   ["/batch", 2],
 ] as const) {
-  test(`${path}: the retry of a string id is refused after a deletion and a creation`, async () => {
-    const { database, network } = await cluster.createDatabase({ attemptTimeoutMs: 60_000 });
-    const client = cluster.connectClient();
+  test(`${path}: an unresolved id stays bound to its deleted database`, async () => {
+    const { database, network } = await cluster.createDatabase();
     network.afterNextReply(path, async () => {
-      await client.deleteDatabase(database.name);
-      await client.createDatabase({ name: database.name, homeRegion: cluster.homeRegion });
+      await recreateDatabase(database.name);
       throw new TypeError("the reply is lost");
     });
-    const commitIncrement = (index: number) =>
-      database.commit(new BundleBuilder().addToCounter(["counter"], 1), `reward/${index}`);
-    for (const outcome of await Promise.all(createRange(callCount).map(commitIncrement))) {
-      assert.equal(outcome.status === "unknown" && outcome.reason, "conflict");
-    }
+    (await Promise.all(createRange(callCount).map((index) => commitIncrement(database, index)))).forEach(
+      expectConflict,
+    );
+    requireCommitted(await database.commit(new BundleBuilder(), "other"));
+    expectConflict(await commitIncrement(database));
+    expectConflict(await database.cancel("reward/0"));
+    expectConflict(await database.lookup("reward/0"));
     assert.equal(await database.getEntry(["counter"]), null);
-    assert.equal(requireCommitted(await commitIncrement(0)).results[0].value, 1n);
+    const successor = database.bindIncarnation(await database.getIncarnation());
+    assert.equal(requireCommitted(await commitIncrement(successor)).results[0].value, 1n);
   });
 }
+
+test("a resolved id is new in each later database", async () => {
+  const { database } = await cluster.createDatabase();
+  for (const incarnation of [0n, 1n]) {
+    assert.equal(requireCommitted(await commitIncrement(database)).results[0].value, 1n);
+    assert.equal(BigInt((await admin.describeDatabase(database.name)).incarnation), incarnation);
+    await recreateDatabase(database.name);
+    expectConflict(await commitIncrement(database.bindIncarnation(incarnation)));
+  }
+});
+
+test("a retry that is delayed in transit is refused by a gateway that has restarted", async () => {
+  const fetch = interceptCommits(async (index, send) => {
+    if (index === 1) {
+      await recreateDatabase(database.name);
+      await cluster.restartNode(secondNode);
+    }
+    const response = await send();
+    if (index === 0) throw new TypeError("the reply is lost");
+    return response;
+  });
+  const { database } = await cluster.createDatabase({ gatewayUrls: [secondNode.url], fetch });
+  expectConflict(await commitIncrement(database));
+  assert.equal(await database.getEntry(["counter"]), null);
+});
+
+test("a later call commits through a restarting gateway after a deletion by a node with a fast clock", async () => {
+  const fetch = interceptCommits(async (index, send) => {
+    if (index > 0) return await send();
+    await cluster.restartNode(secondNode);
+    throw new TypeError("the request is lost");
+  });
+  const { database } = await cluster.createDatabase({ gatewayUrls: [secondNode.url], fetch });
+  await setClockOffset(firstNode.url, 600_000);
+  await recreateDatabase(database.name, cluster.connectClient({ gatewayUrls: [firstNode.url] }));
+  await setClockOffset(firstNode.url, 0);
+  assert.equal(requireCommitted(await commitIncrement(database)).results[0].value, 1n);
+});
+
+test("a delayed copy of a creation does not undo a deletion", async () => {
+  const copies: [string, RequestInit][] = [];
+  const client = cluster.connectClient({
+    fetch: (url, init) => {
+      if (init.method === "POST") copies.push([url, { ...init, signal: null }]);
+      return fetch(url, init);
+    },
+  });
+  await client.createDatabase({ name: "deleted", homeRegion: cluster.homeRegion });
+  await recreateDatabase("deleted", client);
+  await client.deleteDatabase("deleted");
+  assert.ok(copies.length >= 2);
+  for (const copy of copies) assert.equal((await fetch(...copy)).status, 409);
+});

@@ -56,6 +56,7 @@ impl Call {
             | Response::Move(_)
             | Response::ResultTooLarge
             | Response::Writes(_)
+            | Response::Incarnation(_)
             | Response::Superseded { .. } => None,
         }
     }

@@ -13,8 +13,7 @@ use kuroshio_proto::{
 use rand::seq::IndexedRandom;
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, StatusCode};
 use serde_json::{Value as Json, json};
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
-use tokio::task::JoinHandle;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::json_forms::*;
 use crate::recorder::RecordedDatabase;
@@ -24,8 +23,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each call in flight holds a connection.
 const MAX_CALL_COUNT: usize = 256;
 const MAX_IDLE_CONNECTION_COUNT: usize = 32;
-/// The time for which a node waits for the body of a request.
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECTION_DELAY: Duration = Duration::from_millis(50);
 
 /// Sends each request to a random node of the cluster.
@@ -40,20 +37,6 @@ pub(crate) struct HttpClient {
 pub(crate) struct HttpCall<'a> {
     request: RequestBuilder,
     _permit: SemaphorePermit<'a>,
-}
-
-/// A request whose head has been sent, and whose body has not.
-pub(crate) struct DelayedRequest {
-    release_sender: oneshot::Sender<()>,
-    response: JoinHandle<reqwest::Result<reqwest::Response>>,
-}
-
-impl DelayedRequest {
-    /// Sends the body, and returns the status of the reply if there is one in time.
-    pub(crate) async fn send_body(self) -> Option<StatusCode> {
-        self.release_sender.send(()).ok()?;
-        Some(tokio::time::timeout(CALL_TIMEOUT, self.response).await.ok()?.ok()?.ok()?.status())
-    }
 }
 
 impl HttpClient {
@@ -88,9 +71,18 @@ impl HttpClient {
     }
 
     /// Returns `None` if `operation` has no JSON form, or if `MAX_CALL_COUNT` calls are in flight.
-    pub(crate) fn prepare_call(&self, database: &str, operation: &Operation) -> Option<HttpCall<'_>> {
+    pub(crate) fn prepare_call(
+        &self,
+        database: &str,
+        incarnation: Option<u64>,
+        operation: &Operation,
+    ) -> Option<HttpCall<'_>> {
         let permit = self.call_permits.try_acquire().ok()?;
-        let build_post = |path, body: Json| self.build_request(Method::POST, database, path).json(&body);
+        let build_post = |path, body: Json| {
+            self.build_request(Method::POST, database, path)
+                .query(&[("incarnation", incarnation)])
+                .json(&body)
+        };
         let request = match operation {
             Operation::Commit { request_id, bundle, .. } => {
                 build_post("commit", format_commit(request_id, bundle, operation.get_read())?)
@@ -111,26 +103,6 @@ impl HttpClient {
             _ => return None,
         };
         Some(HttpCall { request, _permit: permit })
-    }
-
-    /// Sends the head of `commit`. Returns `None` if it has no JSON form, or if the node accepts no connection.
-    pub(crate) async fn start_delayed_commit(
-        &self,
-        database: &str,
-        commit: &Operation,
-    ) -> Option<DelayedRequest> {
-        let Operation::Commit { request_id, bundle, .. } = commit else { return None };
-        let content = format_commit(request_id, bundle, None)?.to_string();
-        let ((head_sender, head_receiver), (release_sender, release_receiver)) =
-            (oneshot::channel(), oneshot::channel());
-        let body = reqwest::Body::wrap_stream(futures::stream::once(async {
-            head_sender.send(()).ok();
-            release_receiver.await.map(|()| content)
-        }));
-        let request = self.build_request(Method::POST, database, "commit").timeout(BODY_TIMEOUT).body(body);
-        let response = tokio::spawn(request.send());
-        tokio::time::timeout(CALL_TIMEOUT, head_receiver).await.ok()?.ok()?;
-        Some(DelayedRequest { release_sender, response })
     }
 
     /// Records the server-sent events of an untrimmed feed, and resumes with `Last-Event-ID`. It returns only if a

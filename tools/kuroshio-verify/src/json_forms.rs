@@ -254,6 +254,7 @@ pub(crate) fn parse_error(reply: &Json) -> Result<RequestError> {
         reason,
         message,
         oldest_sequence: parse_optional_field(reply, "oldest_sequence")?,
+        incarnation: parse_optional_field(reply, "incarnation")?,
         shortage: None,
     }
     .into())

@@ -1,10 +1,9 @@
 //! The creation of a database under the name of one that an earlier round has deleted.
 
 use anyhow::{Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use kuroshio_proto::{Operation, ReadRequest, RequestError, RequestId, UnknownReason};
 
-use crate::http_client::DelayedRequest;
 use crate::recorder::{RecordedDatabase, send_operation};
 use crate::run::Run;
 
@@ -14,36 +13,48 @@ pub(crate) struct DeletedDatabase {
     last_sequence: u64,
     /// Commits under UUIDv7s.
     recorded_commits: Vec<Operation>,
-    /// Retries of recorded commits under string ids, which began before the deletion.
-    delayed_retries: Vec<DelayedRequest>,
+    /// Commits under string ids.
+    string_id_commits: Vec<Operation>,
+    incarnation: u64,
 }
 
 impl DeletedDatabase {
     /// Deletes `database`.
-    pub(crate) async fn delete_database(run: &Run, database: &RecordedDatabase) -> Result<Self> {
+    pub(crate) async fn delete_database(
+        run: &Run,
+        database: &RecordedDatabase,
+        incarnation: u64,
+    ) -> Result<Self> {
         let name = database.get_name().to_owned();
         let last_sequence = database.lock_history().find_last_sequence();
         let has_timed_id =
             |commit: &Operation| matches!(commit, Operation::Commit { request_id: RequestId::Timed(_), .. });
         let (recorded_commits, string_id_commits): (_, Vec<_>) =
             database.sample_recorded_commits(last_sequence).into_iter().partition(has_timed_id);
-        let retries =
-            string_id_commits.iter().map(|commit| run.http_client.start_delayed_commit(&name, commit));
-        let delayed_retries = join_all(retries).await.into_iter().flatten().collect();
         run.delete_database(&name).await?;
-        Ok(Self { name, last_sequence, recorded_commits, delayed_retries })
+        Ok(Self { name, last_sequence, recorded_commits, string_id_commits, incarnation })
     }
 
     /// Checks the database that was just created under this name, and returns its initial sequence number.
     pub(crate) async fn check_successor(self, run: &Run) -> Result<u64> {
-        let Self { ref name, last_sequence, recorded_commits, delayed_retries } = self;
-        let statuses = join_all(delayed_retries.into_iter().map(DelayedRequest::send_body)).await;
-        for status in statuses.into_iter().flatten() {
-            ensure!(
-                !status.is_success(),
-                "the recreated database {name} executed a retry under a string id that was sent before the deletion"
-            );
-            run.count_event("refused delayed retries");
+        let Self { ref name, last_sequence, recorded_commits, string_id_commits, incarnation } = self;
+        let check_late_copy = async |commit: &Operation, incarnation| {
+            let Some(call) = run.http_client.prepare_call(name, incarnation, commit) else { return Ok(()) };
+            match call.send_request(commit).await? {
+                Ok(response) => bail!(
+                    "the recreated database {name} answered the old {commit:?} with {response:?}, expected a refusal"
+                ),
+                Err(RequestError::Unknown(cause)) if cause.incarnation.is_some() => {
+                    run.count_event("refused delayed retries")
+                }
+                Err(_) => {}
+            }
+            Ok(())
+        };
+        for incarnation in [None, Some(incarnation)] {
+            let checks: Vec<_> =
+                string_id_commits.iter().map(|commit| check_late_copy(commit, incarnation)).collect();
+            try_join_all(checks).await?;
         }
         check_retries_are_refused(run, name, recorded_commits).await?;
         let read = run.retry_until_recovered(|client| async {

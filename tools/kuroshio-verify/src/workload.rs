@@ -69,6 +69,7 @@ struct DatabaseLoad {
     start_us: u64,
     /// The moves of earlier databases with this name.
     earlier_move_count: u64,
+    incarnation: u64,
     has_event_stream: bool,
     /// A write without a request id is known only from the feed, and could reach a later database of the same name.
     has_applications: bool,
@@ -144,9 +145,13 @@ impl Workload {
             history_options.push(options);
         }
         run.create_databases(definitions.clone()).await?;
-        let mut earlier_move_count = 0;
+        let (mut earlier_move_count, mut incarnation) = (0, 0);
         if let Some(deleted) = self.deleted.take() {
             earlier_move_count = fetch_move_count(run, &deleted.name).await?;
+            incarnation = run
+                .retry_until_recovered(|client| client.describe_database(&deleted.name))
+                .await?
+                .incarnation;
             history_options[RECREATED_INDEX].initial_sequence = deleted.check_successor(run).await?;
         }
         let mut loads = Vec::new();
@@ -170,6 +175,7 @@ impl Workload {
                 burst_rate,
                 start_us: run.clock.read_elapsed_us(),
                 earlier_move_count: if index == RECREATED_INDEX { earlier_move_count } else { 0 },
+                incarnation: if index == RECREATED_INDEX { incarnation } else { 0 },
                 database: Arc::new(RecordedDatabase::new(definition.name, run.clock, options)),
                 generator: Mutex::new(Generator::new(random.random(), generator_options)),
                 seed: random.random(),
@@ -209,7 +215,7 @@ impl DatabaseLoad {
             if self.backup_delay.is_some() {
                 check_restore(run, database).await?;
             }
-            let deleted = DeletedDatabase::delete_database(run, database).await?;
+            let deleted = DeletedDatabase::delete_database(run, database, self.incarnation).await?;
             Ok((self.index == RECREATED_INDEX).then_some(deleted))
         };
         result.await.unwrap_or_else(|error| {
@@ -282,8 +288,9 @@ impl DatabaseLoad {
 
     async fn run_call(&self, client: &kuroshio_client::Client, prefers_http: bool) -> Result<()> {
         let operation = self.generator.lock().generate_operation(self.run.clock.read_unix_ms());
-        let http_call =
-            prefers_http.then(|| self.run.http_client.prepare_call(self.database.get_name(), &operation));
+        let incarnation = (self.incarnation > 0).then_some(self.incarnation);
+        let http_call = prefers_http
+            .then(|| self.run.http_client.prepare_call(self.database.get_name(), incarnation, &operation));
         let result = match http_call.flatten() {
             Some(call) => {
                 let start_us = self.run.clock.read_elapsed_us();
@@ -297,7 +304,8 @@ impl DatabaseLoad {
         use UnknownReason::{DatabaseNotFound, PermissionDenied, Unauthenticated};
         match result {
             Err(RequestError::Unknown(cause))
-                if matches!(cause.reason, DatabaseNotFound | Unauthenticated | PermissionDenied) =>
+                if matches!(cause.reason, DatabaseNotFound | Unauthenticated | PermissionDenied)
+                    || cause.incarnation.is_some() =>
             {
                 bail!(
                     "database {} exists and the token is valid, but a call got {cause:?}",

@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use super::*;
 
-const BULK_OPTIONS: CallOptions =
-    CallOptions { wait_ms: 0, is_bulk: true, has_deadline: true, has_string_id: false };
+const BULK_OPTIONS: CallOptions = CallOptions { wait_ms: 0, is_bulk: true, deadline: Deadline::FromNow };
 
 struct Fixture {
     dispatcher: Dispatcher,
@@ -68,7 +67,7 @@ fn transfer_is_copied_only_after_two_thirds_of_the_total_timeout() {
 #[test]
 fn page_of_a_stream_may_take_any_time_until_its_transfer_stops() {
     let mut fixture = Fixture::new();
-    fixture.start_call(0, RequestClass::Feed, CallOptions { has_deadline: false, ..BULK_OPTIONS });
+    fixture.start_call(0, RequestClass::Feed, CallOptions { deadline: Deadline::Never, ..BULK_OPTIONS });
     fixture.advance_time(0..100_000, receive_reply_part);
     assert_eq!(fixture.attempt_indexes.len(), 1);
     fixture.advance_time(100_000..100_400, |_, _, _| {});

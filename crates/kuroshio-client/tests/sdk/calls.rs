@@ -377,15 +377,3 @@ async fn feed_resumes_after_a_failover_and_ends_when_trimmed() {
     let trimmed = Unknown::new(UnknownReason::FeedTrimmed, "from the mock");
     assert_eq!(items.await.unwrap(), [Ok(11), Ok(12), Ok(13), Err(trimmed.into())]);
 }
-
-#[tokio::test]
-async fn invalid_retry_under_a_string_id_is_not_final() {
-    let mut cluster = MockCluster::start(1, None);
-    let database = cluster.connect_client(|_| {}).await.get_database("game");
-    let call = tokio::spawn(async move {
-        database.commit_with_id("reward/1".parse().unwrap(), BundleBuilder::new()).await
-    });
-    cluster.receive_attempt().await.send_unknown(UnknownReason::Unavailable);
-    cluster.receive_attempt().await.send_result(Err(InvalidRequest::new("the field 7 is unknown").into()));
-    assert_eq!(get_unknown_reason(call.await.unwrap()), UnknownReason::Conflict);
-}

@@ -232,8 +232,13 @@ fn open_exchange(
         let mut requests = request.into_inner();
         while let Ok(Some(batch)) = requests.try_next().await {
             for encoded_request in batch.requests {
-                let (tag, request, _) = decode_stream_request(encoded_request).unwrap();
+                let (tag, request) = decode_stream_request(encoded_request).unwrap();
                 let operation = request.unwrap().operation;
+                if operation == Operation::Describe {
+                    let replies = vec![StreamReply::new(tag, Ok(Response::Incarnation(0)))];
+                    let _ = batches.unbounded_send(Ok(ReplyBatch { replies, ..Default::default() }));
+                    continue;
+                }
                 let _ = attempts.unbounded_send(Attempt {
                     gateway_index,
                     operation,

@@ -19,10 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::{Protocol, is_feed_route};
 use super::incomplete_head::{HeadReader, HeadState, IncompleteHead};
-use super::{
-    ConnectionSlot, HeadArrivalTime, IDLE_TIMEOUT, InputClock, RequestHandler, wait_for_grace_period,
-};
-use crate::grpc::EXCHANGE_PATH;
+use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
 
 /// The size of a request head, and of the read buffer, which a connection keeps.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
@@ -41,15 +38,9 @@ pub async fn serve_http1(
         latest_request: handler.service.identify_sender(&HeaderMap::new(), false),
         body_guard: Arc::default(),
     }));
-    let clock = InputClock::new(handler.service.cluster.clone());
-    let stream = tokio::io::join(HeadReader::new(reader, state.clone(), clock.clone()), writer);
+    let stream = tokio::io::join(HeadReader::new(reader, state.clone()), writer);
     let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
         slot.attach_to_request(request.extensions_mut());
-        // `hyper` reads nothing while it has a complete head, so the latest read has completed this one.
-        request.extensions_mut().insert(HeadArrivalTime(clock.get_received_us()));
-        if request.uri().path() == EXCHANGE_PATH {
-            request.extensions_mut().insert(clock.clone());
-        }
         let open_call = (request.extensions().get::<Arc<ConnectionSlot>>())
             .filter(|_| !is_feed_route(request.uri().path()))
             .and_then(ConnectionSlot::track_call);

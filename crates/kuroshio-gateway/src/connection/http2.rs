@@ -28,10 +28,7 @@ use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
 use super::request_body::split_body;
 use super::stream_table::{StreamTable, TableEntry};
-use super::{
-    ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, InputClock, RequestHandler, STALL_TIMEOUT, SendWindow,
-};
-use crate::grpc::EXCHANGE_PATH;
+use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT, SendWindow};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -171,12 +168,7 @@ fn start_stream(
     };
     copy_head(&mut head);
     let content_length = head.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
-    let clock = (head.uri.path() == EXCHANGE_PATH).then(|| InputClock::new(handler.service.cluster.clone()));
-    if let Some(clock) = &clock {
-        head.extensions.insert(clock.clone());
-    }
-    let (body, unread_input) =
-        split_body(stream, content_length.unwrap_or(0), reservation.create_sibling(), clock);
+    let (body, unread_input) = split_body(stream, content_length.unwrap_or(0), reservation.create_sibling());
     let response = handler.handle_request(head, body, reservation.create_sibling());
     let mut exchange = Box::pin(send_response(responder, table_entry, Box::pin(response)));
     tokio::spawn(poll_fn(move |context| {

@@ -12,8 +12,6 @@ use kuroshio_budget::Reservation;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
-use super::InputClock;
-
 /// The share of a connection covers this much of a head.
 const MAX_UNRESERVED_HEAD_BYTES: usize = 8 << 10;
 /// The decoded form of an HTTP/2 header list with the most fields.
@@ -53,40 +51,15 @@ pub struct HeadState {
     pub body_guard: Arc<()>,
 }
 
-/// Counts the input of an HTTP/1.1 connection that belongs to a head, and records its arrival time.
+/// Counts the input of an HTTP/1.1 connection that belongs to a head.
 pub struct HeadReader<R> {
     reader: R,
     state: Arc<Mutex<HeadState>>,
-    clock: Arc<InputClock>,
-    /// The latest time at which `reader` had no input. `None` while `hyper` waits for input, and so reads it on arrival.
-    drained_us: Option<u64>,
 }
 
-impl<R: AsyncRead + Unpin> HeadReader<R> {
-    pub fn new(reader: R, state: Arc<Mutex<HeadState>>, clock: Arc<InputClock>) -> Self {
-        Self { reader, state, clock, drained_us: None }
-    }
-
-    /// Reads until `reader` is pending or `buffer` is full, because a short read of TLS does not prove an empty socket.
-    fn poll_input(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let (offset, now_us) = (buffer.filled().len(), self.clock.read_monotonic_us());
-        let received_us = *self.drained_us.get_or_insert(now_us);
-        let mut reader = (&mut self.reader).take(MAX_READ_BYTES);
-        while let free_bytes @ 1.. = buffer.remaining() {
-            match Pin::new(&mut reader).poll_read(context, buffer)? {
-                Poll::Pending if buffer.filled().len() == offset => {
-                    self.drained_us = None;
-                    return Poll::Pending;
-                }
-                Poll::Pending => self.drained_us = Some(now_us),
-                Poll::Ready(()) => {}
-            }
-            if buffer.remaining() == free_bytes {
-                break;
-            }
-        }
-        self.clock.set_received_us(received_us);
-        Poll::Ready(Ok(()))
+impl<R> HeadReader<R> {
+    pub fn new(reader: R, state: Arc<Mutex<HeadState>>) -> Self {
+        Self { reader, state }
     }
 }
 
@@ -97,7 +70,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for HeadReader<R> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let offset = buffer.filled().len();
-        let result = self.poll_input(context, buffer);
+        let result = Pin::new(&mut (&mut self.reader).take(MAX_READ_BYTES)).poll_read(context, buffer);
         let HeadState { head, latest_request, body_guard } = &mut *self.state.lock();
         if result.is_pending() {
             head.reserve_memory(latest_request)?;

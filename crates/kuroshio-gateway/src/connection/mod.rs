@@ -12,7 +12,6 @@ mod header_receipt;
 mod http1;
 mod http2;
 mod incomplete_head;
-mod input_clock;
 mod pseudo_table;
 mod quick_ack;
 mod refusal_pacer;
@@ -40,7 +39,6 @@ pub use self::admission::{
 };
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
-pub use self::input_clock::{HeadArrivalTime, InputClock};
 use self::quick_ack::QuickAckReader;
 pub use self::send_window::SendWindow;
 pub use self::slots::ConnectionSlot;

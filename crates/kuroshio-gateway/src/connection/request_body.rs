@@ -16,11 +16,8 @@ use http_body::{Body, Frame, SizeHint};
 use kuroshio_budget::Reservation;
 use parking_lot::Mutex;
 
-use super::InputClock;
 use super::http2::MAX_FRAME_BYTES;
 
-/// Frames that arrive within this time share a [`Chunk`].
-const CHUNK_INTERVAL_US: u64 = 10_000;
 /// The memory of a [`Chunk`] besides its content.
 const CHUNK_OVERHEAD_BYTES: usize = 2 * size_of::<Chunk>();
 
@@ -36,15 +33,10 @@ pub struct RequestBody {
 pub struct UnreadInput(Arc<Mutex<BodyState>>);
 
 /// Consecutive unread frames, of at most `MAX_FRAME_BYTES` together.
-struct Chunk {
-    content: Vec<u8>,
-    /// The arrival time of the first frame, or 0 without a clock.
-    received_us: u64,
-}
+type Chunk = Vec<u8>;
 
 struct BodyState {
     stream: RecvStream,
-    clock: Option<Arc<InputClock>>,
     buffer: VecDeque<Chunk>,
     /// The size of the contents of `buffer`.
     buffered_bytes: usize,
@@ -58,16 +50,14 @@ struct BodyState {
     reader: Option<Waker>,
 }
 
-/// `reservation` must be empty. `clock` gets the arrival time of each chunk that the handler reads.
+/// `reservation` must be empty.
 pub fn split_body(
     stream: RecvStream,
     remaining_bytes: u64,
     reservation: Reservation,
-    clock: Option<Arc<InputClock>>,
 ) -> (RequestBody, UnreadInput) {
     let state = BodyState {
         stream,
-        clock,
         buffer: VecDeque::new(),
         buffered_bytes: 0,
         reservation,
@@ -111,37 +101,29 @@ impl UnreadInput {
 }
 
 impl BodyState {
-    fn read_clock_us(&self) -> u64 {
-        self.clock.as_ref().map_or(0, |clock| clock.read_monotonic_us())
-    }
-
     fn measure_buffer(&self) -> usize {
         self.buffered_bytes + self.buffer.len() * CHUNK_OVERHEAD_BYTES
     }
 
     fn append_frame(&mut self, data: &[u8]) {
-        let received_us = self.read_clock_us();
         self.buffered_bytes += data.len();
         match self.buffer.back_mut() {
-            Some(chunk)
-                if received_us < chunk.received_us + CHUNK_INTERVAL_US
-                    && chunk.content.len() + data.len() <= MAX_FRAME_BYTES as usize =>
-            {
-                chunk.content.extend_from_slice(data)
+            Some(chunk) if chunk.len() + data.len() <= MAX_FRAME_BYTES as usize => {
+                chunk.extend_from_slice(data)
             }
-            _ => self.buffer.push_back(Chunk { content: data.to_vec(), received_us }),
+            _ => self.buffer.push_back(data.to_vec()),
         }
     }
 
-    /// Returns the content of the oldest chunk, which holds its part of the reservation, and its arrival time.
-    fn take_chunk(&mut self) -> Option<(Bytes, u64)> {
-        let Chunk { content, received_us } = self.buffer.pop_front()?;
+    /// Returns the oldest chunk, which holds its part of the reservation.
+    fn take_chunk(&mut self) -> Option<Bytes> {
+        let content = self.buffer.pop_front()?;
         self.buffered_bytes -= content.len();
         if self.buffer.len() <= self.buffer.capacity() / 4 {
             self.buffer.shrink_to_fit();
         }
         let reserved_bytes = self.reservation.get_size_bytes().saturating_sub(self.measure_buffer());
-        Some((self.reservation.split_off(reserved_bytes).attach_to(content), received_us))
+        Some(self.reservation.split_off(reserved_bytes).attach_to(content))
     }
 
     fn discard_buffer(&mut self) {
@@ -160,18 +142,15 @@ impl BodyState {
         if let Some(refusal) = &self.refusal {
             return Poll::Ready(Err(refusal.clone().into()));
         }
-        let (data, received_us) = if let Some((data, received_us)) = self.take_chunk() {
-            (Some(data), received_us)
+        let data = if let Some(data) = self.take_chunk() {
+            Some(data)
         } else if let Poll::Ready(data) = self.stream.poll_data(context)? {
-            (data, self.read_clock_us())
+            data
         } else {
             self.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
         self.reader = None;
-        if let Some(clock) = &self.clock {
-            clock.set_received_us(received_us);
-        }
         if let Some(data) = &data {
             self.release_window(data.len());
         }

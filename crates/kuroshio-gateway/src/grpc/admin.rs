@@ -27,6 +27,7 @@ pub fn parse_definition(definition: v1::DatabaseDefinition) -> Result<DatabaseDe
         home_region: definition.home_region,
         survive: parse_survive(definition.survive)?,
         revision: definition.revision,
+        incarnation: definition.incarnation,
         settings: SettingsUpdate {
             max_size_bytes: settings.max_size_bytes,
             max_commits_per_s: settings.max_commits_per_s.map(|rate| (rate > 0).then_some(rate)),
@@ -57,6 +58,7 @@ fn build_definition(
         survive: Some(survive.into()),
         settings: Some(settings.into()),
         revision: None,
+        incarnation: None,
     }
 }
 
@@ -84,6 +86,7 @@ pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -
         min_next_time_ms,
         feed_trimmed_time_ms,
     } = description;
+    let incarnation = Incarnation::from_revision(revision);
     let max_request_bytes = settings.get_max_request_bytes();
     let definition = Some(build_definition(name, home_region, survive, settings));
     v1::DatabaseDescription {
@@ -99,8 +102,9 @@ pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -
         moving_to,
         move_count,
         revision,
+        incarnation: incarnation.0,
         // Backups store it, so its form must not change.
-        instance_id: format!("{cluster_id}-{}", Incarnation::from_revision(revision).get_max_revision()),
+        instance_id: format!("{cluster_id}-{}", incarnation.get_max_revision()),
         min_next_time_ms,
         feed_trimmed_time_ms,
     }

@@ -93,15 +93,14 @@ pub fn open_exchange(
 /// Decodes a copy, because the keys of a waiting call would otherwise retain its whole message.
 fn decode_request(encoded_request: &[u8]) -> Result<Call, Status> {
     let encoded_bytes = encoded_request.len();
-    let (client_tag, request, elapsed_ms) =
+    let (client_tag, request) =
         decode_stream_request(Bytes::copy_from_slice(encoded_request)).map_err(convert_to_status)?;
-    Ok(Call { client_tag, encoded_bytes, request, elapsed_ms })
+    Ok(Call { client_tag, encoded_bytes, request })
 }
 
 /// Divides a message into batches that an event loop can decode without a pause. A larger request is decoded outside it.
 fn split_message(message: RequestMessage) -> impl Stream<Item = MessagePart> {
-    let RequestMessage { batch: RequestBatch { requests, timeout_ms }, received_us, unreserved_bytes } =
-        message;
+    let RequestMessage { batch: RequestBatch { requests, timeout_ms }, unreserved_bytes } = message;
     let unreserved_bytes = unreserved_bytes + requests.len() * MIN_CALL_BYTES;
     let timeout = timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
     // An empty message yields a batch too, so that it counts as work.
@@ -117,7 +116,7 @@ fn split_message(message: RequestMessage) -> impl Stream<Item = MessagePart> {
             let call = convert_result(request.len(), || Box::new((decode_request(&request), request)));
             calls.push(StreamCall::Decoded(Box::pin(call).await));
         }
-        let batch = CallBatch { calls, timeout, received_us: Some(received_us) };
+        let batch = CallBatch { calls, timeout };
         let part =
             MessagePart { batch, decoding_bytes: decoding_bytes.max(MIN_CALL_BYTES), unreserved_bytes };
         Some((part, (requests.len() > 0).then_some(requests)))

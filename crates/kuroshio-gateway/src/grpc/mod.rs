@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
-use kuroshio_catalog::Access;
+use kuroshio_catalog::{Access, Binding};
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
 use kuroshio_proto::{InvalidRequest, OutcomeReply, RequestError, Unknown};
 use tonic::server::NamedService;
@@ -62,9 +62,7 @@ async fn admit_call(
                 is_feed_route(head.uri.path()) && reservation.get_size_bytes() <= MAX_INLINE_RESULT_BYTES;
             (body, body_reservation) = (content.into(), (!is_covered).then_some(reservation));
         } else {
-            let clock =
-                head.extensions.remove().expect("the connection adds an InputClock for EXCHANGE_PATH");
-            head.extensions.insert(RequestBody::new(std::mem::take(&mut body), clock));
+            head.extensions.insert(RequestBody::new(std::mem::take(&mut body)));
         }
         let reply_reservation = service.create_request_reservation(&session);
         head.extensions.insert(session);
@@ -133,9 +131,10 @@ impl GrpcApi {
     ) -> CallResult<v1::Outcome> {
         let response = self.handle_call(request, |session, message| async move {
             let body_bytes = message.encoded_len();
-            let DatabaseOperation { database, operation } = parse_message(message)?;
-            let route =
-                self.0.resolve_database(&session, &database, get_required_access(&operation)).await?.route;
+            let DatabaseOperation { database, incarnation, operation } = parse_message(message)?;
+            let (access, binding) =
+                (get_required_access(&operation), Binding::for_operation(&operation, incarnation));
+            let route = self.0.resolve_bound_database(&session, &database, access, binding).await?.route;
             let _charge = self.0.charge_database(&session, route, body_bytes)?;
             let excess_bytes = measure_commit_excess(&operation, body_bytes);
             let _decoded_charge = self.0.charge_decoded_commit(&session, route, excess_bytes)?;
@@ -160,6 +159,17 @@ impl Kuroshio for GrpcApi {
 
     async fn lookup(&self, request: Request<v1::OutcomeRequest>) -> CallResult<v1::Outcome> {
         self.fetch_outcome(request, v1::OutcomeRequest::parse_lookup).await
+    }
+
+    async fn get_incarnation(
+        &self,
+        request: Request<v1::IncarnationRequest>,
+    ) -> CallResult<v1::IncarnationResponse> {
+        self.handle_call(request, |session, message| async move {
+            let database = self.0.resolve_current_database(&session, &message.database).await?;
+            Ok(v1::IncarnationResponse { incarnation: database.get_incarnation().0 })
+        })
+        .await
     }
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> CallResult<v1::ReadResponse> {
@@ -276,7 +286,14 @@ impl Kuroshio for GrpcApi {
         self.handle_call(request, |session, message| async move {
             let survive = admin::parse_survive(message.survive)?;
             self.0
-                .move_database(&session, &message.name, &message.home_region, survive, message.revision)
+                .move_database(
+                    &session,
+                    &message.name,
+                    &message.home_region,
+                    survive,
+                    message.revision,
+                    message.incarnation,
+                )
                 .await
                 .map(|()| v1::Empty {})
         })

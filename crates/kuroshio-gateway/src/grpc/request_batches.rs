@@ -18,23 +18,20 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::reply_body::MESSAGE_PREFIX_BYTES;
-use crate::connection::InputClock;
 use crate::service::{MAX_INLINE_RESULT_BYTES, read_chunk};
 
 pub struct RequestMessage {
     pub batch: RequestBatch,
-    /// The monotonic time at which its first byte arrived.
-    pub received_us: u64,
     /// The size of its buffer, unless that holds a reservation.
     pub unreserved_bytes: usize,
 }
 
 #[derive(Clone)]
-pub struct RequestBody(Arc<Mutex<Body>>, Arc<InputClock>);
+pub struct RequestBody(Arc<Mutex<Body>>);
 
 impl RequestBody {
-    pub fn new(body: Body, clock: Arc<InputClock>) -> Self {
-        Self(Arc::new(Mutex::new(body)), clock)
+    pub fn new(body: Body) -> Self {
+        Self(Arc::new(Mutex::new(body)))
     }
 
     /// An incomplete or large message counts toward the empty `reservation`. The waits for its parts add to `upload_duration`.
@@ -45,10 +42,8 @@ impl RequestBody {
     ) -> impl Stream<Item = Result<RequestMessage, Status>> {
         let reader = MessageReader {
             body: std::mem::take(&mut self.0.lock()),
-            clock: self.1,
             input: Bytes::new(),
             is_input_reserved: false,
-            input_received_us: 0,
             reservation,
             upload_duration,
         };
@@ -61,11 +56,9 @@ impl RequestBody {
 
 struct MessageReader {
     body: Body,
-    clock: Arc<InputClock>,
     /// The rest of the latest chunk of `body`.
     input: Bytes,
     is_input_reserved: bool,
-    input_received_us: u64,
     reservation: Reservation,
     upload_duration: Arc<Mutex<Duration>>,
 }
@@ -75,7 +68,6 @@ impl MessageReader {
         if !self.fill_input().await? {
             return Ok(None);
         }
-        let received_us = self.input_received_us;
         let mut prefix = self.read_bytes(MESSAGE_PREFIX_BYTES).await?;
         let (compression_flag, message_bytes) = (prefix.get_u8(), prefix.get_u32() as usize);
         if compression_flag != 0 {
@@ -92,7 +84,7 @@ impl MessageReader {
         let batch = RequestBatch::decode_message(self.read_bytes(message_bytes).await?)?;
         self.reserve_input()?;
         let unreserved_bytes = if message_bytes > MAX_INLINE_RESULT_BYTES { 0 } else { message_bytes };
-        Ok(Some(RequestMessage { batch, received_us, unreserved_bytes }))
+        Ok(Some(RequestMessage { batch, unreserved_bytes }))
     }
 
     /// The stream can wait for its client before it reads `input`, which would retain a whole read buffer without a copy.
@@ -134,7 +126,6 @@ impl MessageReader {
         while self.input.is_empty() {
             let Some(chunk) = read_chunk(&mut self.body).await? else { return Ok(false) };
             (self.input, self.is_input_reserved) = (chunk, false);
-            self.input_received_us = self.clock.get_received_us();
         }
         Ok(true)
     }

@@ -21,8 +21,8 @@ use kuroshio_proto::{
     InvalidRequest, Operation, RangeRead, ReadRequest, RequestError, Response, Unknown, UnknownReason, codec,
 };
 
-use super::data::{OutcomeRequest, require_request_id};
-use super::extract::{ElapsedTimes, parse_body};
+use super::data::{IncarnationReply, OutcomeRequest, require_request_id};
+use super::extract::parse_body;
 use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
@@ -33,11 +33,13 @@ use crate::service::{
     Reservation, Service, Session, check_escape_bytes, convert_result, reserve_escapes, take_large_entries,
 };
 
-pub const MAX_CALL_COUNT: usize = 1024;
+const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const EXPECTED_LINE_BYTES: usize = 256;
-const LINE_FIELDS: &[&str] = &["database", "commit", "cancel", "lookup", "read"];
+/// All but the first two name an operation.
+const LINE_FIELDS: &[&str] =
+    &["database", "incarnation", "commit", "cancel", "lookup", "read", "get_incarnation"];
 
 /// The text of the replies that were ready together.
 type Chunks = Either<stream::Once<Ready<Bytes>>, BoxStream<'static, Bytes>>;
@@ -46,27 +48,18 @@ fn wrap_chunk(text: Bytes) -> Chunks {
     Either::Left(stream::once(ready(text)))
 }
 
-pub async fn run_batch(
-    State(service): State<Arc<Service>>,
-    session: Session,
-    elapsed_times: ElapsedTimes,
-    body: Body,
-) -> HttpResult {
+pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     // An invalid batch says nothing about its bundles, which may have committed through another request.
-    let ((mut calls, writer), mut reservation) =
+    let ((calls, writer), mut reservation) =
         parse_body(&service, &session, body, MAX_BATCH_BYTES, parse_batch)
             .await
             .map_err(HttpError::into_unknown)?;
-    calls
-        .iter_mut()
-        .enumerate()
-        .for_each(move |(index, call)| call.elapsed_ms = elapsed_times.get_elapsed_ms(index));
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
     let mut exchange = Exchange::<Call>::new(
         service,
         session,
-        stream::iter([Ok(CallBatch { calls, timeout: None, received_us: None })]).boxed(),
+        stream::iter([Ok(CallBatch { calls, timeout: None })]).boxed(),
     );
     // The head waits for the first replies or the first heartbeat, so that they share a packet.
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
@@ -114,20 +107,26 @@ impl FromJson for RequestLine {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
         let object = element.parse_object(LINE_FIELDS)?;
         let database = object.parse_required("database")?;
+        let incarnation = object.parse_optional("incarnation")?;
         let mut operations =
-            LINE_FIELDS[1..].iter().filter_map(|&name| Some((name, object.find_field(name)?)));
+            LINE_FIELDS[2..].iter().filter_map(|&name| Some((name, object.find_field(name)?)));
         let (Some((name, body)), None) = (operations.next(), operations.next()) else {
-            return Err(
-                element.describe_mismatch("exactly one of the fields commit, cancel, lookup and read")
-            );
+            return Err(element.describe_mismatch(
+                "exactly one of the fields commit, cancel, lookup, read and get_incarnation",
+            ));
         };
         let operation = match name {
             "commit" => parse_commit(body.into_root()),
             "cancel" => OutcomeRequest::from_json(body)?.request_id.parse().map(Operation::Cancel),
             "lookup" => OutcomeRequest::from_json(body)?.request_id.parse().map(Operation::Lookup),
+            "get_incarnation" => {
+                element.parse_object(&["database", "get_incarnation"])?;
+                body.parse_object(&[])?;
+                Ok(Operation::Describe)
+            }
             _ => parse_read(body.into_root()),
         };
-        Ok(Self(operation.map(|operation| DatabaseOperation { database, operation })))
+        Ok(Self(operation.map(|operation| DatabaseOperation { database, incarnation, operation })))
     }
 }
 
@@ -160,7 +159,7 @@ fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidReques
         let read = request.as_ref().ok().and_then(|request| request.operation.get_read());
         let ranges = read.map(|read| read.ranges.clone()).unwrap_or_default();
         let encoded_bytes = line.len() + size_of_val(&*ranges) + codec::measure_encoding(&ranges);
-        calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request, elapsed_ms: 0 });
+        calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request });
         unanswered_ranges.push(Some(ranges));
     }
     if calls.is_empty() {
@@ -246,6 +245,7 @@ fn write_reply(reply: &Reply, ranges: &[RangeRead], output: &mut Vec<u8>) {
             return write_line(200, &CommitReply { ranges, outcome, read: Some(read) });
         }
         Ok(Response::Read(response)) => return write_line(200, &ReadReply { ranges, response }),
+        Ok(Response::Incarnation(incarnation)) => return write_line(200, &IncarnationReply(*incarnation)),
         Ok(_) => ErrorReply::Unknown(Unknown::new(
             UnknownReason::Unavailable,
             "the shard's reply is neither an outcome nor a read result",

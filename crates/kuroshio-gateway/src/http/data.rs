@@ -7,11 +7,13 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use futures::StreamExt;
-use kuroshio_catalog::Access;
-use kuroshio_json::{CommitReply, CommitRequest, Element, FromJson, ReadReply, format_json};
+use kuroshio_catalog::{Access, Binding};
+use kuroshio_json::{
+    CommitReply, CommitRequest, Element, FromJson, ReadReply, ToJson, format_json, write_object,
+};
 use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, OutcomeReply, ReadRequest, RequestId};
 
-use super::extract::{ElapsedTimes, PathParameters, read_json};
+use super::extract::{CallParameters, PathParameters, read_json};
 use super::read_text::insert_entries;
 use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_body,
@@ -39,11 +41,11 @@ pub async fn commit_bundle(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
-    elapsed_times: ElapsedTimes,
+    CallParameters { incarnation }: CallParameters,
     body: Body,
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
-    let (route, elapsed_ms) = (database.route, elapsed_times.get_elapsed_ms(0));
+    let route = database.route;
     let (CommitRequest { request_id, bundle, read }, reservation) =
         read_json(&service, &session, body).await?;
     let request_id = require_request_id(request_id)?;
@@ -52,7 +54,9 @@ pub async fn commit_bundle(
     let excess_bytes = measure_commit_excess(&operation, get_body_bytes(&reservation));
     let _decoded_charge = service.charge_decoded_commit(&session, route, excess_bytes)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
-    service.catalog.require_start_after_deletion(&database, &operation, session.received_us, elapsed_ms)?;
+    service
+        .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
+        .await?;
     let response = reply_with_outcome(&service, &session, route, operation).await?;
     Ok(add_gateway_hint(&service, route, response))
 }
@@ -95,16 +99,18 @@ pub async fn cancel_request(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
-    elapsed_times: ElapsedTimes,
+    CallParameters { incarnation }: CallParameters,
     body: Body,
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
-    let (route, elapsed_ms) = (database.route, elapsed_times.get_elapsed_ms(0));
+    let route = database.route;
     let (OutcomeRequest { request_id }, reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
     let operation = Operation::Cancel(request_id.parse()?);
-    service.catalog.require_start_after_deletion(&database, &operation, session.received_us, elapsed_ms)?;
+    service
+        .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
+        .await?;
     reply_with_outcome(&service, &session, route, operation).await
 }
 
@@ -112,19 +118,40 @@ pub async fn look_up_request(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters((name, request_id)): PathParameters<(String, String)>,
+    CallParameters { incarnation }: CallParameters,
 ) -> HttpResult {
-    let route = service.resolve_database(&session, &name, Access::Read).await?.route;
+    let binding = Binding::for_query(incarnation);
+    let route = service.resolve_bound_database(&session, &name, Access::Read, binding).await?.route;
     let _charge = service.charge_database(&session, route, 0)?;
     reply_with_outcome(&service, &session, route, Operation::Lookup(request_id.parse()?)).await
+}
+
+pub struct IncarnationReply(pub u64);
+
+impl ToJson for IncarnationReply {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        write_object(output, |object| object.add_field("incarnation", &self.0));
+    }
+}
+
+pub async fn get_incarnation(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+) -> HttpResult {
+    let database = service.resolve_current_database(&session, &name).await?;
+    Ok(reply_with_json(&IncarnationReply(database.get_incarnation().0)))
 }
 
 pub async fn read_entries(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
+    CallParameters { incarnation }: CallParameters,
     body: Body,
 ) -> HttpResult {
-    let database = service.resolve_database(&session, &name, Access::Read).await?;
+    let binding = Binding::for_query(incarnation);
+    let database = service.resolve_bound_database(&session, &name, Access::Read, binding).await?;
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let _charge = service.charge_database(&session, database.route, get_body_bytes(&reservation))?;
     let ranges = request.ranges.clone();

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use kuroshio_catalog::{DatabaseDefinition, SettingsUpdate, Survive};
+use kuroshio_catalog::{DatabaseDefinition, Incarnation, SettingsUpdate, Survive};
 use kuroshio_json::{Element, FromJson, Object, ObjectWriter, write_array, write_object};
 use kuroshio_proto::limits::MAX_BULK_DATABASE_COUNT;
 use kuroshio_proto::{DatabaseSettings, InvalidRequest};
@@ -16,10 +16,11 @@ use super::extract::{PathParameters, QueryParameters, read_json};
 use super::reply::{HttpResult, reply_with_confirmation, reply_with_object};
 use crate::service::{Service, Session};
 
-/// The fields of a definition. The body of a `PUT` has all but the first two, which are in its URL.
+/// The fields of a definition. The body of a `PUT` has all but the first three, which are in its URL.
 const DEFINITION_FIELDS: &[&str] = &[
     "name",
     "revision",
+    "incarnation",
     "home_region",
     "survive",
     "max_size_bytes",
@@ -42,6 +43,7 @@ fn parse_definition(name: String, object: &Object) -> Result<DatabaseDefinition,
         home_region: object.parse_required("home_region")?,
         survive: object.find_field("survive").map(parse_survive).transpose()?,
         revision: object.parse_optional("revision")?,
+        incarnation: object.parse_optional("incarnation")?,
         settings: SettingsUpdate {
             max_size_bytes: object.parse_optional("max_size_bytes")?,
             max_commits_per_s: has_rate_field.then_some(object.parse_nullable("max_commits_per_s")?),
@@ -59,7 +61,7 @@ struct UnnamedDefinition(DatabaseDefinition);
 
 impl FromJson for UnnamedDefinition {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        parse_definition(String::new(), &element.parse_object(&DEFINITION_FIELDS[2..])?).map(Self)
+        parse_definition(String::new(), &element.parse_object(&DEFINITION_FIELDS[3..])?).map(Self)
     }
 }
 
@@ -114,11 +116,11 @@ pub async fn put_database(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
+    QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
 ) -> HttpResult {
     let (UnnamedDefinition(definition), _reservation) = read_json(&service, &session, body).await?;
-    let definition = DatabaseDefinition { name, revision, ..definition };
+    let definition = DatabaseDefinition { name, revision, incarnation, ..definition };
     let is_created = service.create_databases(&session, vec![definition.clone()]).await? == [true];
     let response = reply_with_object(|object| {
         object.add_field("name", &definition.name);
@@ -156,6 +158,7 @@ pub async fn describe_database(
         object.add_field("moving_to", &database.moving_to);
         object.add_field("move_count", &database.move_count);
         object.add_field("revision", &database.revision);
+        object.add_field("incarnation", &Incarnation::from_revision(database.revision).0);
         object.add_field("leader", &database.leader);
         object.add_field("replicas", &database.replicas);
         object.add_field("sequence", &database.sequence);
@@ -171,16 +174,25 @@ pub async fn move_database(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
+    QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
 ) -> HttpResult {
     let (Placement(placement), _reservation) = read_json(&service, &session, body).await?;
-    service.move_database(&session, &name, &placement.home_region, placement.survive, revision).await?;
+    service
+        .move_database(&session, &name, &placement.home_region, placement.survive, revision, incarnation)
+        .await?;
     let response = reply_with_object(|object| {
         object.add_field("name", &name);
         object.add_field("moving_to", &placement.home_region);
     });
     Ok((StatusCode::ACCEPTED, response).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeParameters {
+    revision: Option<u64>,
+    incarnation: Option<u64>,
 }
 
 #[derive(Deserialize)]

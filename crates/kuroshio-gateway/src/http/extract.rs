@@ -8,9 +8,9 @@ use axum::http::Uri;
 use axum::http::request::Parts;
 use kuroshio_json::{FromJson, parse_json};
 use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::batch::MAX_CALL_COUNT;
 use super::reply::HttpError;
 use crate::service::{MAX_BODY_BYTES, Reservation, Service, Session};
 
@@ -25,30 +25,19 @@ impl FromRequestParts<Arc<Service>> for Session {
     }
 }
 
-/// For each call of a request, the time since its first attempt. Omitted elements are 0.
-pub struct ElapsedTimes(Vec<u32>);
-
-impl ElapsedTimes {
-    const HEADER: &str = "kuroshio-elapsed-ms";
-
-    pub fn get_elapsed_ms(&self, call_index: usize) -> u32 {
-        self.0.get(call_index).copied().unwrap_or(0)
-    }
+/// The query string of a call on the data of one database.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CallParameters {
+    pub incarnation: Option<u64>,
 }
 
-impl<S: Sync> FromRequestParts<S> for ElapsedTimes {
+impl<S: Sync> FromRequestParts<S> for CallParameters {
     type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        let Some(header) = parts.headers.get(Self::HEADER) else { return Ok(Self(Vec::new())) };
-        let elements = header.to_str().unwrap_or_default().splitn(MAX_CALL_COUNT, ',');
-        elements.map(|text| text.trim().parse()).collect::<Result<_, _>>().map(Self).map_err(|_| {
-            let message = format!(
-                "the header {} is malformed, expected one 32-bit unsigned integer per call",
-                Self::HEADER
-            );
-            HttpError::from(InvalidRequest::new(message)).into_unknown()
-        })
+    /// A copy of the request with another query string may have committed, so the status of a refusal is `unknown`.
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
+        Ok(QueryParameters::from_request_parts(parts, state).await.map_err(HttpError::into_unknown)?.0)
     }
 }
 

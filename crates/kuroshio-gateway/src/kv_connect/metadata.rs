@@ -1,7 +1,8 @@
 //! The metadata exchange, with which a client learns the endpoints and the token of the data path.
 //!
 //! The data path uses the client's own token, so any gateway accepts it and a revocation applies to it. The
-//! endpoint URLs are relative, so a client stays with the address and the path prefix that it was given.
+//! endpoint URLs are relative, so a client stays with the address and the path prefix that it was given. The
+//! endpoint of the writes names the current incarnation, unless that is the first.
 
 use std::sync::Arc;
 
@@ -11,7 +12,6 @@ use axum::extract::{Path, State};
 use axum::http::{Extensions, HeaderMap, Uri};
 use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
-use kuroshio_catalog::Access;
 use kuroshio_proto::InvalidRequest;
 
 use super::KvError;
@@ -33,7 +33,8 @@ pub(super) async fn exchange_metadata(
     body: Body,
 ) -> Result<Json<DatabaseMetadata>, KvError> {
     let session = service.open_session(&headers, &extensions).await?;
-    let route = service.resolve_database(&session, &name, Access::Read).await?.route.route;
+    let database = service.resolve_current_database(&session, &name).await?;
+    let route = database.route.route;
     let (content, _reservation) = service.read_limited_body(&session, body, MAX_REQUEST_BYTES).await?;
     let request = serde_json::from_slice::<MetadataExchangeRequest>(&content);
     let client_versions = request.map(|request| request.supported_versions).unwrap_or_default();
@@ -47,11 +48,15 @@ pub(super) async fn exchange_metadata(
         })?;
     let expires_at_s = service.catalog.estimate_time_ms() / 1000 + METADATA_LIFETIME_S;
     let root = if uri.path().ends_with('/') { "../.." } else { ".." };
+    let strong_url = match database.get_incarnation().0 {
+        0 => format!("{root}/kv/{name}"),
+        incarnation => format!("{root}/kv/{name}/incarnations/{incarnation}"),
+    };
     Ok(Json(DatabaseMetadata {
         version,
         database_id: uuid::Builder::from_random_bytes(u128::from(route.database.0).to_be_bytes()).into_uuid(),
         endpoints: vec![
-            EndpointInfo { url: format!("{root}/kv/{name}").into(), consistency: "strong".into() },
+            EndpointInfo { url: strong_url.into(), consistency: "strong".into() },
             EndpointInfo { url: format!("{root}/kv/{name}/eventual").into(), consistency: "eventual".into() },
         ],
         token: session.get_token().to_owned().into(),

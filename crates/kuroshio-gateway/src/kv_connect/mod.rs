@@ -55,15 +55,26 @@ pub fn build_router(
         // The client's next attempt may then reach another node.
         ([UNBUFFERED_HEADER], (version == Version::HTTP_11).then_some([(CONNECTION, "close")]), response)
     }));
+    let strong_endpoint = Router::new()
+        .route("/atomic_write", post(write))
+        .route("/snapshot_read", read_with(Consistency::Strong))
+        .route("/watch", watch.clone());
     Router::new()
         .route("/kv/{name}", post(metadata::exchange_metadata))
         .route("/kv/{name}/", post(metadata::exchange_metadata))
-        .route("/kv/{name}/atomic_write", post(write))
-        .route("/kv/{name}/snapshot_read", read_with(Consistency::Strong))
-        .route("/kv/{name}/watch", watch.clone())
+        .nest("/kv/{name}", strong_endpoint.clone())
+        .nest("/kv/{name}/incarnations/{incarnation}", strong_endpoint)
         .route("/kv/{name}/eventual/snapshot_read", read_with(Consistency::Eventual))
         .route("/kv/{name}/eventual/watch", watch)
         .with_state(service)
+}
+
+/// The parameters in the path of an endpoint.
+#[derive(serde::Deserialize)]
+struct EndpointPath {
+    name: String,
+    /// Binds the writes that have a string id.
+    incarnation: Option<u64>,
 }
 
 /// An error response.

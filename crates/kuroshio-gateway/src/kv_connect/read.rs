@@ -18,7 +18,10 @@ use kuroshio_proto::{
 };
 use prost::Message;
 
-use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion, reply_with_protobuf};
+use super::{
+    AdmittedRequest, EndpointPath, KvError, admit_request, encode_entry, measure_conversion,
+    reply_with_protobuf,
+};
 use crate::connection::ReservedReply;
 use crate::service::{MessageParts, Service, convert_result, exceeds_page};
 
@@ -29,7 +32,7 @@ const RANGES_FIELD_NUMBER: u32 = 1;
 
 pub(super) async fn read_snapshot(
     State(service): State<Arc<Service>>,
-    Path(name): Path<String>,
+    Path(EndpointPath { name, .. }): Path<EndpointPath>,
     consistency: Consistency,
     request: Request,
 ) -> Result<Response, KvError> {

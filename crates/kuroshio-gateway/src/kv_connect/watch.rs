@@ -27,7 +27,7 @@ use kuroshio_proto::{
 use prost::Message;
 use tokio::time::Instant;
 
-use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion};
+use super::{AdmittedRequest, EndpointPath, KvError, admit_request, encode_entry, measure_conversion};
 use crate::connection::SendWindow;
 use crate::readiness::ReadinessCache;
 use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
@@ -40,7 +40,7 @@ const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(4);
 
 pub(super) async fn watch_keys(
     State(service): State<Arc<Service>>,
-    Path(name): Path<String>,
+    Path(EndpointPath { name, .. }): Path<EndpointPath>,
     readiness: Arc<ReadinessCache>,
     request: Request,
 ) -> Result<Response, KvError> {

@@ -22,7 +22,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use denokv_proto::datapath::{AtomicWriteOutput, AtomicWriteStatus};
 use futures::stream;
-use kuroshio_catalog::{Access, AuthorizedDatabase};
+use kuroshio_catalog::{Access, AuthorizedDatabase, Binding};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
     Shortage,
@@ -33,7 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::bundle::{AtomicWrite, KvWrite};
 use super::retry_hash::compute_retry_hash;
 use super::type_check::find_type_error;
-use super::{AdmittedRequest, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
+use super::{AdmittedRequest, EndpointPath, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
 use crate::service::{Service, Session, measure_bundle_excess};
 
@@ -52,7 +52,7 @@ enum WriteError {
 
 pub(super) async fn write_atomically(
     State(service): State<Arc<Service>>,
-    Path(name): Path<String>,
+    Path(EndpointPath { name, incarnation }): Path<EndpointPath>,
     policy: KvWritePolicy,
     mut request: Request,
 ) -> Result<Response, KvError> {
@@ -64,6 +64,11 @@ pub(super) async fn write_atomically(
     let is_idempotent = write.request_id.is_some();
     if !is_idempotent {
         resend_check.map_err(InvalidRequest::from)?;
+    }
+    if matches!(write.request_id, Some(RequestId::Permanent(_))) {
+        let result =
+            service.require_binding(&session, &name, &database, Binding::for_change(incarnation)).await;
+        result.map_err(describe_binding_error)?;
     }
     // Each attempt has a copy of the bundle. V8 sums add their operands and the evaluated bundle.
     let copy_count = if write.v8_sums.keys.is_empty() { 2 } else { 5 };
@@ -95,6 +100,18 @@ pub(super) async fn write_atomically(
             message: format!("the outcome of the write is unknown: {error}"),
         }),
     }
+}
+
+/// A stock client has no parameter `incarnation`. Only another metadata exchange binds it to the current one.
+fn describe_binding_error(error: RequestError) -> KvError {
+    let mut error = KvError::from(error);
+    if error.status == StatusCode::CONFLICT {
+        error.message =
+            "the database was deleted and created again after this client opened it, so the outcome of \
+                             the write is unknown; open it again for new writes under a string id"
+                .into();
+    }
+    error
 }
 
 fn describe_rejection(cause: &str) -> KvError {

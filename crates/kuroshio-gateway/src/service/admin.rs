@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kuroshio_catalog::{
-    Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
-    build_not_found_error, validate_list_limit,
+    Access, Binding, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
+    validate_list_limit,
 };
 use kuroshio_proto::{InvalidRequest, RequestError};
 
@@ -70,7 +70,7 @@ impl Service {
         self.catalog.confirm_refusal(&session.grant, self.perform_change(session, deletion).await).await
     }
 
-    /// Starts a move of the database `name`, unless it is another database than the one that had `revision`.
+    /// Starts a move of the database `name`, unless it has not had `revision`, or has another `incarnation`.
     pub async fn move_database(
         &self,
         session: &Session,
@@ -78,18 +78,16 @@ impl Service {
         home_region: &str,
         survive: Option<Survive>,
         revision: Option<u64>,
+        incarnation: Option<u64>,
     ) -> Result<(), RequestError> {
         session.authorize_access(name, Access::Admin)?;
-        let revision = match revision {
-            Some(revision) => revision,
-            None => {
-                let record =
-                    self.catalog.fetch_database(name).await?.ok_or_else(|| build_not_found_error(name))?;
-                self.authorize_or_confirm_refusal(session, &record, Access::Admin).await?.min_revision
-            }
+        let binding = if revision.is_some() {
+            Binding::for_query(incarnation)
+        } else {
+            Binding::for_change(incarnation)
         };
         let change =
-            self.catalog.move_database_as(&session.grant, name, home_region, survive, Some(revision));
+            self.catalog.move_database_as(&session.grant, name, home_region, survive, revision, binding);
         self.catalog.confirm_refusal(&session.grant, self.perform_change(session, change).await).await
     }
 

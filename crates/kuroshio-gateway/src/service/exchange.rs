@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use kuroshio_catalog::{Access, AuthorizedDatabase, DatabaseRecord};
+use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, DatabaseRecord};
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
@@ -65,8 +65,6 @@ pub struct Call {
     pub encoded_bytes: usize,
     /// An invalid request fails alone.
     pub request: Result<DatabaseOperation, InvalidRequest>,
-    /// In a retry, the time since the client's first attempt. Otherwise 0.
-    pub elapsed_ms: u32,
 }
 
 /// A request in the form of one protocol. Decoding one at a time bounds the memory of a batch.
@@ -138,11 +136,12 @@ enum Dispatch {
     Routed(ShardRequest),
     /// Routed with `max_result_bytes`.
     LimitedRead(ShardRequest),
-    Read(Box<(String, ReadRequest)>),
+    Read(Box<(String, Binding, ReadRequest)>),
     /// A commit that may retry a write of KV Connect, and then needs a second submission.
     KvCommit(Box<(FencedRoute, Operation)>),
-    /// With [`Call::elapsed_ms`].
-    Unresolved(Box<DatabaseOperation>, u32),
+    Unresolved(Box<DatabaseOperation>),
+    /// A request for the current incarnation of this name.
+    Incarnation(String),
     Feed(Box<(String, ChangesRequest)>),
 }
 
@@ -151,7 +150,7 @@ impl Dispatch {
     fn measure_excess(&self, encoded_bytes: usize) -> usize {
         match self {
             Self::KvCommit(request) => measure_commit_excess(&request.1, encoded_bytes),
-            Self::Unresolved(request, ..) => measure_commit_excess(&request.operation, encoded_bytes),
+            Self::Unresolved(request) => measure_commit_excess(&request.operation, encoded_bytes),
             _ => 0,
         }
     }
@@ -161,7 +160,8 @@ impl Dispatch {
             Self::Routed(request) | Self::LimitedRead(request) => request.route.database.get_counter(),
             Self::Read(request) => hasher.hash_one(&request.0),
             Self::KvCommit(request) => request.0.route.database.get_counter(),
-            Self::Unresolved(request, _) => hasher.hash_one(&request.database),
+            Self::Unresolved(request) => hasher.hash_one(&request.database),
+            Self::Incarnation(name) => hasher.hash_one(name),
             Self::Feed(request) => hasher.hash_one(&request.0),
         }
     }
@@ -172,8 +172,6 @@ pub struct CallBatch<C> {
     pub calls: Vec<C>,
     /// The time after which the client waits for none of them.
     pub timeout: Option<Duration>,
-    /// The time of their receipt, unless they were sent with the head of their request.
-    pub received_us: Option<u64>,
 }
 
 type CallBatches<C> = BoxStream<'static, Result<CallBatch<C>, <C as EncodedCall>::Error>>;
@@ -244,10 +242,7 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     /// After an error, no call of the batch has started.
-    fn handle_batch(
-        &mut self,
-        CallBatch { calls, timeout, received_us }: CallBatch<C>,
-    ) -> Result<(), C::Error> {
+    fn handle_batch(&mut self, CallBatch { calls, timeout }: CallBatch<C>) -> Result<(), C::Error> {
         self.work_count += calls.len() + 1;
         if self.queue.count_unanswered() == 0 {
             self.restart_heartbeat_timer();
@@ -257,15 +252,14 @@ impl<C: EncodedCall> Exchange<C> {
         let mut pending_requests = Vec::with_capacity(calls.len());
         let mut dispatches = Vec::with_capacity(calls.len());
         let (mut previous_database, mut refusals) = (None, Vec::new());
-        self.session.received_us = received_us.unwrap_or(self.session.received_us);
         for encoded_call in calls {
-            let Call { client_tag, encoded_bytes, request, elapsed_ms } = encoded_call.decode_call()?;
+            let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
             self.work_count += encoded_bytes / WORK_UNIT_BYTES;
             let is_write =
                 request.as_ref().is_ok_and(|request| get_required_access(&request.operation) > Access::Read);
             match request
                 .map_err(RequestError::from)
-                .and_then(|request| self.plan_dispatch(request, elapsed_ms, &mut previous_database))
+                .and_then(|request| self.plan_dispatch(request, &mut previous_database))
             {
                 Ok(dispatch) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
@@ -273,9 +267,10 @@ impl<C: EncodedCall> Exchange<C> {
                             ROUTED_OVERHEAD_BYTES,
                             affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
                         ),
-                        Dispatch::Unresolved(..) | Dispatch::Read(_) | Dispatch::KvCommit(_) => {
-                            (TASK_OVERHEAD_BYTES, None)
-                        }
+                        Dispatch::Unresolved(_)
+                        | Dispatch::Incarnation(_)
+                        | Dispatch::Read(_)
+                        | Dispatch::KvCommit(_) => (TASK_OVERHEAD_BYTES, None),
                         // `spawn_feed_request` reserves the rest.
                         Dispatch::Feed(_) => (MIN_REPLY_BYTES, None),
                     };
@@ -326,31 +321,31 @@ impl<C: EncodedCall> Exchange<C> {
     fn plan_dispatch(
         &self,
         request: DatabaseOperation,
-        elapsed_ms: u32,
-        previous_database: &mut Option<(Arc<DatabaseRecord>, Access, AuthorizedDatabase)>,
+        previous_database: &mut Option<(Arc<DatabaseRecord>, AuthorizedDatabase)>,
     ) -> Result<Dispatch, RequestError> {
         if self.shutdown_signal.is_none() {
             return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
         }
-        let DatabaseOperation { database, operation } = request;
+        let DatabaseOperation { database, incarnation, operation } = request;
         let (catalog, access) = (&self.service.catalog, get_required_access(&operation));
         self.session.authorize_access(&database, access)?;
-        previous_database
-            .take_if(|(record, authorized_access, _)| record.name != database || *authorized_access < access);
+        previous_database.take_if(|(record, _)| record.name != database);
         if previous_database.is_none()
             && let Some(record) = catalog.get_cached_database(&database)
         {
-            match self.service.authorize_database(&self.session, &record, access) {
+            match catalog.authorize_database(&self.session.grant, &record) {
                 // The call is dispatched as unresolved, so that `resolve_database` confirms the refusal.
                 Err(refusal) if refusal.reason == UnknownReason::PermissionDenied => {}
-                result => *previous_database = Some((record, access, result?)),
+                result => *previous_database = Some((record, result?)),
             }
         }
-        let record = previous_database.as_ref().map(|(.., authorized)| *authorized);
-        if let Some(record) = &record {
-            catalog.require_start_after_deletion(record, &operation, self.session.received_us, elapsed_ms)?;
-        }
+        let binding = Binding::for_operation(&operation, incarnation);
+        // A call that is bound to another incarnation is unresolved too, because this node's may be the outdated one.
+        let record = previous_database.as_ref().map(|(_, authorized)| *authorized).filter(|authorized| {
+            binding.require_match(&self.session.grant, &database, authorized.get_incarnation()).is_ok()
+        });
         Ok(match (operation, record) {
+            (Operation::Describe, _) => Dispatch::Incarnation(database),
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
             (Operation::Read(read), Some(record)) if !can_be_large(&read) => Dispatch::Routed(
                 ShardRequest::new(record.route, &Operation::Read(bind_read(catalog, &record, read))),
@@ -359,13 +354,13 @@ impl<C: EncodedCall> Exchange<C> {
                 let operation = build_read_operation(catalog, &record, read);
                 Dispatch::LimitedRead(ShardRequest::new(record.route, &operation))
             }
-            (Operation::Read(read), _) => Dispatch::Read(Box::new((database, read))),
+            (Operation::Read(read), _) => Dispatch::Read(Box::new((database, binding, read))),
             (operation, Some(record)) if has_request_id_check(&operation) => {
                 Dispatch::KvCommit(Box::new((record.route, operation)))
             }
             (operation, Some(record)) => Dispatch::Routed(ShardRequest::new(record.route, &operation)),
             (operation, None) => {
-                Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation }), elapsed_ms)
+                Dispatch::Unresolved(Box::new(DatabaseOperation { database, incarnation, operation }))
             }
         })
     }
@@ -375,7 +370,8 @@ impl<C: EncodedCall> Exchange<C> {
         let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
         for (tag, dispatch) in requests {
             match dispatch {
-                Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1, timeout),
+                Dispatch::Read(request) => self.spawn_read(tag, *request, timeout),
+                Dispatch::Incarnation(name) => self.spawn_incarnation_request(tag, name),
                 Dispatch::Routed(request) | Dispatch::LimitedRead(request) => {
                     submissions.push(Submission { tag, request })
                 }
@@ -386,9 +382,10 @@ impl<C: EncodedCall> Exchange<C> {
                         run_kv_commit(&service, &session, &queue, request.0, (tag, request.1), timeout).await;
                     });
                 }
-                Dispatch::Unresolved(request, elapsed_ms) => {
-                    let DatabaseOperation { database, operation } = *request;
-                    unresolved_operations.entry(database).or_default().push((tag, operation, elapsed_ms));
+                Dispatch::Unresolved(request) => {
+                    let DatabaseOperation { database, incarnation, operation } = *request;
+                    let binding = Binding::for_operation(&operation, incarnation);
+                    unresolved_operations.entry((database, binding)).or_default().push((tag, operation));
                 }
                 Dispatch::Feed(request) => self.spawn_feed_request(tag, request.0, request.1),
             }
@@ -397,8 +394,8 @@ impl<C: EncodedCall> Exchange<C> {
             self.queue.retain_writes(&submissions, timeout);
             self.service.submit_requests(&self.session, submissions, timeout, self.queue.clone());
         }
-        for (name, operations) in unresolved_operations {
-            self.spawn_resolution(name, operations, timeout);
+        for ((name, binding), operations) in unresolved_operations {
+            self.spawn_resolution(name, binding, operations, timeout);
         }
     }
 
@@ -427,12 +424,28 @@ impl<C: EncodedCall> Exchange<C> {
         });
     }
 
-    fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest, timeout: Duration) {
+    fn spawn_incarnation_request(&mut self, tag: u64, name: String) {
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
+        self.tasks.spawn_task(async move {
+            let result = service.resolve_current_database(&session, &name).await;
+            let result = result.map(|database| Response::Incarnation(database.get_incarnation().0));
+            queue.deliver_result(tag, result, None, service.create_reservation(&session));
+        });
+    }
+
+    fn spawn_read(
+        &mut self,
+        tag: u64,
+        (name, binding, request): (String, Binding, ReadRequest),
+        timeout: Duration,
+    ) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn_task(async move {
-            let admission =
-                service.resolve_database(&session, &name, Access::Read).await.and_then(|database| {
+            let admission = service
+                .resolve_bound_database(&session, &name, Access::Read, binding)
+                .await
+                .and_then(|database| {
                     Ok((database, service.charge_decoded_read(&session, database.route, &request)?))
                 });
             let (database, _charge) = match admission {
@@ -465,30 +478,27 @@ impl<C: EncodedCall> Exchange<C> {
         });
     }
 
-    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation, u32)>, timeout: Duration) {
+    fn spawn_resolution(
+        &mut self,
+        name: String,
+        binding: Binding,
+        operations: Vec<(u64, Operation)>,
+        timeout: Duration,
+    ) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         self.tasks.spawn_task(async move {
-            let accesses = operations.iter().map(|(_, operation, _)| get_required_access(operation));
-            match service.resolve_database(&session, &name, accesses.fold(Access::Read, Ord::max)).await {
+            let access = operations
+                .iter()
+                .map(|(_, operation)| get_required_access(operation))
+                .fold(Access::Read, Ord::max);
+            match service.resolve_bound_database(&session, &name, access, binding).await {
                 Ok(record) => {
-                    let operations = operations.into_iter().filter_map(|(tag, operation, elapsed_ms)| {
-                        (service.catalog)
-                            .require_start_after_deletion(
-                                &record,
-                                &operation,
-                                session.received_us,
-                                elapsed_ms,
-                            )
-                            .map_err(|error| deliver_error(&*queue, [tag].into_iter(), error.into()))
-                            .ok()?;
-                        Some((tag, operation))
-                    });
                     let build_submission = |(tag, operation)| Submission {
                         tag,
                         request: ShardRequest::new(record.route, &operation),
                     };
                     let (kv_commits, operations): (Vec<_>, Vec<_>) =
-                        operations.partition(|(_, operation)| has_request_id_check(operation));
+                        operations.into_iter().partition(|(_, operation)| has_request_id_check(operation));
                     let submissions: Vec<_> = operations.into_iter().map(build_submission).collect();
                     queue.retain_writes(&submissions, timeout);
                     service.submit_requests(&session, submissions, timeout, queue.clone());

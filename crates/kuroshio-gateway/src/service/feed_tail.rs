@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kuroshio_budget::{ByteBudget, Reservation};
-use kuroshio_catalog::{Access, AuthorizedDatabase, Grant, Incarnation};
+use kuroshio_catalog::{AuthorizedDatabase, Grant, Incarnation};
 use kuroshio_json::write_event_part;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{ChangesRequest, FeedEvent, FeedPosition, FencedRoute, Value};
@@ -175,7 +175,7 @@ impl Service {
         let database = self
             .catalog
             .get_cached_database(name)
-            .map(|record| self.authorize_database(session, &record, Access::Read));
+            .map(|record| self.catalog.authorize_database(&session.grant, &record));
         matches!(database, Some(Ok(database)) if tail.borrow().revision == Some(database.min_revision))
     }
 

@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
-use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, DatabaseRecord, Grant};
+use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, Catalog, Grant};
 use kuroshio_proto::{Operation, RequestError, Unknown, UnknownReason};
 use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
@@ -145,32 +145,44 @@ impl Service {
     ) -> Result<AuthorizedDatabase, RequestError> {
         session.authorize_access(name, access)?;
         let record = self.catalog.resolve_database(name).await?;
-        self.authorize_or_confirm_refusal(session, &record, access).await
-    }
-
-    /// Like [`Self::authorize_database`], whose `PermissionDenied` may come from a stale copy of the token.
-    async fn authorize_or_confirm_refusal(
-        &self,
-        session: &Session,
-        record: &DatabaseRecord,
-        access: Access,
-    ) -> Result<AuthorizedDatabase, RequestError> {
-        let result = self.authorize_database(session, record, access);
+        let result = self.catalog.authorize_database(&session.grant, &record);
         self.catalog.confirm_refusal(&session.grant, result.map_err(RequestError::from)).await
     }
 
-    /// Binds a request to one incarnation of the name of `record`. It follows [`Session::authorize_access`].
-    fn authorize_database(
+    /// Like [`Self::resolve_database`], only for an incarnation that `binding` reaches.
+    pub async fn resolve_bound_database(
         &self,
         session: &Session,
-        record: &DatabaseRecord,
+        name: &str,
         access: Access,
-    ) -> Result<AuthorizedDatabase, Unknown> {
-        let database = self.catalog.authorize_database(&session.grant, record)?;
-        if access > Access::Read {
-            self.catalog.require_receipt_after_deletion(record, session.received_us)?;
-        }
+        binding: Binding,
+    ) -> Result<AuthorizedDatabase, RequestError> {
+        let database = self.resolve_database(session, name, access).await?;
+        self.require_binding(session, name, &database, binding).await?;
         Ok(database)
+    }
+
+    /// Refuses unless `binding` reaches the `database` that [`Self::resolve_database`] has returned for `name`.
+    pub async fn require_binding(
+        &self,
+        session: &Session,
+        name: &str,
+        database: &AuthorizedDatabase,
+        binding: Binding,
+    ) -> Result<(), RequestError> {
+        self.catalog.require_binding(&session.grant, name, database, binding, self.request_timeout).await
+    }
+
+    /// Returns a database whose deletion has not returned, so that a client can bind its next calls to it. It asks the
+    /// leader only if this node has no read lease.
+    pub async fn resolve_current_database(
+        &self,
+        session: &Session,
+        name: &str,
+    ) -> Result<AuthorizedDatabase, RequestError> {
+        let database = self.resolve_database(session, name, Access::Read).await?;
+        let result = self.catalog.acquire_read_lease(&database, self.request_timeout).await;
+        self.authorize_result(session, result.map(|()| database))
     }
 }
 

@@ -8,7 +8,7 @@ use kuroshio_catalog::{Access, Credential, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
 use super::Service;
-use crate::connection::{ConnectionSlot, HeadArrivalTime};
+use crate::connection::ConnectionSlot;
 
 /// An authenticated token.
 #[derive(Clone)]
@@ -18,7 +18,7 @@ pub struct Session {
     pub(super) grant: Grant,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,
-    /// The monotonic time at which the head of the request arrived, or the first byte of the latest batch of a stream.
+    /// The monotonic time at which the gateway began to handle the request.
     pub(crate) received_us: u64,
     /// See [`ConnectionSlot::is_surplus`].
     pub(super) has_surplus_connection: bool,
@@ -41,8 +41,7 @@ impl Service {
             let message = "the authorization header is missing or malformed, expected `Bearer TOKEN`";
             return Err(Unknown::new(UnknownReason::Unauthenticated, message));
         };
-        let received_us = (extensions.get::<HeadArrivalTime>())
-            .map_or_else(|| self.cluster.read_clock().monotonic_us, |time| time.0);
+        let received_us = self.cluster.read_clock().monotonic_us;
         let session = match self.authenticate_token(token) {
             Ok(session) => session,
             // Boxed, so that the future of every request stays small.

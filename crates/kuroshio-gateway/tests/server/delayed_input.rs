@@ -16,9 +16,9 @@ use crate::open_requests::Http2Client;
 
 pub const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
-fn encode_commit(request_id: &str) -> Bytes {
+fn encode_commit(request_id: &str, incarnation: Option<u64>) -> Bytes {
     let commit = v1::CommitRequest::new("game".into(), &request_id.parse().unwrap(), Bundle::default());
-    encode_batch(vec![Operation::Commit(commit)]).into()
+    encode_batch(vec![Operation::Commit(v1::CommitRequest { incarnation, ..commit })]).into()
 }
 
 /// Returns all results of an `Exchange` call, in the order of their arrival.
@@ -42,7 +42,7 @@ async fn stream_refuses_only_the_commit_that_began_to_arrive_before_a_deletion()
     for (has_read, shares_frame, late_bytes) in [(true, true, 0), (true, false, 0), (false, false, 1)] {
         let gateway = TestGateway::start().await;
         let token = gateway.create_token("game*", "write").await;
-        let mut commit = encode_commit("old");
+        let mut commit = encode_commit("old", None);
         let mut first_frame = Vec::new();
         if has_read {
             first_frame = encode_batch(vec![Operation::Read(build_read("other", Vec::new()))]);
@@ -61,12 +61,13 @@ async fn stream_refuses_only_the_commit_that_began_to_arrive_before_a_deletion()
         requests.send_data(commit.split_to(commit.len() - late_bytes), false).unwrap();
         gateway.recreate_database().await;
         let earlier_count = gateway.count_commits();
-        requests.send_data([commit, encode_commit("new")].concat().into(), true).unwrap();
+        requests.send_data([commit, encode_commit("new", Some(1))].concat().into(), true).unwrap();
 
         let results = collect_results(replies).await;
-        let reasons: Vec<_> = results[has_read.into()..].iter().map(get_reason).collect();
+        let mut reasons: Vec<_> = results[has_read.into()..].iter().map(get_reason).collect();
+        reasons.sort_by_key(Option::is_none);
         let case = format!("has_read {has_read}, shares_frame {shares_frame}");
-        assert_eq!(reasons, [Some(UnknownReason::Unavailable), None], "{case}");
+        assert_eq!(reasons, [Some(UnknownReason::IncarnationRequired), None], "{case}");
         assert_eq!(gateway.count_commits(), earlier_count + 1, "{case}");
     }
 }
@@ -113,18 +114,7 @@ async fn pipelined_commits_behind_an_unread_reply_do_not_reach_the_successor() {
     }
     gateway.recreate_database().await;
     let mut text = String::new();
-    assert_eq!(read_statuses(&mut connection, &mut text, 4).await, [200, 503, 503, 503]);
-    send_post(&mut connection, "commit", json!({"request_id": "new"})).await;
+    assert_eq!(read_statuses(&mut connection, &mut text, 4).await, [200, 409, 409, 409]);
+    send_post(&mut connection, "commit?incarnation=1", json!({"request_id": "new"})).await;
     assert_eq!(read_statuses(&mut connection, &mut text, 5).await[4], 200);
-}
-
-#[tokio::test]
-async fn connection_that_was_idle_during_a_deletion_commits_to_the_successor() {
-    let gateway = TestGateway::start().await;
-    let (mut connection, mut text) = (TcpStream::connect(gateway.address).await.unwrap(), String::new());
-    send_post(&mut connection, "commit", json!({"request_id": "old"})).await;
-    read_statuses(&mut connection, &mut text, 1).await;
-    gateway.recreate_database().await;
-    send_post(&mut connection, "commit", json!({"request_id": "new"})).await;
-    assert_eq!(read_statuses(&mut connection, &mut text, 2).await, [200, 200]);
 }

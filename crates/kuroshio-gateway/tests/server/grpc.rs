@@ -115,7 +115,11 @@ async fn unary_calls_and_the_stream_share_outcomes() {
     let Fixture { database, mut stub, .. } = Fixture::start(GatewayLimits::default()).await;
     let commit = build_commit("game", build_addition());
     let request_id: RequestId = commit.request_id.parse().unwrap();
-    let name_request = v1::OutcomeRequest { database: "game".into(), request_id: commit.request_id.clone() };
+    let name_request = v1::OutcomeRequest {
+        database: "game".into(),
+        request_id: commit.request_id.clone(),
+        incarnation: None,
+    };
     let status = stub.lookup(authorize_request(ADMIN_TOKEN, name_request.clone())).await.unwrap_err();
     assert_eq!(get_reason::<()>(&Err(parse_status(&status))), Some(UnknownReason::NotSeen));
     assert_eq!(stub.commit(commit.clone()).await.unwrap_err().code(), Code::Unauthenticated);
@@ -316,7 +320,11 @@ async fn token_is_scoped_and_its_rotation_ends_an_open_stream() {
         Operation::Read(build_read("game", Vec::new())),
         Operation::Read(build_read("other", Vec::new())),
         Operation::Commit(build_commit("game", build_addition())),
-        Operation::Cancel(v1::OutcomeRequest { database: "game".into(), request_id: "id".into() }),
+        Operation::Cancel(v1::OutcomeRequest {
+            database: "game".into(),
+            request_id: "id".into(),
+            incarnation: None,
+        }),
     ]);
     let denied = Some(UnknownReason::PermissionDenied);
     assert_eq!(

@@ -70,12 +70,14 @@ async fn token_of_one_name_does_not_reach_a_later_database() {
         let mutations = json!([{"op": "set", "key": ["a"], "value": {"string": "secret"}}]);
         let bundle = json!({"request_id": "recorded", "mutations": mutations});
         wait_until("the successor accepts the commit", async || {
-            let status = fetch_status(gateway, ADMIN_TOKEN, Method::POST, "/commit", bundle.clone()).await;
+            let status =
+                fetch_status(gateway, ADMIN_TOKEN, Method::POST, "/commit?incarnation=1", bundle.clone())
+                    .await;
             assert!(matches!(status, 200 | 503), "status is {status}, expected 200 or 503");
             status == 200
         })
         .await;
-        let (_, outcome) = gateway.post_json(&format!("{GAME}/commit"), bundle.clone()).await;
+        let (_, outcome) = gateway.post_json(&format!("{GAME}/commit?incarnation=1"), bundle.clone()).await;
         assert_eq!(outcome["sequence"], 2);
 
         let addition = BundleBuilder::new().add_to_counter(key!["b"], 1).into();

@@ -14,7 +14,7 @@ use crate::shares::add_grpc_prefix;
 #[tokio::test]
 async fn backlog_of_refusals_is_sent_over_many_passes_of_the_event_loop() {
     const CALL_COUNT: usize = 400;
-    let lookup = v1::OutcomeRequest { database: "game".into(), request_id: "a".into() };
+    let lookup = v1::OutcomeRequest { database: "game".into(), request_id: "a".into(), incarnation: None };
     for (path, body, expected_status) in [
         ("/v1/databases/game/cancel", Bytes::from(r#"{"request_id": "a"}"#), 503),
         ("/kuroshio.v1.Kuroshio/Lookup", add_grpc_prefix(&lookup.encode_to_vec()), 200),

@@ -21,7 +21,7 @@ pub fn add_grpc_prefix(message: &[u8]) -> Bytes {
 }
 
 fn build_lookup() -> v1::OutcomeRequest {
-    v1::OutcomeRequest { database: "game".into(), request_id: "a".into() }
+    v1::OutcomeRequest { database: "game".into(), request_id: "a".into(), incarnation: None }
 }
 
 #[track_caller]

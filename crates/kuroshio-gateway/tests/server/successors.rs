@@ -81,46 +81,118 @@ async fn shard_refuses_the_delayed_copy_of_every_request_in_the_successor() {
 }
 
 #[tokio::test]
-async fn gateway_refuses_the_changes_that_it_reads_together_with_a_deletion() {
+async fn every_interface_requires_the_incarnation_for_a_string_id() {
+    use UnknownReason::{Conflict, IncarnationRequired};
     for is_copy_stale in [false, true] {
         let mut fixture = Fixture::start(GatewayLimits::default()).await;
-        let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
+        let token = fixture.gateway.create_token("game*", "write").await;
+        let mut stream = fixture.open_stream(&token).await;
         let gateway = &fixture.gateway;
         if is_copy_stale {
             gateway.replication.abort();
         }
-        gateway.cluster.set_clock_frozen(true);
         recreate_through_other_node(gateway).await;
-        wait_until("the successor is readable", async || read_game(gateway, ADMIN_TOKEN).await == 200).await;
-        let changes = [
-            (Method::POST, "/commit", build_json_commit("order/7"), 200),
-            (Method::POST, "/cancel", json!({"request_id": "order/8"}), 200),
-            (Method::PUT, "", json!({"home_region": "home", "max_size_bytes": 1000}), 200),
-            (Method::POST, "/move", json!({"home_region": "home"}), 202),
-        ];
-        for (method, suffix, body, _) in changes.clone() {
-            assert_eq!(fetch_status(gateway, ADMIN_TOKEN, method, suffix, body).await, 503, "{suffix}");
-        }
-        let commit = stream_request::Operation::Commit(build_grpc_commit("order/9"));
-        stream.send_batch([commit.clone()]);
-        assert_eq!(get_reason(&stream.receive_results(1).await[0]), Some(UnknownReason::Unavailable));
-        let description = describe_game(gateway).await;
-        assert_eq!([&description["sequence"], &description["revision"]], [1, 1_000_000_001]);
-
-        gateway.cluster.set_clock_frozen(false);
-        wait_until("the open stream commits to the successor", async || {
-            stream.send_batch([commit.clone()]);
-            stream.receive_results(1).await[0].is_ok()
-        })
-        .await;
-        for (method, suffix, body, expected_status) in changes {
+        gateway.cluster.state.lock().is_catalog_unavailable = is_copy_stale;
+        let status = wait_until("the node has learned of the successor", async || {
+            Some(fetch_status(gateway, &token, Method::POST, "/read?incarnation=1", json!({})).await)
+                .filter(|&status| status != 503)
+        });
+        assert_eq!(status.await, 200);
+        for (incarnation, expected_reason) in [
+            (None, Some(IncarnationRequired)),
+            (Some(0), Some(Conflict)),
+            (Some(u64::MAX), Some(Conflict)),
+            (Some(1), None),
+        ] {
+            assert_eq!(gateway.post_json(&format!("{GAME}/read"), json!({})).await.1["sequence"], 1);
+            let commit = v1::CommitRequest { incarnation, ..build_grpc_commit("grpc") };
+            let cancellation =
+                v1::OutcomeRequest { database: "game".into(), request_id: "cancelled".into(), incarnation };
+            stream.send_batch([
+                stream_request::Operation::Commit(commit.clone()),
+                stream_request::Operation::Cancel(cancellation.clone()),
+            ]);
+            let mut reasons: Vec<_> = stream.receive_results(2).await.iter().map(get_reason).collect();
+            for result in [
+                fixture.stub.commit(authorize_request(&token, commit)).await,
+                fixture.stub.cancel(authorize_request(&token, cancellation)).await,
+            ] {
+                reasons.push(get_reason(&result.map_err(|status| kuroshio_grpc::parse_status(&status))));
+            }
+            for (operation, body) in
+                [("commit", build_json_commit("http")), ("cancel", json!({"request_id": "cancelled"}))]
+            {
+                let mut line = json!({"database": "game", operation: body});
+                if let Some(incarnation) = incarnation {
+                    line["incarnation"] = incarnation.to_string().into();
+                }
+                let request = gateway.build_request(Method::POST, &format!("{GAME}/{operation}"));
+                let (_, reply) = fetch_json(request.query(&[("incarnation", incarnation)]).json(&body)).await;
+                for reply in [&reply, &gateway.post_json("/v1/batch", line).await.1["body"]] {
+                    let is_refusal = reply["sequence"].is_null();
+                    reasons
+                        .push(is_refusal.then(|| serde_json::from_value(reply["reason"].clone()).unwrap()));
+                }
+            }
             assert_eq!(
-                fetch_status(gateway, ADMIN_TOKEN, method, suffix, body).await,
-                expected_status,
-                "{suffix}"
+                reasons, [expected_reason; 8],
+                "incarnation {incarnation:?}, is_copy_stale {is_copy_stale}"
             );
         }
     }
+}
+
+#[tokio::test]
+async fn request_that_cannot_take_effect_twice_needs_no_incarnation() {
+    let gateway = TestGateway::start().await;
+    gateway.recreate_database().await;
+    let bound_token = gateway.create_token("game", "admin").await;
+    let timed_id = kuroshio_client::generate_request_id().to_string();
+    for (token, method, suffix, body) in [
+        (ADMIN_TOKEN, Method::POST, "/commit", build_json_commit(&timed_id)),
+        (ADMIN_TOKEN, Method::POST, "/cancel", json!({"request_id": timed_id})),
+        (ADMIN_TOKEN, Method::PUT, "", json!({"home_region": "home"})),
+        (
+            ADMIN_TOKEN,
+            Method::PUT,
+            "?revision=1000000001",
+            json!({"home_region": "home", "max_feed_bytes": 9000}),
+        ),
+        (&bound_token, Method::PUT, "", json!({"home_region": "home", "max_feed_bytes": 8000})),
+        (&bound_token, Method::POST, "/commit", build_json_commit("order")),
+        (ADMIN_TOKEN, Method::GET, "/requests/order", Json::Null),
+    ] {
+        assert_eq!(fetch_status(&gateway, token, method, suffix, body).await, 200, "{suffix}");
+    }
+}
+
+#[tokio::test]
+async fn token_that_has_recreated_its_database_implies_no_incarnation() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "admin").await;
+    let send = async |method, suffix: &str, body| fetch_status(&gateway, &token, method, suffix, body).await;
+    for (incarnation, revision) in [(1, 1), (2, 1_000_000_001)] {
+        assert_eq!(send(Method::DELETE, &format!("?revision={revision}"), Json::Null).await, 200);
+        assert_eq!(send(Method::PUT, "?incarnation=0", json!({"home_region": "home"})).await, 409);
+        assert_eq!(send(Method::PUT, "", json!({"home_region": "home"})).await, 201);
+        assert_eq!(send(Method::POST, "/commit", build_json_commit("order")).await, 409);
+        assert_eq!(
+            send(Method::POST, &format!("/commit?incarnation={incarnation}"), build_json_commit("order"))
+                .await,
+            200
+        );
+    }
+}
+
+#[tokio::test]
+async fn elapsed_time_of_an_earlier_sdk_is_ignored() {
+    let gateway = TestGateway::start().await;
+    let request =
+        gateway.build_request(Method::POST, &format!("{GAME}/commit")).header("kuroshio-elapsed-ms", 5000);
+    assert_eq!(fetch_json(request.json(&build_json_commit("order"))).await.0, 200);
+    let operation = Some(stream_request::Operation::Commit(build_grpc_commit("order")));
+    let retry = prost::Message::encode_to_vec(&v1::StreamRequest { tag: 1, operation, elapsed_ms: 5000 });
+    assert!(matches!(kuroshio_grpc::decode_stream_request(retry.into()), Ok((1, Ok(_)))));
 }
 
 #[tokio::test]

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::{
-    CommitOutcome, CommitReadResult, InvalidRequest, NotCommitted, Outcome, RangeRead, RequestError,
-    RequestId, Unknown, UnknownReason, generate_request_id,
+    CommitOutcome, CommitReadResult, Database, InvalidRequest, NotCommitted, Outcome, RangeRead,
+    RequestError, RequestId, Unknown, UnknownReason, generate_request_id,
 };
 use kuroshio_json::{CommitReply, CommitRequest, ErrorReply, MaskedJson, parse_json};
 use kuroshio_progress::print_notice;
@@ -44,6 +44,9 @@ pub struct CommitArguments {
     /// Pass the same id and bundle again to resolve an unknown outcome [default: the bundle's, or a new UUIDv7]
     #[arg(long, value_name = "ID")]
     request_id: Option<RequestId>,
+    /// Commit only in this incarnation of the name. Pass the one that the first run printed when repeating a string id
+    #[arg(long, value_name = "NUMBER")]
+    incarnation: Option<u64>,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -116,8 +119,26 @@ fn report_outcome(
     exit_code.into()
 }
 
+/// Without `incarnation`, prints the one to which a string id is bound, because a later run cannot know it.
+async fn bind_database(
+    database: Database,
+    incarnation: Option<u64>,
+    request_id: &RequestId,
+) -> Result<Database, Unknown> {
+    let incarnation = match (incarnation, request_id) {
+        (Some(incarnation), _) => incarnation,
+        (None, RequestId::Timed(_)) => return Ok(database),
+        (None, RequestId::Permanent(_)) => {
+            let incarnation = database.get_incarnation().await.map_err(RequestError::into_unknown)?;
+            print_notice!("incarnation: {incarnation}");
+            incarnation
+        }
+    };
+    Ok(database.bind_incarnation(incarnation))
+}
+
 pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
-    let CommitArguments { database, bundle, request_id, common } = arguments;
+    let CommitArguments { database, bundle, request_id, incarnation, common } = arguments;
     let parse_result: Result<CommitRequest, InvalidRequest> = parse_json(&read_input(bundle)?);
     let request = match parse_result {
         Ok(request) => request,
@@ -144,6 +165,10 @@ pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
         cause: Unknown::new(UnknownReason::Timeout, format!("{name} arrived before the reply")),
     };
     let call = async {
+        let database = match bind_database(database, incarnation, &request_id).await {
+            Ok(database) => database,
+            Err(cause) => return (CommitOutcome::Unknown { request_id: request_id.clone(), cause }, None),
+        };
         let Some(read) = request.read else {
             return (database.commit_with_id(request_id.clone(), request.bundle).await, None);
         };

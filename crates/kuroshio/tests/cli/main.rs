@@ -18,6 +18,7 @@ mod deletion;
 mod game_actions;
 mod import;
 mod import_sources;
+mod incarnations;
 mod model;
 mod program;
 mod revocation;

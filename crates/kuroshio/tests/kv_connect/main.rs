@@ -59,14 +59,23 @@ async fn expect_success(runtime: Runtime, mut script: Child) {
     assert!(status.success(), "the script failed on {runtime:?}");
 }
 
-#[tokio::test]
-async fn stock_clients_share_data_with_the_native_api() {
+async fn run_script_on_both_clients(script_name: &str) {
     let cluster = TestCluster::start(CLUSTER_FLAGS).await;
     cluster.create_database("game", &cluster.file.regions[0]).await;
     for (runtime, node) in [Runtime::Deno, Runtime::Node].into_iter().zip(&cluster.file.nodes) {
-        let script = build_script_command(runtime, "semantics.mjs", &node.url, &cluster).spawn().unwrap();
+        let script = build_script_command(runtime, script_name, &node.url, &cluster).spawn().unwrap();
         expect_success(runtime, script).await;
     }
+}
+
+#[tokio::test]
+async fn stock_clients_share_data_with_the_native_api() {
+    run_script_on_both_clients("semantics.mjs").await;
+}
+
+#[tokio::test]
+async fn stock_clients_bind_string_ids_in_the_metadata_exchange() {
+    run_script_on_both_clients("incarnations.mjs").await;
 }
 
 #[tokio::test]

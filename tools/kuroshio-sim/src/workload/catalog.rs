@@ -14,6 +14,7 @@ use kuroshio_proto::{NodeId, Operation, Route, ShardId, UnknownReason};
 use rand::Rng;
 
 use super::database::get_unknown_reason;
+use super::incarnations::IncarnationWorkload;
 use super::tokens::{TENANT_NAME, TokenWorkload};
 use crate::random::{Draw, Random};
 use crate::{ClusterHandle, Simulation};
@@ -33,6 +34,7 @@ struct Observations {
     routes: RefCell<BTreeMap<&'static str, Route>>,
     created_names: RefCell<Vec<&'static str>>,
     tokens: TokenWorkload,
+    incarnations: IncarnationWorkload,
     is_stopped: Cell<bool>,
 }
 
@@ -133,6 +135,7 @@ impl CatalogWorkload {
             survive: Some(shard.survive),
             ..DatabaseDefinition::new(TENANT_NAME, home_region)
         };
+        self.clone().start_delivery(simulation, node, catalog.clone(), definition.clone());
         let (handle, replaces_tenant) = (simulation.get_handle(), random.random_bool(0.2));
         simulation.spawn_task(Some(node), async move {
             let result = match replaces_tenant {
@@ -140,6 +143,20 @@ impl CatalogWorkload {
                 false => self.0.tokens.use_token(&catalog, node, &handle, &self.0.is_stopped).await,
             };
             tracing::debug!(replaces_tenant, ?result, "a token operation ended");
+        });
+    }
+
+    fn start_delivery(
+        self,
+        simulation: &mut Simulation,
+        node: NodeId,
+        catalog: Arc<Catalog>,
+        definition: DatabaseDefinition,
+    ) {
+        let handle = simulation.get_handle();
+        simulation.spawn_task(Some(node), async move {
+            let result = self.0.incarnations.deliver_request(&catalog, definition, node, &handle).await;
+            tracing::debug!(?result, "a delivery ended");
         });
     }
 

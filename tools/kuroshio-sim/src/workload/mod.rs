@@ -3,6 +3,7 @@
 mod catalog;
 mod database;
 mod fixed_rate;
+mod incarnations;
 mod lifecycle;
 mod load;
 mod moves;
