@@ -180,7 +180,7 @@ The reviewer wrote none of these changes. `78122119` and the adaptation of the s
 | Former expected failure in `creation_limits.rs` | Accepted. It expects a retryable 503 instead of 403, and now also counts the names |
 | Former expected failure in `full_disk.rs` | **Weaker, as the fix is.** It required no write on any exhausted disk, and now only below 12 MiB. Another test bounds the writes above that ([the reason](../bugs/fixed/reads-fill-exhausted-disk.md)) |
 | `dbc868c9`: a late address | As strict. It waits for an error under traffic instead of a disconnection |
-| `broken-link-hides-leader.py` became a test in `failover.rs` | Looser on time only: 100 checked commits within the shared timeout, instead of one within 15 s |
+| `broken-link-hides-leader.py` became a test in `failover.rs` | **Looser on time, and tightened.** It had allowed the shared timeout. It again needs a commit within 15 s, and failed with the relay disabled for 25 s |
 | `slow-leader-serves-expired-requests.py` became a scenario in `retry_storms.rs` | Accepted. It replayed two seeds, which most changes of the code alter |
 
 ## A deadlock that review missed

@@ -9,3 +9,4 @@ Found by a model-run test.
   of it: by calculation about 33,000 instead of 37,000 with `memory_mib = 4096`.
 - **Tests.** `waiting_grpc_polls_exclude_no_large_read_of_another_token`. `surplus_polls_of_a_stream_leave_memory_to_commits` now sends
   8,000 polls instead of 5,000 to fill the new budget, and permits 3 instead of 11 MiB in flight.
+  That change lost its check of `MIN_LIMITED_TASK_COUNT`. It now also starts polls on a second stream, which failed without that limit.

@@ -89,12 +89,19 @@ async fn surplus_polls_of_a_stream_leave_memory_to_commits() {
         prefix: None,
         ..ChangesRequest::default()
     };
-    for _ in 0..80 {
-        stream
-            .send_batch(vec![Operation::Changes(v1::ChangesRequest::new("game".into(), poll.clone())); 100]);
-    }
+    let polls = vec![Operation::Changes(v1::ChangesRequest::new("game".into(), poll)); 100];
+    (0..80).for_each(|_| stream.send_batch(polls.clone()));
     assert_eq!(get_reason(&stream.receive_results(1).await[0]), Some(UnknownReason::Overloaded));
+    // The stream has handled every poll once it answers a later read.
+    stream.send_batch(vec![Operation::Read(build_read("game", Vec::new()))]);
+    while stream.receive_results(1).await.iter().all(|result| get_reason(result).is_some()) {}
     assert!(memory.in_flight.get_reserved_bytes() < 3 << 20, "{memory:?}");
+
+    let mut other_stream = fixture.open_stream(ADMIN_TOKEN).await;
+    other_stream.send_batch(polls);
+    other_stream.send_batch(vec![Operation::Read(build_read("game", Vec::new()))]);
+    let reasons = Vec::from_iter(other_stream.receive_results(1).await.iter().map(get_reason));
+    assert_eq!(reasons, [None], "the polls of a stream with few tasks were refused: {memory:?}");
 }
 
 #[tokio::test]

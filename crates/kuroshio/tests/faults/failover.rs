@@ -221,6 +221,8 @@ async fn gateway_commits_while_only_its_link_to_the_leader_is_broken() {
     cluster.block_peer(&gateway, &leader).await;
     let mut additions = JoinSet::new();
     ledger.spawn_additions(&client, &mut additions, 100);
+    let first_addition = tokio::time::timeout(Duration::from_secs(15), additions.join_next()).await;
+    first_addition.expect("a commit succeeds within 15 s").unwrap().unwrap();
     additions.join_all().await;
     for name in [&leader, &gateway] {
         cluster.inject_faults(name, Faults::default()).await;
