@@ -339,3 +339,27 @@ fn voter_whose_replies_are_delayed_is_not_ready_just_before_its_removal() {
     assert!(scenario.get_status(C).is_ready);
     scenario.finish();
 }
+
+#[test]
+fn survivor_replaces_the_lost_voter_after_it_loses_an_unsynced_membership() {
+    let mut scenario = start_with_two_voters();
+    scenario.simulation.hang_disk(B, false);
+    scenario.simulation.start_node(C);
+    scenario.wait_for_status(B, |status| status.members.contains(&C));
+    let last_term = scenario.get_status(B).last_term;
+    scenario.simulation.erase_disk(A);
+    scenario.simulation.start_node(A);
+    // Once B has appended a replacement, its campaign would tell the others of the unsynced membership.
+    for _ in 0..10_000 {
+        if scenario.get_status(B).last_term == last_term {
+            scenario.simulation.run_for(Duration::from_millis(1));
+        }
+    }
+    scenario.simulation.cut_power(B);
+    scenario.simulation.start_node(B);
+    scenario.simulation.run_for(2 * SECOND);
+    scenario.simulation.force_recovery(scenario.shard, B, Vec::new());
+    scenario.wait_for_status(A, |status| status.is_ready);
+    scenario.commit_increments(1);
+    scenario.finish();
+}
