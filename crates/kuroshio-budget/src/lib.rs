@@ -3,7 +3,10 @@
 //! A holder may reserve at most twice the memory that is still free. One holder can therefore use two thirds of the
 //! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Bulk reservations stop at three
 //! quarters of the limit, so they never exclude small ones, not even those of the same holder.
+//!
+//! [`DiskBudget`] bounds the disk space.
 
+mod disk;
 mod partition;
 
 use std::sync::Arc;
@@ -14,6 +17,9 @@ use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{Shortage, Unknown, UnknownReason};
 
+pub use self::disk::{
+    DiskBudget, DiskCredit, DiskPriority, DiskReservation, DiskSpace, ENTRY_SPACE_FACTOR, SpaceKind,
+};
 pub use self::partition::PartitionCharge;
 
 /// The number of counters to which holders are hashed.

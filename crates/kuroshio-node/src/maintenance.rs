@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kuroshio_pipeline::DiskState;
+use kuroshio_budget::DiskSpace;
 use kuroshio_rocksdb::RocksStore;
 use kuroshio_storage::{SegmentedStore, StorageError};
 
+use crate::NodeConfig;
+use crate::data_directory::DataDirectory;
 use crate::node::Node;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
@@ -24,32 +26,20 @@ const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The default of the reserve's fixed part, which the log and the writes in flight need. The rest is for compaction.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
-const MAX_IN_FLIGHT_RESERVE_BYTES: u64 = 128 << 20;
-/// What a follower's backlog leaves free after a flush: two log segments, and the error of the flush's estimate.
-const BACKLOG_MARGIN_BYTES: u64 = 24 << 20;
+/// The margin of a smaller reserve, so that no setting lets requests take the last space.
+const MIN_DISK_MARGIN_BYTES: u64 = 32 << 20;
 
-fn compute_default_reserve_bytes(total_bytes: u64) -> u64 {
-    (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES)
-}
-
-/// Removals also write records and feed events, so they may use only a part of the fixed reserve. `written_bytes` is
-/// what the log has written since the disk reached the reserve. While that is little, they need only the space of the
-/// requests in flight, so that they work on a disk that something else has filled.
-fn choose_disk_state(disk: DiskReport, written_bytes: u64) -> DiskState {
-    let DiskReport { free_bytes, total_bytes, reserve_bytes, compaction_bytes } = disk;
-    let fixed_bytes = (reserve_bytes - compaction_bytes).min(compute_default_reserve_bytes(total_bytes));
-    let [low_bytes, exhausted_bytes] = if written_bytes > fixed_bytes.min(free_bytes) / 8 {
-        [2, 4].map(|divisor| compaction_bytes + fixed_bytes / divisor)
-    } else {
-        [2, 8].map(|divisor| fixed_bytes.min(MAX_IN_FLIGHT_RESERVE_BYTES) / divisor)
-    };
-    match free_bytes {
-        _ if !disk.is_full() => DiskState::Available,
-        _ if free_bytes >= compaction_bytes + fixed_bytes / 2 => DiskState::AtReserve,
-        _ if free_bytes >= low_bytes => DiskState::WithoutCompactionSpace,
-        _ if free_bytes >= exhausted_bytes => DiskState::Low,
-        _ => DiskState::Exhausted,
-    }
+/// Completes `store_space` with a measurement of the file system, and also returns the capacity of that.
+pub(crate) fn measure_file_system(
+    config: &NodeConfig,
+    directory: &DataDirectory,
+    store_space: DiskSpace,
+) -> anyhow::Result<(DiskSpace, u64)> {
+    let (free_bytes, total_bytes) = directory.measure_space()?;
+    let default_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
+    let fixed_reserve_bytes = config.disk_reserve_mib.map_or(default_bytes, |mib| u64::from(mib) << 20);
+    let margin_bytes = fixed_reserve_bytes.min(default_bytes).max(MIN_DISK_MARGIN_BYTES);
+    Ok((DiskSpace { free_bytes, fixed_reserve_bytes, margin_bytes, ..store_space }, total_bytes))
 }
 
 impl Node {
@@ -84,14 +74,11 @@ impl Node {
         std::thread::Builder::new().name(name.to_owned()).spawn(run_steps).map(drop)
     }
 
-    /// Runs a `step` of RocksDB or of the history. Each plans with all the free space, so they run concurrently only if
-    /// that suffices for both. Each may flush the store, and so waits until that fits.
+    /// Runs a `step` of RocksDB or of the history. Each may flush the store, and so waits until that fits.
     fn run_reclamation<T>(&self, step: impl FnOnce() -> T) -> T {
-        while !self.budget.has_flush_space() {
+        while !self.disk_budget.can_flush() {
             std::thread::sleep(DISK_POLL_INTERVAL);
         }
-        let disk = *self.disk.lock();
-        let _guard = (disk.free_bytes < disk.compaction_bytes).then(|| self.store.reclamation_lock.lock());
         step()
     }
 
@@ -111,7 +98,7 @@ impl Node {
     }
 
     pub(crate) async fn monitor_disk(self: Arc<Self>) {
-        let (mut previous_log_bytes, mut available_log_bytes) = (0, 0);
+        let mut previous_log_bytes = 0;
         let mut release_time = Instant::now();
         loop {
             let log_bytes = self.log_writer.get_statistics().written_bytes;
@@ -120,12 +107,7 @@ impl Node {
                 .await
                 .expect("measuring does not panic")
             {
-                Ok(disk) => {
-                    if !self.budget.is_disk_full() {
-                        available_log_bytes = log_bytes;
-                    }
-                    self.record_disk_report(disk, choose_disk_state(disk, log_bytes - available_log_bytes));
-                }
+                Ok(disk) => self.record_disk_report(disk),
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
             let disk = *self.disk.lock();
@@ -147,62 +129,27 @@ impl Node {
         }
     }
 
-    fn record_disk_report(&self, disk: DiskReport, state: DiskState) {
+    fn record_disk_report(&self, disk: DiskReport) {
         let (is_full, DiskReport { free_bytes, reserve_bytes, .. }) = (disk.is_full(), disk);
-        self.budget.set_free_disk_bytes(free_bytes);
-        self.budget.set_disk_state(state);
-        self.budget.set_available_disk_bytes(free_bytes.saturating_sub(reserve_bytes));
-        self.log_writer.set_disk_full(is_full);
         if std::mem::replace(&mut *self.disk.lock(), disk).is_full() != is_full {
             tracing::warn!(is_full, free_bytes, reserve_bytes, "the free disk space crossed the reserve");
+            self.log_writer.request_sync();
         }
     }
 
+    /// Updates the disk budget. It blocks.
     fn measure_disk(&self) -> anyhow::Result<DiskReport> {
-        let compaction_bytes = self.store.estimate_compaction_bytes()?;
-        let flush_bytes = self.store.estimate_flush_bytes()?;
-        self.budget.set_flush_bytes(flush_bytes);
-        let (free_bytes, total_bytes) = self.directory.measure_space()?;
-        self.budget.set_backlog_space_bytes(free_bytes.saturating_sub(flush_bytes + BACKLOG_MARGIN_BYTES));
-        if let Err(error) = self.store.rocksdb.limit_compactions(free_bytes) {
+        let mut total_bytes = 0;
+        let space = self.disk_budget.update_space(|| {
+            let space;
+            (space, total_bytes) =
+                measure_file_system(&self.config, &self.directory, self.store.measure_space()?)?;
+            anyhow::Ok(space)
+        })?;
+        if let Err(error) = self.store.rocksdb.reserve_compaction_space() {
             tracing::warn!(%error, "cannot pause or resume the compactions");
         }
-        let default_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
-        let fixed_bytes = self.config.disk_reserve_mib.map_or(default_bytes, |mib| u64::from(mib) << 20);
-        Ok(DiskReport {
-            free_bytes,
-            total_bytes,
-            reserve_bytes: fixed_bytes + compaction_bytes,
-            compaction_bytes,
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn removals_are_limited_once_they_have_written_much_or_almost_no_space_is_left() {
-        use DiskState::*;
-        for (free_mib, written_mib, expected) in [
-            (6000, 9000, Available),
-            (3500, 600, AtReserve),
-            (3000, 600, Low),
-            (2000, 600, Exhausted),
-            (500, 0, WithoutCompactionSpace),
-            (500, 70, Exhausted),
-            (60, 0, Low),
-            (10, 0, Exhausted),
-        ] {
-            let (total_bytes, reserve_bytes, compaction_bytes) = (1 << 40, 5 << 30, 1 << 30);
-            let disk =
-                DiskReport { free_bytes: free_mib << 20, total_bytes, reserve_bytes, compaction_bytes };
-            assert_eq!(
-                choose_disk_state(disk, written_mib << 20),
-                expected,
-                "{free_mib} MiB free, {written_mib} written"
-            );
-        }
+        let DiskSpace { free_bytes, compaction_bytes, .. } = space;
+        Ok(DiskReport { free_bytes, total_bytes, reserve_bytes: space.get_reserve_bytes(), compaction_bytes })
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::{Context, Result};
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{Catalog, ClusterSpec, Topology};
 use kuroshio_core::{CoreConfig, NodeCore};
 use kuroshio_gateway::GatewayMemory;
@@ -29,6 +30,7 @@ use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::job_pool::JobPool;
+use crate::maintenance::measure_file_system;
 use crate::memory::MemoryShares;
 use crate::scan_monitor::ScanMonitor;
 use crate::scheduling::{ThreadClass, set_thread_class};
@@ -70,6 +72,7 @@ pub(crate) struct Node {
     pub scan_monitor: Arc<ScanMonitor>,
     /// The latest measurement.
     pub disk: Mutex<DiskReport>,
+    pub disk_budget: Arc<DiskBudget>,
     pub survey: StatusSurvey,
     pub watermark_errors: Mutex<WatermarkErrors>,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
@@ -82,6 +85,7 @@ pub(crate) struct Node {
 fn open_storage(
     config: &NodeConfig,
     directory: &DataDirectory,
+    disk_budget: &Arc<DiskBudget>,
 ) -> Result<(Log, RecoveredShards, NodeStore), StorageError> {
     let options = RocksOptions {
         memory_bytes: MemoryShares::new(config.memory_mib).store_bytes,
@@ -90,8 +94,9 @@ fn open_storage(
     if let Some(rows) = RocksStore::read_unverified_replica_rows(&directory.get_store_path(), &options)? {
         Replica::verify_store_reaches_log(&rows, &OsFileSystem::open(directory.get_log_path())?)?;
     }
-    let store = NodeStore::open(&directory.get_store_path(), options)?;
-    let file_system = Arc::new(OsFileSystem::open(directory.get_log_path())?);
+    let store = NodeStore::open(&directory.get_store_path(), options, disk_budget)?;
+    let file_system =
+        Arc::new(OsFileSystem::open(directory.get_log_path())?.with_budget(disk_budget.clone()));
     let (log, shards) = Replica::open_log(file_system, LogOptions::default(), &*store.segmented)?;
     Ok((log, shards, store))
 }
@@ -110,12 +115,14 @@ impl Node {
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner, Some(id))?;
         let has_catalog_copy = directory.verify_catalog_copy(id, &spec)?;
+        let disk_budget = Arc::new(DiskBudget::default());
+        disk_budget.set_space(measure_file_system(&config, &directory, DiskSpace::default())?.0);
         // RocksDB's threads and the log writers inherit the class of this thread.
         set_thread_class(ThreadClass::Throughput);
-        let (log, recovered_shards, store) = match open_storage(&config, &directory) {
+        let (log, recovered_shards, store) = match open_storage(&config, &directory, &disk_budget) {
             Err(StorageError::Corruption(cause)) => {
                 directory.reset_directory(&cause)?;
-                open_storage(&config, &directory)?
+                open_storage(&config, &directory, &disk_budget)?
             }
             result => result.inspect_err(|error| directory.record_error(error))?,
         };
@@ -129,7 +136,7 @@ impl Node {
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);
         let budget = NodeBudget::new(memory.pipeline_bytes);
-        let core_config = build_core_config(id, directory.get_disk(), &config, &memory);
+        let core_config = build_core_config(id, directory.get_disk(), &config, &memory, disk_budget.clone());
         let core =
             NodeCore::new(core_config, store.segmented.clone(), log_writer.get_reader(), budget.clone());
         let observed_writer = log_writer.clone();
@@ -166,6 +173,7 @@ impl Node {
             activity: Activity::default(),
             scan_monitor: Arc::default(),
             disk: Mutex::default(),
+            disk_budget,
             survey: StatusSurvey::default(),
             watermark_errors: Mutex::default(),
             catalog: OnceLock::new(),
@@ -232,7 +240,13 @@ pub(crate) fn exit_process(exit_code: i32) -> ! {
     unsafe { libc::_exit(exit_code) }
 }
 
-fn build_core_config(id: NodeId, disk: DiskId, config: &NodeConfig, memory: &MemoryShares) -> CoreConfig {
+fn build_core_config(
+    id: NodeId,
+    disk: DiskId,
+    config: &NodeConfig,
+    memory: &MemoryShares,
+    disk_budget: Arc<DiskBudget>,
+) -> CoreConfig {
     let defaults = CoreConfig::new(id, disk, rand::random());
     let (tuning, snapshot_mib_per_s) = (config.tuning.clone(), config.placement.snapshot_mib_per_s);
     CoreConfig {
@@ -240,6 +254,7 @@ fn build_core_config(id: NodeId, disk: DiskId, config: &NodeConfig, memory: &Mem
         router_count: config.worker_thread_count.try_into().unwrap_or(NonZeroU8::MAX),
         replica_memory_bytes: Some(memory.replica_bytes),
         adjust_replica_config: Box::new(move |config| {
+            config.disk_budget = disk_budget.clone();
             config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
             config.max_snapshot_bytes_per_s =
                 snapshot_mib_per_s.map_or(config.max_snapshot_bytes_per_s, |rate| u64::from(rate) << 20);

@@ -5,11 +5,11 @@ mod job_queue;
 use std::path::Path;
 use std::sync::Arc;
 
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::ShardId;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{HistoryOptions, OsFileSystem, SegmentedStore, StorageError};
-use parking_lot::Mutex;
 
 use self::job_queue::JobQueue;
 
@@ -19,8 +19,6 @@ const HISTORY_DIRECTORY: &str = "history";
 const MAX_TAIL_BYTES: usize = 256 << 20;
 /// The store's memory per running job of each queue.
 const JOB_MEMORY_BYTES: usize = 20 << 20;
-/// The memory that the memtables may have allocated beyond their records.
-const MEMTABLE_OVERHEAD_BYTES: u64 = 8 << 20;
 
 pub(crate) struct NodeStore {
     /// Only for statistics and compaction. Reads and writes go through `segmented`.
@@ -29,13 +27,15 @@ pub(crate) struct NodeStore {
     pub apply_queue: Arc<JobQueue>,
     /// It is separate, so that no apply waits behind a repair.
     pub snapshot_queue: Arc<JobQueue>,
-    /// Serializes the reclamation of both parts on a disk that may have space for only one.
-    pub reclamation_lock: Mutex<()>,
 }
 
 impl NodeStore {
     /// `options.memory_bytes` covers both parts.
-    pub fn open(path: &Path, mut options: RocksOptions) -> Result<Self, StorageError> {
+    pub fn open(
+        path: &Path,
+        mut options: RocksOptions,
+        budget: &Arc<DiskBudget>,
+    ) -> Result<Self, StorageError> {
         let thread_count = options.memory_bytes.div_ceil(JOB_MEMORY_BYTES);
         let (apply_queue, snapshot_queue) = (JobQueue::new(thread_count), JobQueue::new(thread_count));
         let tail_bytes = MAX_TAIL_BYTES.min(options.memory_bytes / 3);
@@ -44,11 +44,11 @@ impl NodeStore {
         if history_path.is_dir() {
             SegmentedStore::remove_temporary_files(&OsFileSystem::open(&history_path)?)?;
         }
-        let rocksdb = Arc::new(RocksStore::open(path, options)?);
-        let file_system = Arc::new(OsFileSystem::open(history_path)?);
+        let rocksdb = Arc::new(RocksStore::open_with_budget(path, options, budget.clone())?);
+        let file_system = Arc::new(OsFileSystem::open(history_path)?.with_budget(budget.clone()));
         let history_options = HistoryOptions::new(decode_history_time_ms, tail_bytes);
         let segmented = Arc::new(SegmentedStore::open(rocksdb.clone(), file_system, history_options)?);
-        Ok(Self { rocksdb, segmented, apply_queue, snapshot_queue, reclamation_lock: Mutex::default() })
+        Ok(Self { rocksdb, segmented, apply_queue, snapshot_queue })
     }
 
     /// Estimates the disk space of the replica of `shard`.
@@ -57,15 +57,18 @@ impl NodeStore {
             + self.segmented.get_statistics().shard_bytes.get(&shard).unwrap_or(&0)
     }
 
-    /// Estimates the size that a flush would write now. It blocks.
-    pub fn estimate_flush_bytes(&self) -> Result<u64, StorageError> {
-        let memory_bytes =
-            self.rocksdb.get_statistics()?.memtable_bytes + self.segmented.get_unsealed_bytes() as u64;
-        Ok(memory_bytes.saturating_sub(MEMTABLE_OVERHEAD_BYTES))
-    }
-
-    /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. It blocks.
-    pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
-        Ok(self.rocksdb.estimate_compaction_bytes()? + self.segmented.get_unused_reserve_bytes())
+    /// Returns the store's part of a measurement of the disk. It blocks.
+    pub fn measure_space(&self) -> Result<DiskSpace, StorageError> {
+        let history = self.segmented.get_statistics();
+        let flush_bytes = self.rocksdb.estimate_flush_bytes()? + history.memory_bytes as u64;
+        let partial_output_bytes = self.rocksdb.measure_partial_output_bytes()?;
+        Ok(DiskSpace {
+            flush_bytes,
+            partial_output_bytes,
+            compaction_bytes: self.rocksdb.estimate_compaction_bytes()?.saturating_sub(partial_output_bytes)
+                + self.segmented.get_unused_reserve_bytes(),
+            pinned_bytes: self.rocksdb.estimate_pinned_bytes() + history.pinned_bytes,
+            ..DiskSpace::default()
+        })
     }
 }

@@ -6,44 +6,20 @@
 //! cost, so the byte limit also bounds the number of bundles.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
 use kuroshio_proto::{Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
 use kuroshio_scheduler::BulkRate;
-use serde::{Deserialize, Serialize};
 
 use crate::ResultLimit;
 use crate::expansion_budget::ExpansionBudget;
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
-/// The free space above the reserve from which stamped bundles could use up a small reserve too.
-const THROTTLED_MARGIN_BYTES: u64 = 1 << 30;
 const REQUEST_OVERHEAD_BYTES: usize = 320;
 const OPERATION_OVERHEAD_BYTES: usize = 128;
-
-/// What a replica's free disk space permits in tenant databases. Each state refuses all that the previous one does.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum DiskState {
-    /// The free space exceeds the reserve.
-    Available,
-    /// Bundles that can grow a database are refused.
-    AtReserve,
-    /// Expired keys are not removed, because the compactions that would follow may not fit.
-    WithoutCompactionSpace,
-    /// Checks and pops are refused, because their records hold values.
-    Low,
-    /// All bundles and cancellations are refused. Databases can still be deleted and configured.
-    Exhausted,
-}
-
-impl DiskState {
-    /// All states, in order.
-    pub const ALL: [Self; 5] =
-        [Self::Available, Self::AtReserve, Self::WithoutCompactionSpace, Self::Low, Self::Exhausted];
-}
 
 /// The memory and the bulk rate that the shards of one node share.
 #[derive(Debug)]
@@ -53,11 +29,6 @@ pub struct NodeBudget {
     in_flight_bytes: AtomicUsize,
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
-    disk_state: AtomicU8,
-    available_disk_bytes: AtomicU64,
-    free_disk_bytes: AtomicU64,
-    flush_bytes: AtomicU64,
-    backlog_space_bytes: AtomicU64,
     results: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ExpansionBudget>; 2],
@@ -81,11 +52,6 @@ impl NodeBudget {
             in_flight_bytes: AtomicUsize::new(0),
             cache_bytes: AtomicUsize::new(0),
             pipeline_count: AtomicUsize::new(0),
-            disk_state: AtomicU8::new(DiskState::Available as u8),
-            available_disk_bytes: AtomicU64::new(u64::MAX),
-            free_disk_bytes: AtomicU64::new(u64::MAX),
-            flush_bytes: AtomicU64::new(0),
-            backlog_space_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
             expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
@@ -129,64 +95,6 @@ impl NodeBudget {
             requester,
             max_result_bytes: max_result_bytes.unwrap_or(usize::MAX),
         }
-    }
-
-    /// Returns what the free space of this node's disk permits.
-    pub fn get_disk_state(&self) -> DiskState {
-        DiskState::ALL[usize::from(self.disk_state.load(Relaxed))]
-    }
-
-    /// Takes the result of a measurement of the free space.
-    pub fn set_disk_state(&self, state: DiskState) {
-        self.disk_state.store(state as u8, Relaxed);
-    }
-
-    /// Returns the free disk space beyond the reserve. It is `u64::MAX` until it is measured.
-    pub fn get_available_disk_bytes(&self) -> u64 {
-        self.available_disk_bytes.load(Relaxed)
-    }
-
-    /// Sets the result of [`Self::get_available_disk_bytes`].
-    pub fn set_available_disk_bytes(&self, available_bytes: u64) {
-        self.available_disk_bytes.store(available_bytes, Relaxed);
-    }
-
-    /// Returns the free disk space, including the reserve. It is `u64::MAX` until it is measured.
-    pub fn get_free_disk_bytes(&self) -> u64 {
-        self.free_disk_bytes.load(Relaxed)
-    }
-
-    /// Sets the result of [`Self::get_free_disk_bytes`].
-    pub fn set_free_disk_bytes(&self, free_bytes: u64) {
-        self.free_disk_bytes.store(free_bytes, Relaxed);
-    }
-
-    /// Takes an estimate of the size that a flush of the store would write.
-    pub fn set_flush_bytes(&self, flush_bytes: u64) {
-        self.flush_bytes.store(flush_bytes, Relaxed);
-    }
-
-    /// Returns whether a flush of the store fits on the disk. One that does not would end the process.
-    pub fn has_flush_space(&self) -> bool {
-        !self.is_disk_full() || self.flush_bytes.load(Relaxed) <= self.get_free_disk_bytes()
-    }
-
-    /// Sets the disk space that the backlogs of all followers may take until the next measurement.
-    pub fn set_backlog_space_bytes(&self, space_bytes: u64) {
-        self.backlog_space_bytes.store(space_bytes, Relaxed);
-    }
-
-    /// Takes `size_bytes` of that space, unless less than `retained_bytes` would remain. Returns whether it did.
-    pub fn try_take_backlog_space(&self, size_bytes: u64, retained_bytes: u64) -> bool {
-        let subtract_size = |space_bytes: u64| {
-            space_bytes.checked_sub(size_bytes).filter(|remaining_bytes| *remaining_bytes >= retained_bytes)
-        };
-        self.backlog_space_bytes.fetch_update(Relaxed, Relaxed, subtract_size).is_ok()
-    }
-
-    /// Returns whether the node's disk is at its free-space reserve.
-    pub fn is_disk_full(&self) -> bool {
-        self.get_disk_state() > DiskState::Available
     }
 
     /// Returns the time for which the node's log has completed none of its pending writes, or 0 if that is short.
@@ -240,20 +148,12 @@ pub(crate) struct BudgetShare {
     pub node: Arc<NodeBudget>,
     pub in_flight: Usage,
     pub cache: Usage,
-    pub follower_disk_state: DiskState,
-    pub follower_free_bytes: Option<u64>,
 }
 
 impl BudgetShare {
     pub fn new(node: Arc<NodeBudget>) -> Self {
         node.pipeline_count.fetch_add(1, Relaxed);
-        Self {
-            node,
-            in_flight: Usage::default(),
-            cache: Usage::default(),
-            follower_disk_state: DiskState::Available,
-            follower_free_bytes: None,
-        }
+        Self { node, in_flight: Usage::default(), cache: Usage::default() }
     }
 
     /// Returns whether a database may grow to `database_bytes` in flight.
@@ -269,21 +169,6 @@ impl BudgetShare {
     pub fn must_shrink_cache(&self) -> bool {
         self.cache.get_node_bytes(&self.node.cache_bytes) > self.node.max_cache_bytes
             && self.cache.own_bytes > self.node.max_cache_bytes / self.node.pipeline_count.load(Relaxed)
-    }
-
-    /// Returns the state of the fullest disk among the replicas of the shard.
-    pub fn get_disk_state(&self) -> DiskState {
-        self.follower_disk_state.max(self.node.get_disk_state())
-    }
-
-    /// Returns the least free space of this node, if it is near its reserve, and of the followers below theirs.
-    pub fn find_low_free_bytes(&self) -> Option<u64> {
-        let is_near_reserve = self.node.get_available_disk_bytes() < THROTTLED_MARGIN_BYTES;
-        is_near_reserve
-            .then(|| self.node.get_free_disk_bytes())
-            .into_iter()
-            .chain(self.follower_free_bytes)
-            .min()
     }
 
     pub fn publish_usage(&mut self) {

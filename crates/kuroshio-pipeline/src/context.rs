@@ -4,12 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use indexmap::IndexSet;
+use kuroshio_budget::DiskPriority;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
-use crate::disk_throttle::DiskThrottle;
+use crate::disk_share::DiskShare;
 use crate::expansion_budget::ExpansionBudget;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
@@ -18,7 +19,7 @@ use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::overlay::Overlay;
 use crate::writer::Writer;
-use crate::{DiskState, PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
+use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
 
 /// The deadline of a long poll, and its arrival number.
 pub(crate) type PollKey = (u64, u64);
@@ -41,8 +42,7 @@ pub(crate) struct Context {
     pub budget: BudgetShare,
     pub expansion_budget: Arc<ExpansionBudget>,
     /// The state of the fullest disk of the shard at the last call of `advance_stages`.
-    pub disk_state: DiskState,
-    pub disk_throttle: DiskThrottle,
+    pub disk: DiskShare,
     pub gate: Gate,
     pub writer: Writer,
     /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.
@@ -75,9 +75,10 @@ impl Context {
         KeySpace { shard: self.shard, database }
     }
 
-    /// System databases may use the reserve.
-    pub fn get_disk_state(&self, database: DatabaseId) -> DiskState {
-        if database.is_system() { DiskState::Available } else { self.disk_state }
+    /// Returns whether the disk of every replica has space for writes of `database` with `priority`. The catalog is
+    /// exempt, because it must be able to record the deletion of a database.
+    pub fn has_disk_space(&self, database: DatabaseId, priority: DiskPriority) -> bool {
+        database.is_system() || self.disk.get_credit().has_space(priority)
     }
 
     pub fn get_snapshot(&mut self) -> &Arc<dyn StoreSnapshot> {

@@ -132,6 +132,23 @@ pub fn compute_database_digest(
     Ok(digest)
 }
 
+/// Returns the size of the databases of `shard` in `snapshot`, as `Pipeline::measure_database_bytes` counts it.
+pub fn measure_stored_databases(shard: ShardId, snapshot: &dyn StoreSnapshot) -> Result<u64, StorageError> {
+    let view = StoreView {
+        snapshot,
+        key_space: KeySpace { shard, database: DatabaseId(0) },
+        mode: ReadMode::Blocking,
+    };
+    let mut size_bytes = 0;
+    let scan_result = view.scan_descriptors(|_, record| {
+        let contents = Descriptor::decode_record(record)?.contents;
+        size_bytes += contents.size_bytes + contents.feed_bytes;
+        Ok(ControlFlow::Continue(()))
+    });
+    scan_result.map_err(convert_blocking_error)?;
+    Ok(size_bytes)
+}
+
 /// Returns each database of `shard` with its `request_bytes`, and the size of the stored records that count toward it.
 pub fn list_request_sizes(
     shard: ShardId,

@@ -21,7 +21,7 @@ mod config;
 mod context;
 mod coverage;
 mod database;
-mod disk_throttle;
+mod disk_share;
 mod encoded_entries;
 mod evaluator;
 mod expansion_budget;
@@ -57,14 +57,14 @@ mod write_set;
 mod writer;
 
 pub use applier::Applier;
-pub use budget::{DiskState, NodeBudget};
+pub use budget::NodeBudget;
 pub use config::PipelineConfig;
 pub use fetch::build_prefetch;
 pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{
     DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,
-    list_request_sizes, list_written_deadlines,
+    list_request_sizes, list_written_deadlines, measure_stored_databases,
 };
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};

@@ -9,12 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use itertools::Itertools;
+use kuroshio_budget::{DiskBudget, DiskCredit};
 use kuroshio_proto::{DatabaseId, MoveAssignment, Now, Operation, ReplyAddress, ShardId, ShardReply};
 use kuroshio_storage::{StateStore, StorageError};
 
 use crate::budget::BudgetShare;
 use crate::context::Context;
 use crate::database::Database;
+use crate::disk_share::DiskShare;
 use crate::gate::Gate;
 use crate::job::Task;
 use crate::maintenance::{Schedule, ScheduleScan};
@@ -81,8 +83,7 @@ impl Pipeline {
             snapshot: None,
             expansion_budget: budget.get_expansion_budget(false).clone(),
             budget: BudgetShare::new(budget),
-            disk_state: crate::DiskState::Available,
-            disk_throttle: Default::default(),
+            disk: DiskShare::new(&Arc::default()),
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
             released_values: Vec::new(),
@@ -175,23 +176,26 @@ impl Pipeline {
         self.context.requested_round
     }
 
-    /// Takes the state of the fullest disk among the reachable followers.
-    pub fn set_follower_disk_state(&mut self, state: crate::DiskState) {
-        self.context.budget.follower_disk_state = state;
+    /// Makes bundles reserve their space from `budget`. Without it, the node's disk is unlimited.
+    pub fn with_disk_budget(mut self, budget: &Arc<DiskBudget>) -> Self {
+        self.context.disk = DiskShare::new(budget);
+        self
     }
 
-    /// Takes the least free disk space among the reachable followers that are below their reserves.
-    pub fn set_follower_free_bytes(&mut self, free_bytes: Option<u64>) {
-        self.context.budget.follower_free_bytes = free_bytes;
+    /// Takes the least credit among the reachable followers, after the entries that were polled.
+    pub fn set_follower_disk_credit(&mut self, credit: DiskCredit) {
+        self.context.disk.follower_credit = credit;
+    }
+
+    /// Returns `false` if a disk refuses growth, and no batch from before that remains to be polled.
+    pub fn can_propose_growth(&self) -> bool {
+        self.context.disk.can_propose_growth()
     }
 
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
     pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
-        self.context.disk_state = self.context.budget.get_disk_state();
-        self.context
-            .disk_throttle
-            .set_free_bytes(self.context.budget.find_low_free_bytes(), now.monotonic_us);
+        self.context.disk.update_credit();
         self.run_timers();
         self.queue_commit_reads();
         for _ in 0..self.ready_databases.len() {
@@ -225,8 +229,7 @@ impl Pipeline {
             || !self.context.databases_awaiting_results.is_empty())
         .then_some(now.monotonic_us + MEMORY_POLL_INTERVAL_US);
         let poll_us = poll_timers.first().map(|((deadline_us, _), _)| *deadline_us);
-        let disk_us =
-            self.context.disk_throttle.get_next_time_us().map(|time_us| time_us.max(now.monotonic_us));
+        let disk_us = self.context.disk.has_ready_database().then_some(now.monotonic_us);
         [poll_us, maintenance_us, memory_us, disk_us].into_iter().flatten().min()
     }
 
@@ -266,7 +269,7 @@ impl Pipeline {
     pub fn poll_entry(&mut self) -> Option<Bytes> {
         let EncodedEntry { payload, batches } = self.context.writer.poll_entry()?;
         for batch in batches {
-            self.databases[&batch.database].handle_batch_encoded(batch);
+            self.databases[&batch.database].handle_batch_encoded(batch, &mut self.context);
         }
         self.context.metrics.entry_count += 1;
         self.proposal_times_us.push_back(self.context.now.monotonic_us);
@@ -420,9 +423,8 @@ impl Pipeline {
     }
 
     fn run_timers(&mut self) {
-        if let Some(id) = self.context.disk_throttle.pop_due_database(self.context.now.monotonic_us) {
-            let (database, context) = self.wake_database(id);
-            database.handle_maintenance_timer(context);
+        if let Some(id) = self.context.disk.pop_ready_database() {
+            self.wake_database(id);
         }
         if !self.context.databases_awaiting_memory.is_empty() && !self.context.expansion_budget.is_full() {
             for id in std::mem::take(&mut self.context.databases_awaiting_memory) {

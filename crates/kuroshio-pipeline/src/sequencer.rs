@@ -16,10 +16,13 @@ mod request_admission;
 
 use std::collections::VecDeque;
 
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Versionstamp};
 
+use crate::PipelineConfig;
 use crate::context::Context;
+use crate::disk_share::DiskCharge;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
 use crate::format::entry::BatchKind;
@@ -28,7 +31,6 @@ use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
 use crate::quorum_time::BatchTime;
 use crate::record_limit::RecordUsage;
 use crate::requests::{RequestIndex, RequestTable};
-use crate::{DiskState, PipelineConfig};
 
 /// An element of the sequencer's queue.
 pub(crate) enum Input {
@@ -93,7 +95,10 @@ pub(crate) enum GatedOutput {
 /// The reason that a request takes no sequence number and leaves no record.
 pub(crate) enum Refusal {
     DatabaseNotFound,
-    DiskFull(DiskState),
+    DiskFull {
+        priority: DiskPriority,
+        required_bytes: u64,
+    },
     /// The `max_revision` of the request's first copy belongs to another database of this name.
     Fenced,
     /// The commit time is so far ahead of the clocks that a key of the bundle would outlive its TTL.
@@ -132,8 +137,7 @@ pub(crate) struct SequencedBatch {
     pub max_record_bytes: u64,
     /// The same for the growth of their rows.
     pub max_row_bytes: u64,
-    /// Their part of `DiskThrottle::reserved_bytes`.
-    pub max_expansion_bytes: u64,
+    pub disk_charge: DiskCharge,
 }
 
 /// The state of one call of `Sequencer::cut_batch`.
@@ -331,15 +335,15 @@ impl Sequencer {
     fn sequence_expiry(&mut self, keys: Vec<Key>, queries: Vec<Query>, cut: &mut Cut<'_>) -> CutStep {
         // Any bundle advances the commit time.
         let needs_bundle = self.header.is_active() && (!keys.is_empty() || cut.batch.bundles.is_empty());
-        if needs_bundle && !disk_admission::admit_system_bundle(cut.database, cut.context) {
-            return CutStep::Requeue(Input::Expiry(keys, queries));
-        }
         cut.batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));
         if !needs_bundle {
             return CutStep::Continue;
         }
         let is_full_bundle = keys.len() >= EXPIRY_BUNDLE_KEY_COUNT;
-        cut.cost_bytes += keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>();
+        let cost_bytes: usize = keys.iter().map(|key| size_of::<Key>() + key.len()).sum();
+        cut.cost_bytes += cost_bytes;
+        let charge = DiskCharge { input_bytes: cost_bytes as u64, max_expansion_bytes: 0 };
+        cut.context.disk.charge_input(DiskPriority::Expiry, charge, &mut cut.batch.disk_charge);
         self.stamp_work(Work::Expiry(keys), None, cut);
         if is_full_bundle { CutStep::End } else { CutStep::Continue }
     }

@@ -1,7 +1,9 @@
 //! The parameters of a replica.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use kuroshio_budget::DiskBudget;
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 
@@ -66,6 +68,8 @@ pub struct ReplicaConfig {
     pub node: NodeId,
     /// The node's data directory.
     pub disk: DiskId,
+    /// The space of that disk, which all replicas of the node share. By default it is unlimited.
+    pub disk_budget: Arc<DiskBudget>,
     /// The source of nonces, replica ids and timer jitter. It must differ at every `Replica::open`.
     pub seed: u64,
     /// The intervals and timeouts.
@@ -111,6 +115,7 @@ impl ReplicaConfig {
             shard,
             node,
             disk,
+            disk_budget: Arc::default(),
             seed,
             timing: Timing::for_round_trip(Duration::ZERO),
             pipeline: PipelineConfig::default(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kuroshio_budget::DiskReservation;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_storage::LogRecord;
@@ -43,6 +44,8 @@ pub(crate) struct Context {
     pub outages: Outages,
     pub outgoing_snapshots: OutgoingSnapshots,
     pub throttle: Throttle,
+    /// The disk space of the unapplied entries.
+    pub entry_reservation: DiskReservation,
 }
 
 impl Context {

@@ -12,9 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 
-/// The disk space of an entry, as a multiple of its size: the log, the history, the rows and their compaction.
-pub(crate) const ENTRY_SPACE_FACTOR: u64 = 4;
-
 const KIND_EMPTY: u8 = 0;
 const KIND_DATA: u8 = 1;
 const KIND_MEMBERSHIP: u8 = 2;

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::context::Context;
-use crate::entry_log::ENTRY_SPACE_FACTOR;
 use crate::membership::Address;
 use crate::message::{Append, Body, Heartbeat, MAX_INFLIGHT_MESSAGE_COUNT};
 
@@ -26,6 +25,9 @@ pub(crate) struct Follower {
     pub is_promotion_deferred: bool,
     /// Whether this leader has had no reply for so long that it may remove this replica before the next one arrives.
     pub is_removal_imminent: bool,
+    /// The applied index at which the last measurement of the databases began, and its result.
+    pub measured_index: Option<u64>,
+    pub copy_bytes: Option<u64>,
 }
 
 impl Follower {
@@ -52,9 +54,9 @@ impl Follower {
             return Some(append);
         }
         context.metrics.reordered_append_count += 1;
-        self.early_bytes += measure_append_bytes(&append);
+        self.early_bytes += append.measure_bytes();
         let replaced = self.early_appends.insert(append.previous.index, append);
-        self.early_bytes -= replaced.as_ref().map_or(0, measure_append_bytes);
+        self.early_bytes -= replaced.as_ref().map_or(0, Append::measure_bytes);
         self.gap_timeout_us.get_or_insert(context.clock.time_us + context.config.timing.reorder_timeout_us);
         None
     }
@@ -63,7 +65,7 @@ impl Follower {
     pub fn pop_contiguous_append(&mut self, context: &Context) -> Option<Append> {
         let last_index = context.get_last_position().index;
         let append = self.early_appends.first_entry().filter(|first| *first.key() <= last_index)?.remove();
-        self.early_bytes -= measure_append_bytes(&append);
+        self.early_bytes -= append.measure_bytes();
         assert_eq!(
             self.early_bytes == 0,
             self.early_appends.is_empty(),
@@ -79,8 +81,7 @@ impl Follower {
     /// Returns an empty append once a gap has timed out. Raft rejects it, so the leader sends the missing entries.
     pub fn poll_gap_probe(&mut self, time_us: u64) -> Option<Append> {
         self.gap_timeout_us.take_if(|timeout_us| *timeout_us <= time_us)?;
-        let &Append { previous, commit_index, .. } = self.early_appends.values().next()?;
-        Some(Append { previous, commit_index, entries: Vec::new() })
+        Some(Append { entries: Vec::new(), ..*self.early_appends.values().next()? })
     }
 
     /// Sets `Store::catch_up_index` if the commit index has reached the leader's. It precedes `record_heartbeat`.
@@ -130,26 +131,4 @@ impl Follower {
             _ => self.acknowledgments.push_back((write_id, index)),
         }
     }
-}
-
-/// Returns `false` if `append` is part of a backlog that commits need, and could fill the disk. The leader repeats it like
-/// a lost one. Any other backlog is sent only if it fits, and a short one always passes, so that deletions arrive.
-pub(crate) fn try_reserve_disk_space(context: &Context, append: &Append) -> bool {
-    if !context.throttle.is_bypassed || !context.budget.is_disk_full() || append.entries.is_empty() {
-        return true;
-    }
-    let append_bytes = measure_append_bytes(append);
-    let is_short = append.previous.index + append.entries.len() as u64 >= append.commit_index
-        && append_bytes <= context.config.snapshot_chunk_bytes as u64;
-    // The measurement of the disk does not cover what these entries will write to the store.
-    let unapplied_bytes =
-        context.raft.store().measure_bytes(context.store.applied.index, context.raft.raft_log.committed);
-    is_short
-        || context
-            .budget
-            .try_take_backlog_space(ENTRY_SPACE_FACTOR * append_bytes, ENTRY_SPACE_FACTOR * unapplied_bytes)
-}
-
-fn measure_append_bytes(append: &Append) -> u64 {
-    append.entries.iter().map(|entry| entry.0.len() as u64).sum()
 }

@@ -28,7 +28,7 @@ pub enum JobKind {
     ReadLog,
     /// Makes the store durable. It may take seconds.
     Flush,
-    /// Reads part of a snapshot. No other job waits for it.
+    /// Reads part of a snapshot, or measures the data that one would replace. No other job waits for it.
     ReadSnapshot,
     /// Writes part of a snapshot, or deletes the shard's data.
     Snapshot,
@@ -106,6 +106,7 @@ pub(crate) enum Completion {
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
     ChunkRead { peer: ReplicaId, transfer: TransferId, number: u64, chunk: Chunk },
     ChunksWritten { installed: Option<AppliedState>, has_backlog: bool },
+    CopyMeasured { size_bytes: u64 },
     DataDeleted,
     Discarded,
 }

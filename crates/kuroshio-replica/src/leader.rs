@@ -17,7 +17,8 @@ mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_pipeline::{DiskState, Pipeline, PipelineJobResult};
+use kuroshio_budget::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
+use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_proto::ReplyAddress;
 use kuroshio_storage::{LogReader, StorageError};
 
@@ -51,6 +52,8 @@ pub(crate) struct Leader {
     unapplied_indexes: VecDeque<u64>,
     /// The result of `is_quorum_lagging` at the last heartbeat.
     was_quorum_lagging: bool,
+    /// While the pipeline refuses growth, the index after which its entries count as removals.
+    last_growth_index: Option<u64>,
     /// The pipeline's running jobs, by their number.
     running_jobs: BTreeMap<u64, RunningJob>,
     job_count: u64,
@@ -86,6 +89,7 @@ impl Leader {
             uncommitted_indexes: VecDeque::new(),
             unapplied_indexes: VecDeque::new(),
             was_quorum_lagging: false,
+            last_growth_index: None,
             running_jobs: BTreeMap::new(),
             job_count: 0,
             round: 0,
@@ -235,6 +239,7 @@ impl Leader {
                     context.clock.now,
                 )
                 .with_remote_replicas(spans_regions)
+                .with_disk_budget(&context.config.disk_budget)
                 .with_entry_prefix(&Entry::from_data(self.term, &[]).0),
             );
             self.heartbeat_us = context.clock.time_us;
@@ -250,14 +255,8 @@ impl Leader {
         self.report_applied_entries(context.store.applied.index, context.raft.store());
         let Some(pipeline) = &mut self.pipeline else { return Ok(()) };
         let (term, now, time_us) = (self.term, context.clock.now, context.clock.time_us);
-        let full_peers = self.peers.values().filter(|peer| {
-            peer.disk_state > DiskState::Available && peer.is_reachable(time_us, context.detector.timeout_us)
-        });
-        pipeline
-            .set_follower_free_bytes(full_peers.clone().filter_map(|peer| peer.remaining_disk_bytes).min());
-        pipeline.set_follower_disk_state(
-            full_peers.map(|peer| peer.disk_state).fold(DiskState::Available, Ord::max),
-        );
+        let credits = self.peers.values().filter_map(|peer| peer.find_disk_credit(context));
+        pipeline.set_follower_disk_credit(credits.fold(DiskCredit::UNLIMITED, DiskCredit::intersect_credit));
         pipeline.advance_stages(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {
             if context.membership.voters.len() == 1 {
@@ -282,15 +281,22 @@ impl Leader {
                 Ok(Completion::Evaluated { term, job_number, result: job.perform_work() })
             });
         }
+        self.last_growth_index = (!pipeline.can_propose_growth())
+            .then(|| self.last_growth_index.unwrap_or(context.get_last_position().index));
         let mut entries = Vec::new();
         let stall_timeout_us = context.config.timing.stall_timeout_us;
+        // The pipeline refuses no trim, deletion or change of settings, so those wait here for the last of the space.
         if !self.is_writer_paused
+            && context.config.disk_budget.get_credit().has_space(DiskPriority::Log)
             && !self.peers.values().any(|peer| peer.is_limiting_proposals(time_us, stall_timeout_us))
             && self.transfer.as_ref().is_none_or(|transfer| transfer.is_draining)
         {
             entries.extend(std::iter::from_fn(|| pipeline.poll_entry()));
             let proposed_bytes = entries.iter().map(|data| data.len() as u64).sum();
             self.peers.values_mut().for_each(|peer| peer.record_proposals(proposed_bytes));
+            if self.last_growth_index.is_some() {
+                context.config.disk_budget.record_removal(ENTRY_SPACE_FACTOR * proposed_bytes);
+            }
         }
         context.outbox.replies.append(&mut pipeline.take_replies());
         context

@@ -25,6 +25,7 @@ mod clock;
 mod config;
 mod context;
 mod entry_log;
+mod entry_space;
 mod failure_detector;
 mod follower;
 mod inspection;

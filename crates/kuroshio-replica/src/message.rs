@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kuroshio_pipeline::DiskState;
+use kuroshio_budget::DiskCredit;
 use kuroshio_proto::codec::{self, DecodeError};
 use kuroshio_proto::{NodeId, TransitGuard};
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,16 @@ pub(crate) struct Append {
     pub previous: EntryPosition,
     pub commit_index: u64,
     pub entries: Vec<Entry>,
+    /// The size of the leader's entries that the recipient has not acknowledged.
+    pub lag_bytes: u64,
+    /// Whether the shard has refused growth since before these entries.
+    pub is_removal: bool,
+}
+
+impl Append {
+    pub fn measure_bytes(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.0.len() as u64).sum()
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -116,7 +126,8 @@ pub(crate) struct Heartbeat {
     pub permits_stop: bool,
     /// Whether the next commit needs a follower that lacks committed entries.
     pub is_quorum_lagging: bool,
-    /// The size of the shard's databases, if it is known and the recipient has an incomplete snapshot.
+    /// The size of the shard's databases, if it is known and the recipient has an incomplete snapshot, or no disk
+    /// space for its backlog.
     pub shard_bytes: Option<u64>,
     /// Whether the recipient is a learner that has caught up, and whose promotion waits for another node.
     pub is_promotion_deferred: bool,
@@ -138,10 +149,10 @@ pub(crate) struct HeartbeatReply {
     /// Whether the sender's log has completed a write that began while a voter was stopping.
     pub is_probe_durable: bool,
     pub install: InstallState,
-    /// What the sender's free disk space permits.
-    pub disk_state: DiskState,
-    /// The free space of the disk, if that is below its reserve.
-    pub remaining_disk_bytes: Option<u64>,
+    /// What the sender's disk can take. It is `None` while its snapshot waits for space, which must not limit the shard.
+    pub disk_credit: Option<DiskCredit>,
+    /// The size of the databases in the sender's store, if it has measured that in response to `Heartbeat::shard_bytes`.
+    pub copy_bytes: Option<u64>,
     /// Whether the sender has suspended its election timeout.
     pub is_quiescent: bool,
     /// Whether the sender's host is shutting down.

@@ -235,6 +235,7 @@ impl Replica {
             Completion::ChunksWritten { installed, has_backlog } => {
                 self.handle_chunks_written(installed, has_backlog)
             }
+            Completion::CopyMeasured { size_bytes } => self.handle_copy_measured(size_bytes),
             Completion::DataDeleted => self.handle_data_deleted(),
             Completion::Discarded => {}
         }
@@ -261,6 +262,7 @@ impl Replica {
         self.advance_requests();
         self.advance_quiescence();
         self.check_log_progress();
+        self.context.update_entry_reservation();
         self.assert_invariants();
         outputs
             .extend(self.context.writes.submit_records(self.context.clock.time_us, self.context.raft.term));

@@ -3,6 +3,9 @@
 //! A chunk is never repeated on a timeout, because on a saturated link the copies would displace the transfer. A source
 //! instead sends offers behind its chunks, from which the recipient learns which ones were lost. While an offer waits
 //! there, both sides exchange `KeepAlive`, so a chunk may take any time.
+//!
+//! A view retains the deleted data of its whole node. A source whose full disk needs that space ends its part of the
+//! transfer, unless commits wait for it. A later transfer has a view without that data.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,6 +24,8 @@ use crate::snapshot::{ABANDON_TIMEOUT_US, ChunkReader, TransferId, WINDOW_CHUNK_
 const MAX_READ_JOB_COUNT: usize = 2;
 /// Ends a transfer whose bulk messages are all lost while `KeepAlive` passes.
 const MAX_UNANSWERED_OFFER_COUNT: u32 = 100;
+/// The time for which a view may retain space that the disk needs. Without a view, deleted data is released sooner.
+const MAX_PINNED_US: u64 = 10_000_000;
 
 /// The transfers for which a replica is a source, by recipient.
 #[derive(Default)]
@@ -63,6 +68,8 @@ struct OutgoingSnapshot {
     offer_us: u64,
     contact_us: u64,
     unanswered_offer_count: u32,
+    /// The time since which the disk needs the space that views retain.
+    pinned_since_us: Option<u64>,
     offer_tracker: TransitTracker,
     chunk_tracker: TransitTracker,
 }
@@ -71,7 +78,10 @@ impl OutgoingSnapshot {
     /// Returns whether the transfer continues.
     fn advance_transfer(&mut self, context: &mut Context) -> bool {
         let (store, time_us) = (&context.store, context.clock.time_us);
+        let is_pinning = context.config.disk_budget.needs_pinned_space() && !context.throttle.is_bypassed;
+        self.pinned_since_us = is_pinning.then(|| self.pinned_since_us.unwrap_or(time_us));
         if time_us - self.contact_us >= ABANDON_TIMEOUT_US
+            || self.pinned_since_us.is_some_and(|since_us| time_us - since_us >= MAX_PINNED_US)
             || self.unanswered_offer_count >= MAX_UNANSWERED_OFFER_COUNT
             || (self.is_initiator && context.membership.find_member(self.recipient.id).is_none())
             || (self.view.is_none() && (store.is_installing || store.applied.index > self.transfer.index))
@@ -148,6 +158,7 @@ impl Context {
             offer_us: self.clock.time_us,
             contact_us: self.clock.time_us,
             unanswered_offer_count: 0,
+            pinned_since_us: None,
             offer_tracker: TransitTracker::default(),
             chunk_tracker: TransitTracker::default(),
         };

@@ -143,16 +143,21 @@ impl RocksStore {
         }
     }
 
-    /// Rewrites the oldest blob files if that is due, as far as `max_copy_bytes` permits. `table_bytes` is the size of the
+    /// Rewrites the oldest blob files if that is due, as far as the disk budget permits. `table_bytes` is the size of the
     /// rows' table files. It blocks.
-    pub(crate) fn collect_blob_garbage(&self, table_bytes: u64, max_copy_bytes: u64) {
+    pub(crate) fn collect_blob_garbage(&self, table_bytes: u64) {
         let (files, deleted_bytes) =
             (self.list_blob_files(), self.reclamation.deleted_blob_bytes.load(Ordering::Relaxed));
         let Some(file_count) = select_file_count(&files, table_bytes, deleted_bytes) else { return };
-        let file_count = count_fitting_files(&files[..file_count], table_bytes, max_copy_bytes);
+        let file_count =
+            count_fitting_files(&files[..file_count], table_bytes, self.get_max_copy_bytes(Table::Data));
         if file_count == 0 {
             return;
         }
+        let live_bytes: u64 =
+            files[..file_count].iter().map(|file| file.size_bytes - file.garbage_bytes).sum();
+        let copy_bytes = live_bytes + table_bytes.min(MAX_LEVELED_COMPACTION_BYTES);
+        let Some(_reservation) = self.try_reserve_copy(Table::Data, copy_bytes) else { return };
         let (database, family) = self.get_raw_handles();
         // RocksDB rounds the number of files down.
         let file_fraction = f64::min(1.0, (file_count as f64 + 0.5) / files.len() as f64);

@@ -56,7 +56,7 @@ pub(crate) fn get_file_bounds(file: &LiveFile) -> (&[u8], &[u8]) {
 ///
 /// Files are rewritten whole, each together with all that it overlaps in the next level. A file of level 0 usually
 /// spans all keys.
-fn estimate_cost_bytes(files: &[&LiveFile], range: &GarbageRange) -> u64 {
+pub(crate) fn estimate_cost_bytes(files: &[&LiveFile], range: &GarbageRange) -> u64 {
     let overlaps = |first: (&[u8], &[u8]), second: (&[u8], &[u8])| first.0 <= second.1 && second.0 <= first.1;
     let range = (&range.start[..], &range.end[..]);
     let (mut cost_bytes, mut span) = (0, range);

@@ -137,7 +137,7 @@ impl RocksOptions {
             .chain([(DEFAULT_COLUMN_FAMILY_NAME, Table::Replica)])
             .map(|(name, table)| {
                 let mut options = self.build_table_options(table, cache)?;
-                // `RocksStore::limit_compactions` enables those of the tables.
+                // `RocksStore::reserve_compaction_space` enables those of the tables.
                 options.set_disable_auto_compactions(name != DEFAULT_COLUMN_FAMILY_NAME);
                 Ok(ColumnFamilyDescriptor::new(name, options))
             })

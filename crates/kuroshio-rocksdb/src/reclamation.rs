@@ -5,13 +5,13 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_proto::codec;
-use kuroshio_storage::{StorageError, Table, compute_max_copy_bytes, measure_free_bytes};
+use kuroshio_storage::{StorageError, Table};
 use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, properties};
 
 use crate::RocksStore;
 use crate::error::convert_error;
-use crate::garbage::{GarbageList, GarbageRange, get_file_bounds, select_compaction};
+use crate::garbage::{GarbageList, GarbageRange, estimate_cost_bytes, get_file_bounds, select_compaction};
 use crate::options::get_family_name;
 use crate::statistics::MAX_LEVELED_COMPACTION_BYTES;
 use crate::store::{build_write_options, get_family};
@@ -69,15 +69,15 @@ impl TableGarbage {
         lists.into_iter().flat_map(|list| &list.0).chain(&self.running_span).cloned().collect()
     }
 
-    /// Ends a round, and returns the span to compact now. `files` are those of the table, ordered by level. With its
-    /// blob files, it has `size_bytes`. The output of the compaction must fit in `max_copy_bytes`.
-    fn take_due_span(
+    /// Ends a round, and returns the span to compact now with the size of its output. `files` are those of the table,
+    /// ordered by level. With its blob files, it has `size_bytes`. The output must fit in `max_copy_bytes`.
+    fn select_due_span(
         &mut self,
         table: Table,
         files: &[&LiveFile],
         size_bytes: u64,
         max_copy_bytes: u64,
-    ) -> Option<GarbageRange> {
+    ) -> Option<(GarbageRange, u64)> {
         let mut tombstones = Vec::new();
         if table == Table::Data {
             tombstones.extend(iter_stored_tombstones(files, size_bytes));
@@ -87,7 +87,7 @@ impl TableGarbage {
             Table::Requests | Table::History => u64::MAX,
             Table::Data | Table::Replica | Table::Metadata => MAX_LEVELED_COMPACTION_BYTES,
         };
-        let has_space = |span: &GarbageRange, input_bytes: u64| {
+        let estimate_output_bytes = |span: &GarbageRange, input_bytes: u64| {
             let sum_benefits = |ranges: &[GarbageRange]| -> u64 {
                 let covered =
                     ranges.iter().filter(|range| span.start <= range.start && range.end <= span.end);
@@ -95,8 +95,10 @@ impl TableGarbage {
             };
             let dropped_bytes = sum_benefits(&self.deleted_ranges.0) / DELETED_RANGE_REWRITE_RATIO
                 + sum_benefits(&tombstones) / DELETED_ROW_REWRITE_RATIO;
-            input_bytes.saturating_sub(dropped_bytes).min(max_input_bytes) <= max_copy_bytes
+            input_bytes.saturating_sub(dropped_bytes).min(max_input_bytes)
         };
+        let has_space =
+            |span: &GarbageRange, input_bytes| estimate_output_bytes(span, input_bytes) <= max_copy_bytes;
         self.scanned_ranges.0.retain_mut(|range| {
             range.benefit_bytes -= range.benefit_bytes.div_ceil(SCAN_ROUND_COUNT);
             range.benefit_bytes > 0
@@ -107,9 +109,13 @@ impl TableGarbage {
             self.is_due = true;
             return None;
         }
-        self.deleted_ranges.remove_covered_ranges(&span);
+        let output_bytes = estimate_output_bytes(&span, estimate_cost_bytes(files, &span));
+        Some((span, output_bytes))
+    }
+
+    fn begin_compaction(&mut self, span: &GarbageRange) {
+        self.deleted_ranges.remove_covered_ranges(span);
         self.running_span = Some(span.clone());
-        Some(span)
     }
 }
 
@@ -218,8 +224,12 @@ impl RocksStore {
         Ok(())
     }
 
-    fn measure_max_copy_bytes(&self) -> Result<u64, StorageError> {
-        measure_free_bytes(self.database.path()).map(compute_max_copy_bytes)
+    /// Estimates the size of the deleted ranges that a snapshot may still see.
+    pub fn estimate_pinned_bytes(&self) -> u64 {
+        let tables = self.reclamation.tables.lock();
+        let ranges =
+            tables.iter().flat_map(|table| table.recent_ranges.0.iter().chain(&table.waiting_ranges.0));
+        ranges.map(|range| range.benefit_bytes / DELETED_RANGE_REWRITE_RATIO).sum()
     }
 
     /// Performs one round, which compacts at most one span per table, and only if one was already due at the previous
@@ -236,14 +246,17 @@ impl RocksStore {
             let files: Vec<_> =
                 all_files.iter().filter(|file| file.column_family_name == get_family_name(table)).collect();
             let size_bytes = self.get_file_bytes(table)?;
-            let max_copy_bytes = self.measure_max_copy_bytes()?;
-            let span = self.reclamation.tables.lock()[table as usize].take_due_span(
+            let max_copy_bytes = self.get_max_copy_bytes(table);
+            let span = self.reclamation.tables.lock()[table as usize].select_due_span(
                 table,
                 &files,
                 size_bytes,
                 max_copy_bytes,
             );
-            if let Some(span) = span {
+            if let Some((span, output_bytes)) = span
+                && let Some(_reservation) = self.try_reserve_copy(table, output_bytes)
+            {
+                self.reclamation.tables.lock()[table as usize].begin_compaction(&span);
                 let family = get_family(&self.database, table);
                 self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options);
                 let garbage = &mut self.reclamation.tables.lock()[table as usize];
@@ -253,10 +266,7 @@ impl RocksStore {
                 self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
             }
         }
-        self.collect_blob_garbage(
-            self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?,
-            self.measure_max_copy_bytes()?,
-        );
+        self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?);
         if self.reclamation.compaction_count.load(Ordering::Relaxed) > compaction_count {
             self.save_pending_deletions()?;
         }
@@ -273,7 +283,7 @@ mod tests {
         let (file, mut garbage) = (crate::garbage::tests::build_file(6, 0, 99, 100), TableGarbage::default());
         garbage.deleted_ranges.add_range(&[0], &[20], DELETED_RANGE_REWRITE_RATIO * (20 << 20));
         let is_compacted = [79, 79, 79, 80, 80].map(|max_copy_mib| {
-            garbage.take_due_span(Table::Data, &[&file], 100 << 20, max_copy_mib << 20).is_some()
+            garbage.select_due_span(Table::Data, &[&file], 100 << 20, max_copy_mib << 20).is_some()
         });
         assert_eq!(is_compacted, [false, false, false, false, true]);
     }

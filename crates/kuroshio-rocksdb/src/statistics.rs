@@ -41,19 +41,36 @@ pub(crate) const MAX_LEVELED_COMPACTION_BYTES: u64 = 25 * (64 << 20);
 const LIVE_BLOB_FILE_SIZE: &str = "rocksdb.live-blob-file-size";
 
 impl RocksStore {
-    /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. A compaction
-    /// writes its output before it deletes its input. It blocks.
+    /// Returns the disk space that flushes and compactions may need beyond what the live files occupy. A compaction writes
+    /// its output before it deletes its input.
     pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
-        let RocksStatistics { table_file_bytes, memtable_bytes, .. } = self.get_statistics()?;
         let blob_bytes = self.get_property(Table::Data, LIVE_BLOB_FILE_SIZE)?;
         let input_bytes: u64 =
             Table::ALL.into_iter().map(|table| self.get_max_input_bytes(table)).sum::<Result<_, _>>()?;
+        Ok(input_bytes + compute_collection_bytes(blob_bytes) + self.estimate_flush_bytes()?)
+    }
+
+    /// Returns the size of the unflushed memtables, which exceeds what a flush writes.
+    pub fn estimate_flush_bytes(&self) -> Result<u64, StorageError> {
+        Table::ALL
+            .into_iter()
+            .map(|table| self.get_property(table, properties::CUR_SIZE_ALL_MEM_TABLES))
+            .sum()
+    }
+
+    /// Returns what the running flushes and compactions have written. It blocks.
+    pub fn measure_partial_output_bytes(&self) -> Result<u64, StorageError> {
+        let get_count = |name| self.get_property(Table::Data, name);
+        if get_count(properties::NUM_RUNNING_COMPACTIONS)? + get_count(properties::NUM_RUNNING_FLUSHES)? == 0
+        {
+            return Ok(0);
+        }
         // A file that a compaction deletes during the scan counts as empty.
         let files = self.database.path().read_dir().into_iter().flatten().flatten();
+        let files =
+            files.filter(|file| file.path().extension().is_some_and(|name| name == "sst" || name == "blob"));
         let directory_bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
-        let written_bytes = directory_bytes.saturating_sub(table_file_bytes.iter().sum());
-        Ok((input_bytes + compute_collection_bytes(blob_bytes) + memtable_bytes)
-            .saturating_sub(written_bytes))
+        Ok(directory_bytes.saturating_sub(self.get_statistics()?.table_file_bytes.iter().sum()))
     }
 
     /// Returns the most that an automatic compaction of `table` reads. A universal one can rewrite the whole table.

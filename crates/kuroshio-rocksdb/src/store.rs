@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use kuroshio_budget::DiskBudget;
 use kuroshio_storage::{
     BaseStore, FlushHook, GapIndex, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
     WriteOperation, create_directory,
@@ -18,6 +19,7 @@ use rocksdb::{
     Cache, ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions, ReadOptions, ReadTier, WriteOptions,
 };
 
+use self::compaction_space::CompactionState;
 use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::file_format::check_directory;
@@ -52,14 +54,23 @@ pub struct RocksStore {
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
     flush_listener: Arc<FlushListener>,
-    /// By table: whether its automatic compactions are enabled.
-    compaction_states: Mutex<[bool; Table::ALL.len()]>,
+    budget: Arc<DiskBudget>,
+    compaction_states: Mutex<[CompactionState; Table::ALL.len()]>,
     pub(crate) pacers: Arc<StorePacers>,
 }
 
 impl RocksStore {
-    /// Opens the store in the directory `path`, or creates it.
+    /// Opens the store in the directory `path`, or creates it. Its disk budget is unlimited.
     pub fn open(path: impl AsRef<Path>, options: RocksOptions) -> Result<Self, StorageError> {
+        Self::open_with_budget(path, options, Arc::default())
+    }
+
+    /// Like [`Self::open`]. Compactions reserve their space from `budget`.
+    pub fn open_with_budget(
+        path: impl AsRef<Path>,
+        options: RocksOptions,
+        budget: Arc<DiskBudget>,
+    ) -> Result<Self, StorageError> {
         options.validate_limits()?;
         create_directory(path.as_ref()).map_err(|error| {
             StorageError::Io(format!("cannot create {}: {error}", path.as_ref().display()))
@@ -86,12 +97,13 @@ impl RocksStore {
             reclamation: Arc::default(),
             flushed_write_count: Mutex::new(0),
             flush_listener,
-            compaction_states: Mutex::default(),
+            compaction_states: Mutex::new(Table::ALL.map(|_| CompactionState::new(&budget))),
+            budget,
             pacers,
         };
         store.check_format_version()?;
         store.load_pending_deletions()?;
-        store.limit_compactions(kuroshio_storage::measure_free_bytes(store.database.path())?)?;
+        store.reserve_compaction_space()?;
         Ok(store)
     }
 }

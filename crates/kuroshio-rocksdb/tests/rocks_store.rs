@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch};
 
@@ -333,17 +334,20 @@ fn inaccessible_file_is_not_reported_as_corruption() {
 #[test]
 fn automatic_compactions_wait_for_free_space() {
     let directory = tempfile::tempdir().unwrap();
-    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    let budget = std::sync::Arc::new(DiskBudget::default());
+    let store = RocksStore::open_with_budget(directory.path(), OPTIONS, budget.clone()).unwrap();
     let get_file_bytes = || store.get_statistics().unwrap().table_file_bytes[Table::Data as usize];
     let mut batch = WriteBatch::default();
     (0..100u32).for_each(|index| batch.put_key(Table::Data, &index.to_be_bytes(), &[1; 1000]));
     for _ in 0..30 {
-        store.limit_compactions(50_000).unwrap();
+        budget.set_space(DiskSpace::new(50_000, 1 << 20));
+        store.reserve_compaction_space().unwrap();
         store.write_batch(&batch).and_then(|()| store.flush_writes()).unwrap();
     }
     assert!(get_file_bytes() > 3_000_000, "a compaction has left {} bytes", get_file_bytes());
 
-    store.limit_compactions(1 << 30).unwrap();
+    budget.set_space(DiskSpace::new(1 << 30, 1 << 20));
+    store.reserve_compaction_space().unwrap();
     let is_compacted = (0..6000).any(|_| {
         std::thread::sleep(std::time::Duration::from_millis(10));
         get_file_bytes() < 1_000_000

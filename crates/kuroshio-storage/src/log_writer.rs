@@ -194,11 +194,9 @@ impl LogWriter {
         }
     }
 
-    /// Like [`Log::set_disk_full`], and starts a sync when the disk has become full. It does not wait for a disk.
-    pub fn set_disk_full(&self, is_disk_full: bool) {
-        if !self.reader.replace_disk_full(is_disk_full) && is_disk_full {
-            self.shared.request_sync(self.shared.queue.lock());
-        }
+    /// Starts a sync, after which an idle log on a full disk frees its spare segments. It does not wait for a disk.
+    pub fn request_sync(&self) {
+        self.shared.request_sync(self.shared.queue.lock());
     }
 
     /// Sets the function that runs after the callbacks of each sync, before that thread starts another. Only the first

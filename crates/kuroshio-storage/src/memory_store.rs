@@ -21,26 +21,33 @@ use crate::{
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct MemoryStoreImage {
     tables: [OrdMap<Bytes, Bytes>; Table::ALL.len()],
+    /// The size of all keys and values.
+    size_bytes: u64,
 }
 
 impl MemoryStoreImage {
     fn apply_operation(&mut self, table: Table, operation: WriteOperation<'_>) {
         match operation {
             WriteOperation::Put(key, value) => {
-                let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
-                self.tables[table as usize].insert(key, value);
+                let previous = self.tables[table as usize]
+                    .insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+                self.size_bytes += (key.len() + value.len()) as u64;
+                self.size_bytes -= previous.map_or(0, |previous| key.len() + previous.len()) as u64;
             }
-            WriteOperation::Delete(key) => {
-                self.tables[table as usize].remove(key);
-            }
+            WriteOperation::Delete(key) => self.remove_key(table, key),
             WriteOperation::DeleteRange(start, end) if start < end => {
                 let keys: Vec<_> = self.iter_range(table, start, end).map(|(key, _)| key.clone()).collect();
                 for key in keys {
-                    self.tables[table as usize].remove(&key);
+                    self.remove_key(table, &key);
                 }
             }
             WriteOperation::DeleteRange(..) => {}
         }
+    }
+
+    fn remove_key(&mut self, table: Table, key: &[u8]) {
+        self.size_bytes -=
+            self.tables[table as usize].remove(key).map_or(0, |value| key.len() + value.len()) as u64;
     }
 
     fn iter_range<'a>(
@@ -163,6 +170,12 @@ impl MemoryStore {
     /// Returns the flushed content, as a copy of the disk would hold it.
     pub fn take_image(&self) -> MemoryStoreImage {
         self.versions.lock().flushed.clone()
+    }
+
+    /// Returns the size of the flushed content, and the size that a flush would add to it.
+    pub fn measure_sizes(&self) -> (u64, u64) {
+        let Versions { current, flushed, .. } = &*self.versions.lock();
+        (flushed.size_bytes, current.size_bytes.saturating_sub(flushed.size_bytes))
     }
 
     /// Discards every write since the last flush.

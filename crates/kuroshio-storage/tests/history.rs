@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
+use kuroshio_budget::DiskSpace;
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     Direction, FileOperation, FileSystem, HistoryOptions, MemoryFileSystem, MemoryStore, MemoryStoreImage,
@@ -156,9 +157,9 @@ fn compare_with_plain_store(is_space_limited: bool) {
                 1 => result = store.flush_writes().map(|()| flushed_number = images.len() - 1),
                 2..5 => result = store.maintain_tail(),
                 5..8 => {
-                    disk.files.set_capacity_bytes((is_space_limited && step % 4 > 0).then_some(0));
+                    limit_capacity(&disk.files, (is_space_limited && step % 4 > 0).then_some(0));
                     result = store.reclaim_segments(step * 1000).map(drop);
-                    disk.files.set_capacity_bytes(None);
+                    limit_capacity(&disk.files, None);
                 }
                 8 => snapshots.push((store.take_snapshot(), model.take_snapshot())),
                 9 => snapshots.clear(),
@@ -367,17 +368,29 @@ fn open_store_with_deletion(disk: &mut Disk) -> SegmentedStore {
     store
 }
 
+/// Sets the capacity of `files`, and reports the resulting free space to their budget.
+fn limit_capacity(files: &MemoryFileSystem, capacity_bytes: Option<u64>) {
+    files.set_capacity_bytes(capacity_bytes);
+    let free_bytes = capacity_bytes.unwrap_or(u64::MAX).saturating_sub(files.get_used_bytes());
+    files.get_budget().set_space(DiskSpace::new(free_bytes, 1 << 20));
+}
+
+fn reclaim_with_capacity(store: &SegmentedStore, files: &MemoryFileSystem, capacity_bytes: u64) {
+    for _ in 0..files.list_files().unwrap().len() {
+        limit_capacity(files, Some(capacity_bytes));
+        while store.reclaim_segments(120_000).unwrap() {}
+    }
+}
+
 #[test]
 fn rewrites_use_only_the_free_space() {
     let mut disk = Disk::new(1, 256 << 10);
     let store = open_store_with_deletion(&mut disk);
     let initial_bytes = disk.measure_files();
-    disk.files.set_capacity_bytes(Some(initial_bytes + (30 << 10)));
-    while store.reclaim_segments(120_000).unwrap() {}
+    reclaim_with_capacity(&store, &disk.files, initial_bytes + (30 << 10));
     assert_eq!(store.get_statistics().rewritten_bytes, 0);
 
-    disk.files.set_capacity_bytes(Some(initial_bytes + (300 << 10)));
-    while store.reclaim_segments(120_000).unwrap() {}
+    reclaim_with_capacity(&store, &disk.files, initial_bytes + (300 << 10));
     assert!(disk.measure_files() <= initial_bytes - 120 * 2000, "{} bytes", disk.measure_files());
     assert_eq!(list_history(&*store.take_snapshot()).len(), 120 * 11);
 }
@@ -392,8 +405,7 @@ fn deletion_is_deallocated_on_a_disk_without_space_for_a_rewrite() {
         content.filter(|&byte| byte != 0).count()
     };
     let (initial_bytes, records) = (count_nonzero_bytes(&disk.files), list_history(&*store.take_snapshot()));
-    disk.files.set_capacity_bytes(Some(disk.measure_files()));
-    while store.reclaim_segments(120_000).unwrap() {}
+    reclaim_with_capacity(&store, &disk.files, disk.measure_files());
     let freed_bytes = initial_bytes - count_nonzero_bytes(&disk.files);
     assert!(freed_bytes >= 119 * 2000, "freed_bytes is {freed_bytes}");
     assert_eq!(reopen_and_read(&mut disk), Ok(records));
@@ -415,16 +427,16 @@ fn deallocation_frees_the_blocks_of_a_real_file() {
 }
 
 #[test]
-#[should_panic(expected = "the snapshot of another shard retains")]
-fn deleted_database_leaves_the_disk_during_the_snapshot_of_another_shard() {
+fn deleted_database_is_reported_as_pinned_until_the_snapshot_of_another_shard_ends() {
     let mut disk = Disk::new(1, 256 << 10);
     let store = open_store_with_deletion(&mut disk);
-    let (initial_bytes, _snapshot) = (disk.measure_files(), store.take_shard_snapshot(ShardId(2)));
+    let (initial_bytes, snapshot) = (disk.measure_files(), store.take_shard_snapshot(ShardId(2)));
     while store.reclaim_segments(120_000).unwrap() {}
-    assert!(
-        disk.measure_files() < initial_bytes,
-        "the snapshot of another shard retains the deleted records"
-    );
+    assert!(store.get_statistics().pinned_bytes >= 120 * 2000);
+    drop(snapshot);
+    while store.reclaim_segments(120_000).unwrap() {}
+    assert_eq!(store.get_statistics().pinned_bytes, 0);
+    assert!(disk.measure_files() < initial_bytes);
 }
 
 #[test]

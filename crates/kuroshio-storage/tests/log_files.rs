@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::DiskSpace;
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     FileOperation, FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem, OsFileSystem, StorageError,
@@ -209,12 +210,12 @@ fn full_disk_removes_the_spare_segments() {
     let options = LogOptions { max_spare_segment_count: 40, ..OPTIONS };
     let (mut log, _) = Log::open(Arc::new(file_system.clone()), options).unwrap();
     for _ in 0..2 {
-        log.set_disk_full(false);
+        file_system.get_budget().set_space(DiskSpace::new(2 << 20, 1 << 20));
         append_mixed_entries(&mut log, 0..100).unwrap();
         log.append_records(&[LogRecord::Reset { shard: IDLE_SHARD }]).unwrap();
         log.sync_records().unwrap();
         assert!(file_system.list_files().unwrap().len() > 8);
-        log.set_disk_full(true);
+        file_system.get_budget().set_space(DiskSpace::new(500_000, 1 << 20));
         log.sync_records().unwrap();
         assert_eq!(file_system.list_files().unwrap().len(), 3, "expected the manifest and two segments");
     }
@@ -229,10 +230,11 @@ fn relocation_waits_until_the_disk_has_space_for_the_copies() {
         .unwrap();
     append_mixed_entries(&mut log, 0..200).unwrap();
     file_system.set_capacity_bytes(Some(log.get_size_bytes() + 15_000));
-    log.set_disk_full(true);
+    file_system.get_budget().set_space(DiskSpace::new(15_000, 64 << 10));
     log.sync_records().unwrap();
     assert_eq!(log.get_relocation_count(), 0);
     file_system.set_capacity_bytes(Some(log.get_size_bytes() + 60_000));
+    file_system.get_budget().set_space(DiskSpace::new(60_000, 64 << 10));
     log.sync_records().unwrap();
     assert!(log.get_relocation_count() > 0);
 }

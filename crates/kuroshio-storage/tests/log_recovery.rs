@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem, RecoveredShard, StorageError,
@@ -40,6 +41,7 @@ fn apply_record(model: &mut Model, record: LogRecord) {
 /// Drives a log with random records, and tracks the states that a recovery may return.
 #[derive(Clone)]
 struct Workload {
+    budget: Arc<DiskBudget>,
     random: SmallRng,
     options: LogOptions,
     max_payload_bytes: usize,
@@ -55,7 +57,7 @@ impl Workload {
             max_spare_segment_count: random.random_range(0..4),
             target_size_bytes: [0, 500, 2000, 256 << 20][random.random_range(0..4)],
         };
-        Self { random, options, max_payload_bytes: 100, versions: vec![Model::new()] }
+        Self { budget: Arc::default(), random, options, max_payload_bytes: 100, versions: vec![Model::new()] }
     }
 
     fn generate_record(&mut self, model: &Model) -> LogRecord {
@@ -77,7 +79,8 @@ impl Workload {
 
     /// Opens the log and asserts that it holds one of the permitted versions, which is then the only one.
     fn open_log(&mut self, file_system: &MemoryFileSystem) -> Result<Log, StorageError> {
-        let (log, recovered) = Log::open(Arc::new(file_system.clone()), self.options.clone())?;
+        let (log, recovered) =
+            Log::open(Arc::new(file_system.clone().with_budget(self.budget.clone())), self.options.clone())?;
         assert!(
             self.versions.contains(&recovered),
             "recovered {recovered:?}, expected one of {:?}",
@@ -103,7 +106,7 @@ impl Workload {
                 payload: vec![0; self.random.random_range(0..800)].into(),
             });
             records.push(LogRecord::Remove { shard });
-            log.set_disk_full(self.random.random_bool(0.1));
+            self.budget.set_space(DiskSpace::new(1 << 30, u64::from(self.random.random_bool(0.1)) << 31));
         }
         self.versions.push(model);
         log.append_records(&records)

@@ -39,6 +39,8 @@ pub struct SimulationConfig {
     pub moves: MoveConfig,
     /// The sizes of every log.
     pub log: LogOptions,
+    /// The fixed reserve of every disk.
+    pub disk_reserve_bytes: u64,
     /// The memory of a node's requests in flight.
     pub max_in_flight_bytes: usize,
     /// The memory of a node's pipeline caches.
@@ -105,6 +107,7 @@ impl SimulationConfig {
             has_ticks: true,
             moves: MoveConfig::default(),
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
+            disk_reserve_bytes: 256 << 20,
             max_in_flight_bytes: 256 << 20,
             max_cache_bytes: 64 << 20,
             replica_memory_bytes: None,
@@ -169,6 +172,7 @@ impl SimulationConfig {
                 max_spare_segment_count: random.random_range(0..=2),
                 target_size_bytes: random.choose_value(&[4 << 10, 32 << 10, 256 << 20]),
             },
+            disk_reserve_bytes: random.choose_value(&[128 << 10, 128 << 10, 16 << 20]),
             max_in_flight_bytes: random.choose_value(&[24 << 10, 256 << 20, 256 << 20]),
             max_cache_bytes: random.choose_value(&[0, 6 << 10, 16 << 10, 64 << 20]),
             replica_memory_bytes: random.random_ratio(1, 8).then_some(16 << 20),

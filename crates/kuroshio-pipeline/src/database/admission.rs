@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::{
     BundleHash, DatabaseSettings, InvalidRequest, Operation, ReadRequest, RequestId, Response, UnknownReason,
     codec,
@@ -17,7 +18,6 @@ use smallvec::smallvec;
 
 use super::Database;
 use super::deferred_lookups::DeferredLookup;
-use crate::DiskState;
 use crate::MAX_TIME_LEAD_MS;
 use crate::budget::{estimate_cost_bytes, estimate_read_cost_bytes};
 use crate::commit_read::PendingRead;
@@ -249,16 +249,23 @@ impl Database {
                 ),
             ),
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
-            Refusal::DiskFull(state) => {
-                let accepted = match state {
-                    DiskState::Available | DiskState::AtReserve | DiskState::WithoutCompactionSpace => {
-                        "removals and pops"
-                    }
-                    DiskState::Low => "deletes without checks",
-                    DiskState::Exhausted => "deletions of databases and changes of settings",
+            Refusal::DiskFull { priority, required_bytes } => {
+                let credit = context.disk.get_credit();
+                let message = if context.has_disk_space(self.id, priority) {
+                    format!(
+                        "the bundle may need {required_bytes} bytes of disk space, but a replica's disk has {} unreserved",
+                        credit.get_bytes(DiskPriority::Read)
+                    )
+                } else {
+                    let accepted = match [DiskPriority::Pop, DiskPriority::Delete]
+                        .map(|priority| credit.has_space(priority))
+                    {
+                        [true, _] => "removals and pops",
+                        [false, true] => "deletes without checks",
+                        [false, false] => "deletions of databases and changes of settings",
+                    };
+                    format!("a replica's disk is at its free-space reserve; only {accepted} are accepted")
                 };
-                let message =
-                    format!("a replica's disk is at its free-space reserve; only {accepted} are accepted");
                 encode_unknown(UnknownReason::DiskFull, message)
             }
             Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes } => encode_unknown(

@@ -8,6 +8,7 @@
 //! That pass follows at its first missing key.
 
 use bytes::Bytes;
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::limits::MAX_RANGE_KEY_COUNT;
 use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, Versionstamp};
 use kuroshio_storage::StorageError;
@@ -15,9 +16,9 @@ use kuroshio_storage::StorageError;
 use super::Database;
 use super::expansion::MAX_RANGE_WRITE_BYTES;
 use super::fetches::MIN_ROUND_BYTES;
-use crate::DiskState;
 use crate::budget::release_bytes;
 use crate::context::Context;
+use crate::disk_share::DiskCharge;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
 use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
@@ -54,7 +55,7 @@ pub(super) struct UnresolvedBatch {
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
     max_row_bytes: u64,
-    max_expansion_bytes: u64,
+    disk_charge: DiskCharge,
     next_index: usize,
     /// Whether its keys were pinned and fetched. If not, it is the only unresolved batch.
     is_pinned: bool,
@@ -160,7 +161,7 @@ impl Database {
             outputs,
             max_record_bytes,
             max_row_bytes,
-            max_expansion_bytes,
+            disk_charge,
         }) = batch
         else {
             return Ok(false);
@@ -182,7 +183,7 @@ impl Database {
             outputs,
             max_record_bytes,
             max_row_bytes,
-            max_expansion_bytes,
+            disk_charge,
             next_index: 0,
             unfinished_task_count: 0,
             snapshot_sequence: None,
@@ -286,7 +287,7 @@ impl Database {
         self.cached_bundle_count += resolved.count_events();
         if batch.next_index == batch.bundles.len() {
             self.resolved_batch_count += 1;
-            context.disk_throttle.reserved_bytes -= batch.max_expansion_bytes;
+            context.disk.release_charge(batch.disk_charge);
             self.overlay.limit_coverage(2 * batch.fetched_range_count + 1);
             self.evaluated.header = batch.header;
             resolved.finished_bundles = batch.bundles;
@@ -372,7 +373,7 @@ impl Database {
             return false;
         }
         self.expansion.finish_bundle(output_bytes);
-        if context.disk_state > DiskState::Available
+        if !context.has_disk_space(self.id, DiskPriority::Growth)
             && matches!(evaluation.outcome, Outcome::Committed(_))
             && self.evaluated.contents.earliest_deadline_ms.is_some_and(|time_ms| time_ms <= resolved.time_ms)
         {
@@ -386,7 +387,6 @@ impl Database {
             self.expiry_grants
                 .extend(grants.take(MAX_EXPIRY_GRANT_COUNT.saturating_sub(self.expiry_grants.len())));
         }
-        context.disk_throttle.charge_bytes(expansion_bytes as u64, context.now.monotonic_us);
         true
     }
 
@@ -560,6 +560,7 @@ impl Database {
         };
         let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind, resolved);
         self.unapplied_bytes += size_bytes;
+        context.disk.add_unproposed_bytes(size_bytes as u64);
         self.progress.record_evaluation(context.now.monotonic_us, bundle_count, size_bytes);
         self.charge_memory(size_bytes, context);
         context.metrics.batch_count += 1;
@@ -582,9 +583,14 @@ impl Database {
     }
 
     /// Accepts the encoding of the oldest batch that had none.
-    pub fn handle_batch_encoded(&mut self, EncodedBatch { writes, feed_record, records, .. }: EncodedBatch) {
+    pub fn handle_batch_encoded(
+        &mut self,
+        EncodedBatch { writes, feed_record, records, .. }: EncodedBatch,
+        context: &mut Context,
+    ) {
         let batch = &mut self.evaluated_batches[self.encoded_batch_count];
         self.encoded_batch_count += 1;
+        context.disk.record_proposal(batch.size_bytes as u64);
         batch.feed_record = feed_record;
         batch.requests = records.iter().map(|(index, _)| *index).collect();
         batch.records = records;

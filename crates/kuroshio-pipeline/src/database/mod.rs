@@ -16,6 +16,7 @@ mod tasks;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::StorageError;
 
@@ -26,6 +27,7 @@ use self::expansion::ExpansionState;
 use self::moves::MoveState;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
+use crate::DatabaseLoad;
 use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
@@ -37,7 +39,6 @@ use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
 use crate::requests::RequestTable;
 use crate::sequencer::{Input, Sequencer};
-use crate::{DatabaseLoad, DiskState};
 
 /// The memory of an idle database without rows.
 const DATABASE_OVERHEAD_BYTES: usize = 4096;
@@ -191,11 +192,8 @@ impl Database {
 
     /// Returns whether expired keys stay in the store, because a disk has no space for their removal.
     fn is_expiry_paused(&self, context: &Context) -> bool {
-        match context.get_disk_state(self.id) {
-            DiskState::Available | DiskState::AtReserve => false,
-            DiskState::WithoutCompactionSpace | DiskState::Low => self.expiry_grants.is_empty(),
-            DiskState::Exhausted => true,
-        }
+        !context.has_disk_space(self.id, DiskPriority::Expiry)
+            && (self.expiry_grants.is_empty() || !context.has_disk_space(self.id, DiskPriority::Delete))
     }
 
     fn get_maintenance_time_ms(&self, context: &Context) -> Option<u64> {
@@ -298,10 +296,6 @@ impl Database {
                 if let Some(grant) = scan.expiry_grant {
                     self.expiry_grants.push_front(grant);
                 }
-                if context.get_disk_state(self.id) > DiskState::Available {
-                    let key_bytes = scan.overdue_keys.iter().map(|key| key.len() as u64).sum();
-                    context.disk_throttle.charge_bytes(key_bytes, context.now.monotonic_us);
-                }
                 for keys in scan.overdue_keys.chunks(EXPIRY_BUNDLE_KEY_COUNT).map(<[Key]>::to_vec) {
                     self.sequencer.raise_commit_time(scan.time_ms);
                     self.sequencer.push_input(Input::Expiry(keys, Vec::new()), context);
@@ -325,15 +319,6 @@ impl Database {
         if !self.is_maintenance_due(context) {
             return Ok(());
         }
-        let (is_disk_full, is_paused) =
-            (context.get_disk_state(self.id) > DiskState::Available, self.is_expiry_paused(context));
-        if is_disk_full
-            && !is_paused
-            && self.applied.contents.earliest_deadline_ms.is_some()
-            && !context.disk_throttle.admit_database(self.id, context.now.monotonic_us)
-        {
-            return Ok(());
-        }
         let floors = self.evaluated_batches.iter().map(|batch| batch.floors);
         self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_floors));
         let mut scan = MaintenanceScan::new(
@@ -341,12 +326,15 @@ impl Database {
             context.quorum_time.confirmed_ms,
             std::mem::take(&mut self.written_deadline_count),
         );
-        match context.get_disk_state(self.id) {
-            DiskState::Available => self.expiry_grants.clear(),
+        if context.has_disk_space(self.id, DiskPriority::Growth) {
+            self.expiry_grants.clear();
+        } else if context.has_disk_space(self.id, DiskPriority::Expiry) {
             // A started run is always completed, so it is small.
-            DiskState::AtReserve => scan.max_overdue_key_count = EXPIRY_BUNDLE_KEY_COUNT,
-            _ if is_paused => scan.max_overdue_key_count = 0,
-            _ => scan.expiry_grant = self.expiry_grants.pop_front(),
+            scan.max_overdue_key_count = EXPIRY_BUNDLE_KEY_COUNT;
+        } else if self.is_expiry_paused(context) {
+            scan.max_overdue_key_count = 0;
+        } else {
+            scan.expiry_grant = self.expiry_grants.pop_front();
         }
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
     }

@@ -13,6 +13,7 @@
 //! once the activation is applied, so no lookup or read ever sees a partial copy.
 
 use bytes::Bytes;
+use kuroshio_budget::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
     Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, Operation,
     Residence, Response, Route, ShardId, UnknownReason, codec,
@@ -20,7 +21,6 @@ use kuroshio_proto::{
 use kuroshio_storage::StorageError;
 
 use super::Database;
-use crate::DiskState;
 use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::export::{ChunkRead, validate_chunk};
@@ -132,8 +132,10 @@ impl Database {
                 Err(error) => Some(encode_invalid_request(format!("chunk is malformed: {error}"))),
                 // A sealed move cannot be aborted, and has only the writes of about one round trip left.
                 Ok(())
-                    if context.budget.get_disk_state()
-                        >= if chunk.is_sealed { DiskState::Exhausted } else { DiskState::AtReserve } =>
+                    if !context.disk.get_credit().permits_write(
+                        if chunk.is_sealed { DiskPriority::Delete } else { DiskPriority::Growth },
+                        ENTRY_SPACE_FACTOR * chunk.writes.len() as u64,
+                    ) =>
                 {
                     let message = "the disk of a replica of the target is at its free-space reserve";
                     Some(encode_unknown(UnknownReason::DiskFull, message.to_owned()))
@@ -331,7 +333,7 @@ impl Database {
             MoveStep::Discard => applied.get_import_cursor(generation).is_some(),
         };
         if !is_unfinished {
-            let is_disk_full = context.budget.get_disk_state() >= DiskState::AtReserve;
+            let is_disk_full = context.disk.refuses_growth();
             let status = MoveStatus { is_disk_full, ..self.committed.get_move_status(context.term) };
             let reply = encode_result(&Ok(Response::Move(Box::new(status))));
             // The source of a complete copy is sealed on this reply alone, so it must prove a quorum.

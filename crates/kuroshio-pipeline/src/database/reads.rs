@@ -8,12 +8,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::UnknownReason;
 use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
 use kuroshio_storage::StorageError;
 
 use super::Database;
-use crate::DiskState;
 use crate::context::Context;
 use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
@@ -22,8 +22,6 @@ use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
 /// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
 /// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.
 const MAX_PASSED_SLICE_COUNT: usize = 4;
-/// The free disk space below which no read causes a system bundle. The log's next segment takes 8 MiB of it.
-const MIN_FREE_DISK_BYTES: u64 = 12 << 20;
 
 #[derive(Default)]
 pub(super) struct WaitingReads {
@@ -190,13 +188,10 @@ impl Database {
             self.waiting_reads.interrupted.push_back((query, attempt));
         } else if output.overdue_keys.is_empty() {
             self.answer_reserved_query(query, output.reply, output.reservation, context);
-        } else if context.get_disk_state(self.id) > DiskState::Available
-            && let Some(free_bytes @ ..MIN_FREE_DISK_BYTES) = context.budget.find_low_free_bytes()
-        {
-            let message = format!(
-                "a strong read of a newly expired key needs a log entry, but a replica's disk has free_bytes \
-                 {free_bytes}, expected at least {MIN_FREE_DISK_BYTES}"
-            );
+        } else if !context.has_disk_space(self.id, DiskPriority::Read) {
+            let message =
+                "a strong read of a newly expired key needs a log entry, but a replica's disk is full"
+                    .to_owned();
             context.metrics.refused_count += 1;
             self.answer_query(query, encode_unknown(UnknownReason::DiskFull, message), context);
         } else {
@@ -205,10 +200,10 @@ impl Database {
                 *start_time_ms = Some(0);
             }
             // Only maintenance runs limit what their removals write to a full disk.
-            let keys = if context.get_disk_state(self.id) > DiskState::Available {
-                Vec::new()
-            } else {
+            let keys = if context.has_disk_space(self.id, DiskPriority::Growth) {
                 output.overdue_keys
+            } else {
+                Vec::new()
             };
             self.sequencer.push_overdue_read(keys, query, context);
         }

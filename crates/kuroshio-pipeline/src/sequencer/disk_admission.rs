@@ -1,49 +1,30 @@
-//! Which bundles the sequencer admits while a disk of the shard is short of space.
+//! What a bundle reserves from the disk budgets, and with which priority.
 
-use kuroshio_proto::{Bundle, DatabaseId, SpaceEffect};
+use kuroshio_budget::DiskPriority;
+use kuroshio_proto::SpaceEffect;
 
-use super::Refusal;
-use crate::DiskState;
-use crate::context::Context;
+use crate::disk_share::DiskCharge;
+use crate::record_limit::{RecordUsage, compute_max_record_bytes};
+use crate::requests::Request;
 
-/// What a system bundle counts in the disk throttle while requests are refused. It is far more than its size, because strong
-/// reads need these bundles without end: 16 MiB of free space permit 8 per second.
-const EXHAUSTED_BUNDLE_COST_BYTES: u64 = 64 << 10;
-
-/// Returns `false` if `bundle`, or a cancellation, has to wait for the disk throttle.
-pub(super) fn admit_bundle(
-    database: DatabaseId,
-    bundle: Option<&Bundle>,
-    can_expand: bool,
-    context: &mut Context,
-) -> Result<bool, Refusal> {
-    let disk_state = context.get_disk_state(database);
-    if disk_state > DiskState::Available && disk_state > get_max_disk_state(bundle) {
-        return Err(Refusal::DiskFull(disk_state));
+/// Returns the priority and the charge of a bundle or cancellation.
+pub(super) fn compute_disk_charge(request: &Request, usage: &RecordUsage<'_>) -> (DiskPriority, DiskCharge) {
+    let mut charge = DiskCharge { input_bytes: request.cost_bytes as u64, max_expansion_bytes: 0 };
+    let Some(bundle) = request.get_bundle() else { return (DiskPriority::Delete, charge) };
+    let effect = bundle.get_space_effect();
+    charge.max_expansion_bytes = bundle.compute_max_feed_bytes() as u64;
+    if effect == SpaceEffect::Deletes {
+        // Its feed event holds only keys of the database.
+        charge.max_expansion_bytes =
+            charge.max_expansion_bytes.min(usage.evaluated.size_bytes + usage.reserved_row_bytes);
     }
-    Ok(!can_expand || context.disk_throttle.admit_database(database, context.now.monotonic_us))
-}
-
-/// Returns `false` if a system bundle has to wait for the disk throttle.
-pub(super) fn admit_system_bundle(database: DatabaseId, context: &mut Context) -> bool {
-    if context.get_disk_state(database) != DiskState::Exhausted {
-        return true;
+    if !bundle.checks.is_empty() || bundle.iter_footprints().any(|footprint| footprint.returns_entries()) {
+        charge.max_expansion_bytes += compute_max_record_bytes(Some(bundle));
     }
-    let is_admitted = context.disk_throttle.admit_database(database, context.now.monotonic_us);
-    if is_admitted {
-        context.disk_throttle.charge_bytes(EXHAUSTED_BUNDLE_COST_BYTES, context.now.monotonic_us);
-    }
-    is_admitted
-}
-
-/// Returns the fullest state in which `bundle`, or a cancellation, is accepted.
-fn get_max_disk_state(bundle: Option<&Bundle>) -> DiskState {
-    let Some(bundle) = bundle else { return DiskState::Low };
-    match bundle.get_space_effect() {
-        SpaceEffect::Deletes if bundle.checks.is_empty() => DiskState::Low,
-        SpaceEffect::Deletes | SpaceEffect::Consumes | SpaceEffect::Relocates => {
-            DiskState::WithoutCompactionSpace
-        }
-        SpaceEffect::Grows => DiskState::Available,
-    }
+    let priority = match effect {
+        SpaceEffect::Deletes if bundle.checks.is_empty() => DiskPriority::Delete,
+        SpaceEffect::Deletes | SpaceEffect::Consumes | SpaceEffect::Relocates => DiskPriority::Pop,
+        SpaceEffect::Grows => DiskPriority::Growth,
+    };
+    (priority, charge)
 }

@@ -3,7 +3,6 @@
 use kuroshio_proto::Bundle;
 
 use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
-use crate::disk_throttle::compute_max_expansion_bytes;
 use crate::format::descriptor::select_earliest;
 use crate::record_limit::{compute_max_record_bytes, compute_max_row_bytes};
 use crate::requests::RequestIndex;
@@ -50,17 +49,23 @@ impl Sequencer {
         if let (Some(bundle), None) = (bundle, load_id) {
             require_timely_expiries(bundle, cut)?;
         }
-        let max_expansion_bytes = bundle.map_or(0, compute_max_expansion_bytes);
+        let (priority, charge) = disk_admission::compute_disk_charge(request, &cut.usage);
+        let refusal = Refusal::DiskFull { priority, required_bytes: charge.get_space_bytes() };
         if !cut.usage.has_capacity(&request.id, bundle, &self.header.settings, cut.batch.time.commit_ms)?
-            || !disk_admission::admit_bundle(cut.database, bundle, max_expansion_bytes > 0, cut.context)?
+            || !cut.context.disk.try_reserve(cut.database, priority, charge).ok_or(refusal)?
         {
             return Ok(CutStep::Requeue(Input::Request(index)));
         }
         if bundle.is_some() {
             self.charge_rate_quota(cut.context.now.monotonic_us)?;
         }
-        self.stamp_request(index, max_expansion_bytes, cut);
-        Ok(CutStep::Continue)
+        cut.context.disk.charge_input(priority, charge, &mut cut.batch.disk_charge);
+        self.stamp_request(index, cut);
+        Ok(if cut.context.disk.is_batch_full(cut.batch.disk_charge) {
+            CutStep::End
+        } else {
+            CutStep::Continue
+        })
     }
 
     fn charge_rate_quota(&mut self, now_us: u64) -> Result<(), Refusal> {
@@ -75,10 +80,8 @@ impl Sequencer {
         Ok(())
     }
 
-    fn stamp_request(&mut self, index: RequestIndex, max_expansion_bytes: u64, cut: &mut Cut<'_>) {
+    fn stamp_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) {
         let (request, batch) = (&mut cut.requests[index], &mut cut.batch);
-        cut.context.disk_throttle.reserved_bytes += max_expansion_bytes;
-        batch.max_expansion_bytes += max_expansion_bytes;
         let max_record_bytes = compute_max_record_bytes(request.get_bundle());
         cut.usage.reserved_bytes += max_record_bytes;
         batch.max_record_bytes += max_record_bytes;

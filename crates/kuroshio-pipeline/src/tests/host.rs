@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_proto::{
     DatabaseId, NodeId, Now, Operation, OperationResult, ReplyAddress, ShardId, ShardReply, codec,
 };
@@ -55,6 +56,7 @@ pub struct Host {
     pub pipeline: Pipeline,
     pub replica: Replica,
     pub budget: Arc<NodeBudget>,
+    disk_budget: Arc<DiskBudget>,
     config: PipelineConfig,
     pub term: u64,
     pub now: Now,
@@ -74,13 +76,16 @@ impl Host {
     pub fn new(store: MemoryStore, budget: Arc<NodeBudget>, config: PipelineConfig) -> Self {
         let (replica, now) =
             (Replica::new(store), Now { monotonic_us: 0, wall_ms: START_MS, ..Now::default() });
+        let disk_budget = Arc::default();
         let mut pipeline =
-            Pipeline::new(SHARD, 1, 1, replica.store.clone(), budget.clone(), config.clone(), now);
+            Pipeline::new(SHARD, 1, 1, replica.store.clone(), budget.clone(), config.clone(), now)
+                .with_disk_budget(&disk_budget);
         pipeline.set_quorum_time(now.wall_ms);
         Self {
             pipeline,
             replica,
             budget,
+            disk_budget,
             config,
             term: 1,
             now,
@@ -176,6 +181,15 @@ impl Host {
         }
     }
 
+    /// Reports `free_bytes` on the leader's disk, or on that of a follower. The reserve is 64 MiB.
+    pub fn set_free_disk_bytes(&mut self, free_bytes: u64, is_follower: bool) {
+        let budget = if is_follower { Arc::default() } else { self.disk_budget.clone() };
+        budget.set_space(DiskSpace::new(free_bytes, 64 << 20));
+        if is_follower {
+            self.pipeline.set_follower_disk_credit(budget.get_credit());
+        }
+    }
+
     pub fn run_until_idle(&mut self) {
         self.advance_pipeline();
         while !self.is_idle() {
@@ -202,7 +216,8 @@ impl Host {
         self.barriers.clear();
         self.unreported_count = 0;
         let (store, budget, config) = (self.replica.store.clone(), self.budget.clone(), self.config.clone());
-        let mut pipeline = Pipeline::new(SHARD, self.term, self.term as u16, store, budget, config, self.now);
+        let mut pipeline = Pipeline::new(SHARD, self.term, self.term as u16, store, budget, config, self.now)
+            .with_disk_budget(&self.disk_budget);
         pipeline.set_quorum_time(self.now.wall_ms);
         let (waiters, _) = std::mem::replace(&mut self.pipeline, pipeline).end_epoch();
         waiters.into_iter().map(|address| address.token).collect()

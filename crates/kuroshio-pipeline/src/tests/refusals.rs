@@ -2,6 +2,7 @@
 
 use kuroshio_proto::*;
 
+use super::full_disk::{NO_EXPIRY_BYTES, NO_GROWTH_BYTES, NO_POP_BYTES};
 use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_pop, get_unknown_reason, start_host};
 use crate::PipelineConfig;
@@ -11,8 +12,8 @@ fn start_refusing_hosts() -> [(Host, UnknownReason); 2] {
     let settings = DatabaseSettings { max_commits_per_s: Some(1), ..DatabaseSettings::default() };
     let mut limited_host = start_host(PipelineConfig::default(), settings);
     limited_host.execute_mutations(vec![build_add()]).unwrap();
-    let full_host = start_host(PipelineConfig::default(), DatabaseSettings::default());
-    full_host.budget.set_disk_state(crate::DiskState::AtReserve);
+    let mut full_host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    full_host.set_free_disk_bytes(NO_GROWTH_BYTES, false);
     [(limited_host, UnknownReason::RateLimited), (full_host, UnknownReason::DiskFull)]
 }
 
@@ -97,11 +98,11 @@ fn pops_with_and_without_into_work_at_the_disk_reserve_until_the_disk_is_low() {
     let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
     host.fill_queue(4, 10, None);
     for into in [None, Some(key!["match", 1])] {
-        host.budget.set_disk_state(crate::DiskState::Low);
+        host.set_free_disk_bytes(NO_POP_BYTES, false);
         let commit = build_commit(host.generate_id(), build_pop(1, into.clone()));
         assert_eq!(get_unknown_reason(&host.execute_operation(commit)), Some(UnknownReason::DiskFull));
-        for disk_state in [crate::DiskState::AtReserve, crate::DiskState::WithoutCompactionSpace] {
-            host.budget.set_disk_state(disk_state);
+        for free_bytes in [NO_GROWTH_BYTES, NO_EXPIRY_BYTES] {
+            host.set_free_disk_bytes(free_bytes, false);
             host.execute_mutations(vec![build_pop(1, into.clone())]).unwrap();
         }
     }

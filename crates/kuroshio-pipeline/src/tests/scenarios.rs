@@ -5,6 +5,7 @@ use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_VALUE_BYTES
 use kuroshio_proto::*;
 use kuroshio_storage::{MemoryStore, StateStore, StorageError, Table, WriteBatch};
 
+use super::full_disk::{AVAILABLE_BYTES, NO_GROWTH_BYTES};
 use super::host::{Host, SHARD};
 use crate::{Applier, NodeBudget, PipelineConfig};
 
@@ -215,11 +216,11 @@ fn rate_quota_refuses_new_bundles_but_answers_duplicates() {
 fn full_disk_refuses_growth_and_accepts_removals() {
     let mut host = start_default_host();
     host.fill_queue(2, 10, None);
-    host.budget.set_disk_state(crate::DiskState::AtReserve);
+    host.set_free_disk_bytes(NO_GROWTH_BYTES, false);
     let commit = build_commit(host.generate_id(), vec![build_add()]);
     assert_eq!(get_unknown_reason(&host.execute_operation(commit.clone())), Some(UnknownReason::DiskFull));
     host.execute_mutations(vec![build_pop(1, None), Mutation::Delete { key: key!["queue", 1] }]).unwrap();
-    host.budget.set_disk_state(crate::DiskState::Available);
+    host.set_free_disk_bytes(AVAILABLE_BYTES, false);
     assert!(
         matches!(host.execute_operation(commit), Ok(Response::Outcome(outcome)) if outcome.get_sequence() == 4)
     );

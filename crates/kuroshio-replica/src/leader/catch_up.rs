@@ -8,12 +8,12 @@
 //!   A follower that makes no progress neither limits the proposals nor retains more log, and it retains none on a
 //!   node that has too much.
 
+use kuroshio_budget::DiskPriority;
 use raft::ProgressState;
 
 use super::Leader;
 use super::replication::Peer;
 use crate::context::Context;
-use crate::entry_log::ENTRY_SPACE_FACTOR;
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, InstallState};
 use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId};
@@ -23,6 +23,8 @@ use crate::throttle::CATCH_UP_FACTOR;
 const REPAIR_LAG_DIVISOR: u64 = 8;
 /// The interval at which the leader tests whether a snapshot can replace a backlog that does not fit on the disk of a follower.
 const MAX_WITHHELD_US: u64 = 10_000_000;
+/// Files are taken to exceed the size of their rows and feeds by this fraction.
+const FILE_OVERHEAD_DIVISOR: u64 = 4;
 /// A follower is throttled if the committed entries that it has not been sent fill more than this many chunks.
 pub(super) const THROTTLED_CHUNK_COUNT: u64 = 4;
 
@@ -73,6 +75,14 @@ impl Peer {
         }
     }
 
+    /// Returns whether databases of `shard_bytes` fit on the peer's disk in place of its copy.
+    fn has_snapshot_space(&self, shard_bytes: u64) -> bool {
+        self.disk_credit.zip(self.copy_bytes).is_some_and(|((credit, _), copy_bytes)| {
+            let growth_bytes = shard_bytes.saturating_sub(copy_bytes);
+            credit.permits_write(DiskPriority::Repair, growth_bytes + growth_bytes / FILE_OVERHEAD_DIVISOR)
+        })
+    }
+
     /// Returns the index up to which the peer does not need the log.
     fn get_replicated_index(&self, context: &Context) -> u64 {
         let progress = context.get_progress(self.address.id);
@@ -104,7 +114,7 @@ impl Peer {
             .is_some_and(|catch_up| time_us - catch_up.progress_us < ABANDON_TIMEOUT_US);
         let is_stalled = !is_progressing
             && self.lag_start.is_some_and(|(_, start_us)| time_us - start_us >= ABANDON_TIMEOUT_US);
-        if is_progressing && !context.budget.is_disk_full() {
+        if is_progressing && !context.config.disk_budget.is_full() {
             index
         } else if (is_stalled && is_urgent) || self.install == InstallState::Suspended {
             u64::MAX
@@ -179,15 +189,11 @@ impl Leader {
             peer.withheld_since_us = is_withheld.then(|| peer.withheld_since_us.unwrap_or(time_us));
             let is_due =
                 peer.withheld_since_us.take_if(|since_us| time_us - *since_us >= MAX_WITHHELD_US).is_some();
-            // A quorum may need a voter's copy, and its install does not pause at the reserve. So the snapshot must fit
-            // before the space of that copy returns.
+            // A quorum may need a voter's copy, so it is deleted only if the snapshot then fits.
             let replaces_log = is_due
                 && (!context.membership.has_voter(id)
                     || (self.pipeline.as_ref().and_then(|pipeline| pipeline.measure_database_bytes()))
-                        .zip(peer.remaining_disk_bytes)
-                        .is_some_and(|(shard_bytes, free_bytes)| {
-                            ENTRY_SPACE_FACTOR * shard_bytes <= free_bytes
-                        }));
+                        .is_some_and(|shard_bytes| peer.has_snapshot_space(shard_bytes)));
             let progress = context.get_progress_mut(id);
             if let Some(index) = snapshot_index {
                 progress.become_probe();

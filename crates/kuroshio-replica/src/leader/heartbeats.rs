@@ -46,7 +46,6 @@ impl Leader {
         // Every quorum lags until the first acknowledgments of a term.
         let is_lagging = self.is_quorum_lagging(context);
         let is_quorum_lagging = std::mem::replace(&mut self.was_quorum_lagging, is_lagging) && is_lagging;
-        self.peers.values_mut().for_each(|peer| peer.is_quorum_lag_announced = is_quorum_lagging);
         let latest_membership = context.history.get_latest();
         let silences_us = self.list_silences_us(context);
         for peer in self.peers.values() {
@@ -63,8 +62,10 @@ impl Leader {
                     latest_membership.learners.contains(&peer.address) || self.permits_stop(context, round)
                 }),
                 is_quorum_lagging,
-                shard_bytes: (self.get_pipeline().filter(|_| peer.install != InstallState::None))
-                    .and_then(|pipeline| pipeline.measure_database_bytes()),
+                shard_bytes: (self
+                    .get_pipeline()
+                    .filter(|_| peer.install != InstallState::None || peer.withheld_since_us.is_some()))
+                .and_then(|pipeline| pipeline.measure_database_bytes()),
                 is_promotion_deferred: self.is_promotion_deferred(context, peer.address),
                 is_removal_pending: latest_membership.target.contains(&peer.address.node)
                     && latest_membership.iter_members().all(|member| member != peer.address),
@@ -90,9 +91,11 @@ impl Leader {
             && (peer.answered_round + 1..=self.round).contains(&reply.round)
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
-            (peer.disk_state, peer.storage_delay_us) = (reply.disk_state, reply.storage_delay_us);
+            (peer.copy_bytes, peer.storage_delay_us) = (reply.copy_bytes, reply.storage_delay_us);
             (peer.log_stall_us, peer.is_probe_durable) = (reply.log_stall_us, reply.is_probe_durable);
-            peer.remaining_disk_bytes = reply.remaining_disk_bytes;
+            // A backlog does not count, because it waits for space without stopping the shard.
+            let credit_index = context.raft.raft_log.committed.max(context.get_matched_index(sender.id));
+            peer.disk_credit = reply.disk_credit.map(|credit| (credit, credit_index));
             peer.is_quiescent = reply.is_quiescent;
             peer.stop_round = reply.is_stopping.then(|| peer.stop_round.unwrap_or(self.round));
             if reply.round > peer.installed_round {

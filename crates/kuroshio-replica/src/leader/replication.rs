@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kuroshio_pipeline::DiskState;
+use kuroshio_budget::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::NodeId;
 use kuroshio_storage::LogReader;
 use raft::ProgressState;
@@ -18,7 +18,8 @@ use super::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use super::quorum_clock::ClockReading;
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::entry_log::{ENTRY_SPACE_FACTOR, Entry, EntryPosition, collect_entries};
+use crate::entry_log::{Entry, EntryPosition, collect_entries};
+use crate::entry_space::select_append_priority;
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Append, Body, Header, InstallState};
@@ -43,10 +44,9 @@ pub(super) struct Peer {
     pub storage_delay_us: u64,
     pub log_stall_us: u64,
     pub is_probe_durable: bool,
-    pub disk_state: DiskState,
-    pub remaining_disk_bytes: Option<u64>,
-    /// The `is_quorum_lagging` of the last heartbeat.
-    pub is_quorum_lag_announced: bool,
+    /// The peer's last report, and the index after which the entries count against it.
+    pub disk_credit: Option<(DiskCredit, u64)>,
+    pub copy_bytes: Option<u64>,
     /// The time since which [`Self::is_log_withheld`] holds, outside a snapshot.
     pub withheld_since_us: Option<u64>,
     /// Whether the peer became quiescent in `answered_round`.
@@ -88,9 +88,8 @@ impl Peer {
             storage_delay_us: 0,
             log_stall_us: 0,
             is_probe_durable: false,
-            disk_state: DiskState::Available,
-            remaining_disk_bytes: None,
-            is_quorum_lag_announced: false,
+            disk_credit: None,
+            copy_bytes: None,
             withheld_since_us: None,
             is_quiescent: false,
             stop_round: None,
@@ -135,22 +134,39 @@ impl Peer {
         }
     }
 
-    /// Returns the size of the committed entries that the peer has not been sent, if they are sent at the bulk rate.
-    fn find_backlog_bytes(&self, context: &Context) -> Option<u64> {
+    /// Returns whether the committed entries that the peer has not been sent are so many that they are sent at the bulk rate.
+    fn has_backlog(&self, context: &Context) -> bool {
         let sent_index = context.get_progress(self.address.id).next_idx - 1;
         let lag_bytes = context.raft.store().measure_bytes(sent_index, context.raft.raft_log.committed);
-        (lag_bytes > THROTTLED_CHUNK_COUNT * context.config.snapshot_chunk_bytes as u64).then_some(lag_bytes)
+        lag_bytes > THROTTLED_CHUNK_COUNT * context.config.snapshot_chunk_bytes as u64
     }
 
-    /// Returns whether the backlog does not fit on the peer's disk. A voter that commits need gets it nevertheless, once a
-    /// heartbeat has told it so: it then accepts only the part that fits.
+    /// Returns the size of the entries that the peer has not acknowledged. During a probe, it is an estimate.
+    fn measure_lag_bytes(&self, context: &Context) -> u64 {
+        let progress = context.get_progress(self.address.id);
+        let index =
+            if progress.state == ProgressState::Probe { progress.next_idx - 1 } else { progress.matched };
+        context.raft.store().measure_bytes(index, u64::MAX)
+    }
+
+    /// Returns whether the peer's last report shows that it would drop the next entries for lack of disk space.
     pub fn is_log_withheld(&self, context: &Context) -> bool {
-        self.remaining_disk_bytes.is_some_and(|free_bytes| {
-            self.find_backlog_bytes(context)
-                .is_some_and(|lag_bytes| free_bytes < ENTRY_SPACE_FACTOR * lag_bytes)
-        }) && !(context.throttle.is_bypassed
-            && self.is_quorum_lag_announced
-            && context.membership.has_voter(self.address.id))
+        self.disk_credit.as_ref().is_some_and(|(credit, _)| {
+            let lag_bytes = self.measure_lag_bytes(context);
+            let is_awaited = context.membership.has_voter(self.address.id)
+                && (context.throttle.is_bypassed
+                    || context.get_progress(self.address.id).next_idx > context.raft.raft_log.committed);
+            let size_bytes = ENTRY_SPACE_FACTOR * lag_bytes.min(context.config.snapshot_chunk_bytes as u64);
+            !credit.permits_write(select_append_priority(credit, lag_bytes, is_awaited), size_bytes)
+        })
+    }
+
+    /// Returns what new requests may reserve on the peer's disk, if the peer limits them.
+    pub fn find_disk_credit(&self, context: &Context) -> Option<DiskCredit> {
+        let (credit, index) = self
+            .disk_credit
+            .filter(|_| self.is_reachable(context.clock.time_us, context.detector.timeout_us))?;
+        Some(credit.subtract_bytes(ENTRY_SPACE_FACTOR * context.raft.store().measure_bytes(index, u64::MAX)))
     }
 
     /// Returns the fetched entries from `index` on, and drops the earlier ones.
@@ -200,11 +216,14 @@ impl Peer {
                 return self.build_append(context, reader, last_index);
             }
             let chunk_bytes = context.config.snapshot_chunk_bytes as u64;
-            let is_throttled = self.find_backlog_bytes(context).is_some();
-            if is_throttled && (self.is_log_withheld(context) || !context.permits_bulk_message()) {
+            let is_throttled = self.has_backlog(context);
+            if self.is_log_withheld(context) || (is_throttled && !context.permits_bulk_message()) {
                 return None;
             }
-            let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };
+            // A full disk is only known to have space for one chunk.
+            let is_space_low =
+                self.disk_credit.is_some_and(|(credit, _)| !credit.has_space(DiskPriority::Growth));
+            let max_bytes = if is_throttled || is_space_low { chunk_bytes } else { MAX_APPEND_BYTES };
             entries = self.collect_unsent_entries(context, reader, previous.index + 1, max_bytes)?;
             let end_index = last_index.min(self.transit.find_gap_end(previous.index + 1));
             entries.truncate(end_index.saturating_sub(previous.index) as usize);
@@ -213,6 +232,7 @@ impl Peer {
                 context.record_bulk_message(sent_bytes);
             }
         }
+        let lag_bytes = self.measure_lag_bytes(context);
         if is_timed_out || !has_inflight {
             self.progress_us = time_us;
         }
@@ -220,7 +240,13 @@ impl Peer {
         if is_probe || !entries.is_empty() {
             progress.update_state(previous.index + entries.len() as u64);
         }
-        Some(Append { previous, commit_index: context.raft.raft_log.committed, entries })
+        Some(Append {
+            previous,
+            commit_index: context.raft.raft_log.committed,
+            entries,
+            lag_bytes,
+            is_removal: false,
+        })
     }
 
     /// Returns entries from `index` on, or `None` while they are being read from the disk.
@@ -324,7 +350,9 @@ impl Leader {
             if peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
                 && peer.find_snapshot_index(context).is_none()
             {
-                while let Some(append) = peer.build_append(context, &self.log_reader, last_index) {
+                while let Some(mut append) = peer.build_append(context, &self.log_reader, last_index) {
+                    append.is_removal =
+                        self.last_growth_index.is_some_and(|index| append.previous.index >= index);
                     let is_large = append.entries.iter().any(|entry| entry.0.len() > MAX_TURN_ENTRY_BYTES);
                     let guard = peer.transit.track_append(context.clock.time_us, &append);
                     context.outbox.send_tracked_message(

@@ -59,19 +59,19 @@ impl Replica {
         // by another shard, or by the store itself, make this one unnecessary.
         let required_index = match self.truncation.is_requested {
             false => flush.previous_index,
-            true if self.context.budget.is_disk_full() => applied_index,
+            true if self.context.config.disk_budget.is_full() => applied_index,
             // Any flush since the last truncation suffices, because the host asks again if the log is still too large.
             true => applied_index.min(self.context.raft.store().get_base().index + 1),
         };
         flush.due_us = self.context.clock.age_us + self.context.config.flush_interval_us;
         flush.previous_index = applied_index;
-        if required_index <= flush.durable_index || !self.context.budget.has_flush_space() {
+        if required_index <= flush.durable_index || !self.context.config.disk_budget.can_flush() {
             return self.compact_log();
         }
         flush.is_running = true;
         let (shard, install_count, store) =
             (self.context.config.shard, flush.install_count, self.context.store.handle.clone());
-        let is_urgent = self.context.budget.is_disk_full();
+        let is_urgent = self.context.config.disk_budget.is_full();
         self.context.outbox.start_job(JobKind::Flush, move || {
             if read_durable_index(&*store, shard)? < required_index {
                 if is_urgent { store.flush_writes()? } else { store.flush_writes_gradually()? }

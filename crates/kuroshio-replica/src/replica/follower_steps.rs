@@ -2,13 +2,14 @@
 //!
 //! Heartbeats are answered without an fsync: the reply asserts only that this replica has not entered a later term.
 
-use kuroshio_pipeline::DiskState;
+use kuroshio_pipeline::measure_stored_databases;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use crate::Replica;
 use crate::context::Context;
-use crate::follower::{Follower, try_reserve_disk_space};
+use crate::follower::Follower;
+use crate::job::{Completion, JobKind};
 use crate::membership::Address;
 use crate::message::{Append, Body, Heartbeat, HeartbeatReply};
 
@@ -57,14 +58,18 @@ impl Replica {
         }
         let (follower, context) = self.get_follower();
         let mut next_append = follower.reorder_append(context, append);
-        while let Some(append) = next_append.filter(|append| try_reserve_disk_space(&self.context, append)) {
+        while let Some(append) = next_append.filter(|append| self.context.try_reserve_append(append)) {
             self.step_append(leader, append);
             let (follower, context) = self.get_follower();
             next_append = follower.pop_contiguous_append(context);
         }
     }
 
-    fn step_append(&mut self, leader: Address, Append { mut previous, commit_index, mut entries }: Append) {
+    fn step_append(
+        &mut self,
+        leader: Address,
+        Append { mut previous, commit_index, mut entries, .. }: Append,
+    ) {
         // `raft` ignores a whole append that begins in the committed prefix, so skip that part of it.
         let committed_count = self.context.raft.raft_log.committed.saturating_sub(previous.index) as usize;
         if (1..=entries.len()).contains(&committed_count) {
@@ -98,6 +103,7 @@ impl Replica {
         self.context.throttle.is_bypassed = heartbeat.is_quorum_lagging;
         if let Some(shard_bytes) = heartbeat.shard_bytes {
             self.install_backoff.record_shard_bytes(shard_bytes);
+            self.start_copy_measurement();
         }
         if let Some(handover) = &mut self.handover {
             handover.is_permitted = heartbeat.permits_stop;
@@ -112,20 +118,36 @@ impl Replica {
             log_stall_us: self.context.budget.get_log_stall_us(),
             is_probe_durable: self.probe_log(heartbeat.is_voter_stopping),
             install: self.get_install_state(),
-            disk_state: if self.is_install_paused() || self.install_backoff.is_suspended() {
-                DiskState::Available
-            } else {
-                self.context.budget.get_disk_state()
-            },
-            remaining_disk_bytes: self
-                .context
-                .budget
-                .is_disk_full()
-                .then(|| self.context.budget.get_free_disk_bytes()),
+            disk_credit: (!self.is_install_paused() && !self.install_backoff.is_suspended())
+                .then(|| self.context.config.disk_budget.get_credit()),
+            copy_bytes: self.get_follower().0.copy_bytes,
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
             is_stopping: self.handover.is_some(),
         };
         self.context.outbox.send_message(leader, self.context.raft.term, &Body::HeartbeatReply(reply));
+    }
+
+    /// Measures the space that a snapshot would free, once per applied index.
+    fn start_copy_measurement(&mut self) {
+        let (follower, context) = self.get_follower();
+        let applied_index = context.store.applied.index;
+        if !context.store.is_installing
+            && follower.measured_index.replace(applied_index) != Some(applied_index)
+        {
+            follower.copy_bytes = None;
+            let (shard, store) = (context.config.shard, context.store.handle.clone());
+            context.outbox.start_job(JobKind::ReadSnapshot, move || {
+                Ok(Completion::CopyMeasured {
+                    size_bytes: measure_stored_databases(shard, &*store.take_snapshot())?,
+                })
+            });
+        }
+    }
+
+    pub(super) fn handle_copy_measured(&mut self, size_bytes: u64) {
+        if let Some(follower) = self.role.as_follower_mut() {
+            follower.copy_bytes = Some(size_bytes);
+        }
     }
 
     pub(super) fn advance_follower(&mut self) {

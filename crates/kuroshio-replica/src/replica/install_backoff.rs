@@ -3,7 +3,7 @@
 //! Each attempt takes the disk to its reserve, where the node's other shards refuse growth. So the next one waits until
 //! the shard is smaller or the disk has more space, and otherwise for an increasing delay.
 
-use kuroshio_pipeline::DiskState;
+use kuroshio_budget::DiskPriority;
 
 use crate::context::Context;
 
@@ -22,12 +22,8 @@ pub(super) struct InstallBackoff {
     max_shard_bytes: u64,
     shard_bytes: u64,
     delay_us: u64,
-    suspension: Option<Suspension>,
-}
-
-struct Suspension {
-    pausing_state: DiskState,
-    retry_us: u64,
+    /// The priority of the abandoned attempt, and the time of the next one.
+    suspension: Option<(DiskPriority, u64)>,
 }
 
 impl InstallBackoff {
@@ -36,7 +32,7 @@ impl InstallBackoff {
     }
 
     pub fn begin_attempt(&mut self, context: &Context) {
-        let initial_available_bytes = context.budget.get_available_disk_bytes();
+        let initial_available_bytes = context.config.disk_budget.get_credit().get_bytes(DiskPriority::Repair);
         *self = Self { initial_available_bytes, delay_us: self.delay_us, ..Self::default() };
     }
 
@@ -44,23 +40,23 @@ impl InstallBackoff {
         (self.shard_bytes, self.max_shard_bytes) = (shard_bytes, self.max_shard_bytes.max(shard_bytes));
     }
 
-    /// Records that an attempt was abandoned in `pausing_state`.
-    pub fn suspend_attempts(&mut self, time_us: u64, pausing_state: DiskState) {
+    /// Records that an attempt with `priority` was abandoned.
+    pub fn suspend_attempts(&mut self, time_us: u64, priority: DiskPriority) {
         self.delay_us = (DELAY_FACTOR * self.delay_us).clamp(MIN_DELAY_US, MAX_DELAY_US);
-        self.suspension = Some(Suspension { pausing_state, retry_us: time_us + self.delay_us });
+        self.suspension = Some((priority, time_us + self.delay_us));
     }
 
     /// Ends the suspension if another attempt may succeed, is due, or is needed for commits.
     pub fn advance_suspension(&mut self, context: &Context) {
-        self.suspension.take_if(|suspension| {
+        self.suspension.take_if(|&mut (priority, retry_us)| {
+            let credit = context.config.disk_budget.get_credit();
             let added_bytes =
-                context.budget.get_available_disk_bytes().saturating_sub(self.initial_available_bytes);
+                credit.get_bytes(DiskPriority::Repair).saturating_sub(self.initial_available_bytes);
             let has_more_space =
                 added_bytes > MIN_SPACE_CHANGE_BYTES.max(self.initial_available_bytes / CHANGE_DIVISOR);
             let has_shrunk = self.max_shard_bytes - self.shard_bytes > self.max_shard_bytes / CHANGE_DIVISOR;
-            let is_due = context.clock.time_us >= suspension.retry_us || context.throttle.is_bypassed;
-            context.budget.get_disk_state() < suspension.pausing_state
-                && (has_more_space || has_shrunk || is_due)
+            let is_due = context.clock.time_us >= retry_us || context.throttle.is_bypassed;
+            credit.has_space(priority) && (has_more_space || has_shrunk || is_due)
         });
     }
 }

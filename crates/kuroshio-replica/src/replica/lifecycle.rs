@@ -110,6 +110,7 @@ impl Replica {
         }
         if let RoleState::Removing(removal @ Removal::AwaitingStore) = &mut self.role
             && self.context.store.write_started_us.is_none()
+            && self.context.config.disk_budget.can_flush()
         {
             *removal = Removal::DeletingData;
             self.delete_data();

@@ -14,13 +14,13 @@
 //! offer, so that the sources abandon the transfer. If it lacks disk space, it then deletes its partial copy.
 
 use bytes::Bytes;
-use kuroshio_pipeline::DiskState;
+use kuroshio_budget::{DiskPriority, SpaceKind};
 use kuroshio_proto::NodeId;
 use kuroshio_storage::WriteBatch;
 
 use crate::Replica;
 use crate::job::{Completion, JobKind};
-use crate::membership::Address;
+use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, InstallState, SnapshotMessage, SnapshotOffer, SnapshotReply};
 use crate::records::{self, AppliedState, StoreState};
 use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId, WINDOW_CHUNK_COUNT, iter_chunk_items};
@@ -30,6 +30,8 @@ use crate::snapshot_download::Download;
 const OVERDUE_TIMEOUT_COUNT: u64 = 4;
 /// The duration of a write to the store from which the follower answers no offer.
 const MAX_WRITE_US: u64 = 20_000_000;
+/// The disk space of a chunk, as a multiple of its size. Files add an index, and a header to each small row.
+const CHUNK_SPACE_FACTOR: u64 = 2;
 
 pub(super) struct IncomingSnapshot {
     transfer: TransferId,
@@ -45,6 +47,13 @@ pub(super) struct IncomingSnapshot {
     log_bytes: u64,
     /// The time since which the install waits for disk space.
     paused_since_us: Option<u64>,
+}
+
+impl IncomingSnapshot {
+    /// A voter may use most of the reserve, because the commits that free space may need it.
+    fn get_priority(&self, recipient: ReplicaId) -> DiskPriority {
+        if self.applied.membership.has_voter(recipient) { DiskPriority::Repair } else { DiskPriority::Growth }
+    }
 }
 
 impl Replica {
@@ -166,45 +175,38 @@ impl Replica {
 
     pub(super) fn advance_incoming_snapshot(&mut self) {
         self.install_backoff.advance_suspension(&self.context);
-        self.abandon_paused_install();
         self.write_received_chunks();
+        self.abandon_paused_install();
         self.request_chunks();
     }
 
-    /// Returns whether the install waits for disk space. Its first write never waits, because it deletes the replica's
-    /// old data. A voter may use most of the reserve, because the commits that free space may need it.
+    /// Returns whether the install waits for disk space.
     pub(super) fn is_install_paused(&self) -> bool {
-        self.incoming_snapshot.as_ref().is_some_and(|incoming| {
-            incoming.submitted_bytes.is_some()
-                && self.context.budget.get_disk_state() >= self.get_pausing_state(incoming)
-        })
-    }
-
-    fn get_pausing_state(&self, incoming: &IncomingSnapshot) -> DiskState {
-        let is_voter = incoming.applied.membership.has_voter(self.context.raft.id);
-        if is_voter { DiskState::Exhausted } else { DiskState::AtReserve }
+        self.incoming_snapshot.as_ref().is_some_and(|incoming| incoming.paused_since_us.is_some())
     }
 
     /// Deletes the partial copy once the install has been paused for as long as its sources wait.
     fn abandon_paused_install(&mut self) {
-        let (is_paused, time_us) = (self.is_install_paused(), self.context.clock.time_us);
+        let time_us = self.context.clock.time_us;
         let Some(incoming) = self.incoming_snapshot.take_if(|incoming| {
-            incoming.paused_since_us = is_paused.then(|| incoming.paused_since_us.unwrap_or(time_us));
             incoming.paused_since_us.is_some_and(|since_us| time_us - since_us >= ABANDON_TIMEOUT_US)
-                && !incoming.download.is_complete()
                 && self.context.store.write_started_us.is_none()
         }) else {
             return;
         };
         let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
         tracing::warn!(%shard, received_bytes = incoming.submitted_bytes, "abandoning a snapshot for lack of disk space");
-        self.install_backoff.suspend_attempts(time_us, self.get_pausing_state(&incoming));
+        self.install_backoff.suspend_attempts(time_us, incoming.get_priority(self.context.raft.id));
+        let budget = self.context.config.disk_budget.clone();
         self.context.store.write_started_us = Some(time_us);
         self.context.outbox.start_job(JobKind::Snapshot, move || {
             let mut batch = WriteBatch::default();
             records::delete_replicated_tables(&mut batch, shard);
             store.write_batch(&batch)?;
-            store.flush_writes()?;
+            // The flush only returns the space earlier: the store is marked `Installing` with or without this write.
+            if budget.can_flush() {
+                store.flush_writes()?;
+            }
             Ok(Completion::ChunksWritten { installed: None, has_backlog: false })
         });
     }
@@ -233,17 +235,32 @@ impl Replica {
         }
     }
 
+    /// Writes the chunks if they get a reservation. The first write runs without them too, because it deletes the old data.
     fn write_received_chunks(&mut self) {
         let Some(incoming) = &mut self.incoming_snapshot else { return };
         if incoming.received_chunks.is_empty() || self.context.store.write_started_us.is_some() {
             return;
         }
-        let (chunks, is_first) =
-            (std::mem::take(&mut incoming.received_chunks), incoming.submitted_bytes.is_none());
-        *incoming.submitted_bytes.get_or_insert(0) +=
-            chunks.iter().map(|items| items.len() as u64).sum::<u64>();
-        self.context.store.write_started_us = Some(self.context.clock.time_us);
-        let installed = incoming.download.is_complete().then(|| incoming.applied.clone());
+        let size_bytes: u64 = incoming.received_chunks.iter().map(|items| items.len() as u64).sum();
+        let (priority, time_us) = (incoming.get_priority(self.context.raft.id), self.context.clock.time_us);
+        let reservation = self.context.config.disk_budget.try_reserve(
+            SpaceKind::Data,
+            priority,
+            CHUNK_SPACE_FACTOR * size_bytes,
+        );
+        let (is_paused, is_first) = (reservation.is_none(), incoming.submitted_bytes.is_none());
+        incoming.paused_since_us = is_paused.then(|| incoming.paused_since_us.unwrap_or(time_us));
+        if is_paused && !is_first {
+            return;
+        }
+        let (chunks, size_bytes) = if is_paused {
+            (Vec::new(), 0)
+        } else {
+            (std::mem::take(&mut incoming.received_chunks), size_bytes)
+        };
+        *incoming.submitted_bytes.get_or_insert(0) += size_bytes;
+        self.context.store.write_started_us = Some(time_us);
+        let installed = (incoming.download.is_complete() && !is_paused).then(|| incoming.applied.clone());
         let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
         self.context.outbox.start_job(JobKind::Snapshot, move || {
             let mut batch = WriteBatch::default();
@@ -264,6 +281,7 @@ impl Replica {
                 &installed.clone().map_or(StoreState::Installing, StoreState::Applied),
             );
             store.write_batch(&batch)?;
+            drop(reservation);
             if installed.is_some() {
                 store.flush_writes()?;
             }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::SpaceKind;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_storage::{
@@ -189,6 +190,7 @@ impl Replica {
             outages: Outages::new(config.timing),
             outgoing_snapshots: Default::default(),
             throttle: Default::default(),
+            entry_reservation: config.disk_budget.create_reservation(SpaceKind::Data),
             config,
             budget,
             raft,

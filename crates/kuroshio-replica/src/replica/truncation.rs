@@ -1,5 +1,6 @@
 //! Truncates the log up to the position that a flush has made durable, except for what other members still need.
 
+use kuroshio_budget::DiskPriority;
 use kuroshio_storage::LogRecord;
 
 use crate::Replica;
@@ -28,8 +29,8 @@ impl Replica {
 
     /// Returns whether the disk is at its reserve, or would be if the node's log doubled.
     fn is_disk_space_low(&self) -> bool {
-        let budget = &self.context.budget;
-        budget.is_disk_full() || self.truncation.node_log_bytes > budget.get_available_disk_bytes()
+        self.truncation.node_log_bytes
+            >= self.context.config.disk_budget.get_credit().get_bytes(DiskPriority::Growth)
     }
 
     pub(super) fn advance_truncation(&mut self) {
@@ -40,7 +41,7 @@ impl Replica {
         }
         // A flush releases nothing while the log is retained for another member, and the host keeps asking.
         if self.truncation.is_requested
-            && !self.context.budget.is_disk_full()
+            && !self.context.config.disk_budget.is_full()
             && self.find_compaction_index() <= self.flush.get_durable_index()
         {
             self.compact_log();
@@ -78,7 +79,9 @@ impl Replica {
             self.is_disk_space_low() || self.truncation.node_log_bytes > self.context.config.max_log_bytes;
         match self.role.as_leader() {
             Some(leader) => leader.get_releasable_index(&self.context, is_urgent),
-            None if self.context.budget.is_disk_full() || self.get_leaderless_us() >= ABANDON_TIMEOUT_US => {
+            None if self.context.config.disk_budget.is_full()
+                || self.get_leaderless_us() >= ABANDON_TIMEOUT_US =>
+            {
                 u64::MAX
             }
             None if is_urgent => self.context.store.urgent_releasable_index,

@@ -1,6 +1,5 @@
 //! Followers that lag converge across leader changes, on slow links and under load. Durations are in virtual time.
 
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{Operation, ShardOperation};
 use kuroshio_replica::{JobKind, ReplicaConfig};
 
@@ -111,7 +110,7 @@ fn failed_source_does_not_restart_a_snapshot() {
 #[test]
 fn full_disk_pauses_the_snapshot_of_a_learner_and_no_commit() {
     let mut cluster = start_with_partial_snapshot();
-    cluster.nodes[3].budget.set_disk_state(DiskState::AtReserve);
+    cluster.nodes[3].set_free_disk_bytes(DISK_RESERVE_BYTES - 1);
     cluster.run_for(3 * SECOND);
     let received_bytes = cluster.get_metrics(3).received_snapshot_bytes;
     cluster.run_for(6 * SECOND);
@@ -119,7 +118,7 @@ fn full_disk_pauses_the_snapshot_of_a_learner_and_no_commit() {
     assert_eq!(cluster.get_metrics(3).received_snapshot_bytes, received_bytes);
     cluster.commit_once();
 
-    cluster.nodes[3].budget.set_disk_state(DiskState::Available);
+    cluster.nodes[3].set_free_disk_bytes(1 << 30);
     cluster.assert_convergence(&[0, 1, 2, 3]);
     assert_eq!(count_sent_snapshots(&cluster), 1);
 }
@@ -219,7 +218,7 @@ fn follower_with_a_hung_disk_loses_the_log_after_10_s_if_disk_space_is_low() {
         cluster.commit_many(10);
         cluster.run_for(stall_us);
         for index in 0..2 {
-            cluster.nodes[index].budget.set_available_disk_bytes(available_bytes);
+            cluster.nodes[index].set_free_disk_bytes(DISK_RESERVE_BYTES + available_bytes);
             cluster.call_replica(index, |replica, _| replica.request_compaction());
         }
         cluster.run_for(SECOND);

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
 use kuroshio_core::*;
 use kuroshio_pipeline::NodeBudget;
@@ -47,12 +48,22 @@ struct Process {
     last_sync_us: u64,
 }
 
+pub const DISK_RESERVE_BYTES: u64 = 64 << 20;
+
+impl Node {
+    /// Reports a measurement of the disk. Later writes count against it in full.
+    pub fn set_free_disk_bytes(&self, free_bytes: u64) {
+        self.disk_budget.set_space(DiskSpace::new(free_bytes, DISK_RESERVE_BYTES));
+    }
+}
+
 pub struct Node {
     disk: DiskId,
     file_system: MemoryFileSystem,
     pub store: Arc<MemoryStore>,
     process: Option<Process>,
     pub budget: Arc<NodeBudget>,
+    pub disk_budget: Arc<DiskBudget>,
     pub fsync_us: u64,
     pub job_durations_us: BTreeMap<JobKind, u64>,
     /// Whether scans report progress while they run.
@@ -164,6 +175,7 @@ impl Cluster {
             are_scans_progressing: false,
             paused_until_us: 0,
             budget: NodeBudget::new(256 << 20),
+            disk_budget: Arc::default(),
             clock_offset_ms: 0,
             link_bytes_per_s: u64::MAX,
             link_idle_times_us: BTreeMap::new(),
@@ -208,7 +220,9 @@ impl Cluster {
             (&mut self.nodes[index], self.adjust_config, self.round_trip_us);
         let (log, shards) = Log::open(Arc::new(node.file_system.clone()), options).unwrap();
         let mut config = CoreConfig::new(get_node_id(index), node.disk, 0);
+        let disk_budget = node.disk_budget.clone();
         config.adjust_replica_config = Box::new(move |config| {
+            config.disk_budget = disk_budget.clone();
             config.timing = Timing::for_round_trip(Duration::from_micros(round_trip_us));
             adjust_config(config);
         });

@@ -1,6 +1,5 @@
 //! A backlog of requests on the leader, and a full disk on a follower.
 
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{
     Consistency, DatabaseId, ReplyAddress, RequestError, Route, ShardRequest, UnknownReason,
 };
@@ -89,11 +88,7 @@ fn growth_is_refused_while_a_reachable_follower_has_a_full_disk() {
         }
     };
     for is_full in [true, false, true] {
-        cluster.nodes[follower].budget.set_disk_state(if is_full {
-            DiskState::AtReserve
-        } else {
-            DiskState::Available
-        });
+        cluster.nodes[follower].set_free_disk_bytes(if is_full { DISK_RESERVE_BYTES - 1 } else { 1 << 30 });
         assert_eq!(try_commit(&mut cluster).err(), is_full.then_some(UnknownReason::DiskFull));
     }
     cluster.power_off(follower);

@@ -1,6 +1,6 @@
 //! A snapshot that its recipient cannot write holds no disk space. Durations are in virtual time.
 
-use kuroshio_pipeline::DiskState;
+use kuroshio_budget::DiskSpace;
 use kuroshio_proto::{DatabaseSettings, Operation, Value};
 use kuroshio_replica::JobKind;
 
@@ -12,17 +12,16 @@ const LEARNER: usize = 3;
 /// Keeps the learner's disk at its reserve until it has deleted its partial copy.
 fn fail_attempt(cluster: &mut Cluster) {
     cluster.wait_until(|cluster| !cluster.list_store_items(LEARNER).is_empty());
-    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::AtReserve);
+    cluster.nodes[LEARNER].set_free_disk_bytes(DISK_RESERVE_BYTES - 1);
     cluster.run_for(11 * SECOND);
     assert!(cluster.list_store_items(LEARNER).is_empty(), "the learner keeps its partial copy");
     cluster.commit_once();
-    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Available);
+    cluster.nodes[LEARNER].set_free_disk_bytes(1 << 30);
 }
 
 #[test]
 fn snapshot_that_did_not_fit_is_repeated_after_a_change_of_size_or_a_delay() {
-    let add_space: fn(&mut Cluster) =
-        |cluster| cluster.nodes[LEARNER].budget.set_available_disk_bytes(2 << 30);
+    let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[LEARNER].set_free_disk_bytes(2 << 30);
     let trim_feed: fn(&mut Cluster) = |cluster| {
         let settings = DatabaseSettings { feed_retention_ms: 1, ..DatabaseSettings::default() };
         cluster.call_leader(&Operation::Configure { revision: 9, settings }).unwrap();
@@ -30,7 +29,7 @@ fn snapshot_that_did_not_fit_is_repeated_after_a_change_of_size_or_a_delay() {
     for (change_cluster, timeout_us) in [(add_space, SECOND), (trim_feed, 5 * SECOND), (|_| {}, 30 * SECOND)]
     {
         let mut cluster = start_with_partial_snapshot();
-        cluster.nodes[LEARNER].budget.set_available_disk_bytes(1 << 30);
+        cluster.nodes[LEARNER].set_free_disk_bytes(1 << 30);
         fail_attempt(&mut cluster);
         cluster.run_for(9 * SECOND);
         fail_attempt(&mut cluster);
@@ -53,9 +52,9 @@ fn installed_snapshot_resets_the_delay_of_the_next_attempt() {
     cluster.run_for(SECOND);
     cluster.blocked_links.clear();
     cluster.wait_until(|cluster| cluster.get_status(LEARNER).is_installing_snapshot);
-    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Exhausted);
+    cluster.nodes[LEARNER].set_free_disk_bytes(2 << 20);
     cluster.run_for(12 * SECOND);
-    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Available);
+    cluster.nodes[LEARNER].set_free_disk_bytes(1 << 30);
     assert_eq!(count_sent_snapshots(&cluster), 3);
     assert!(cluster.run_until(11 * SECOND, |cluster| count_sent_snapshots(cluster) == 4));
 }
@@ -63,7 +62,7 @@ fn installed_snapshot_resets_the_delay_of_the_next_attempt() {
 #[test]
 fn lasting_full_disk_receives_no_chunk_and_pauses_no_commit() {
     let mut cluster = start_with_partial_snapshot();
-    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::AtReserve);
+    cluster.nodes[LEARNER].set_free_disk_bytes(DISK_RESERVE_BYTES - 1);
     cluster.run_for(3 * SECOND);
     let received_bytes = cluster.get_metrics(LEARNER).received_snapshot_bytes;
     cluster.run_for(30 * SECOND);
@@ -72,7 +71,7 @@ fn lasting_full_disk_receives_no_chunk_and_pauses_no_commit() {
     assert_eq!(count_sent_snapshots(&cluster), 1);
     cluster.commit_once();
 
-    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Available);
+    cluster.nodes[LEARNER].set_free_disk_bytes(1 << 30);
     assert!(cluster.run_until(SECOND, |cluster| count_sent_snapshots(cluster) == 2));
     cluster.assert_convergence(&[0, 1, 2, LEARNER]);
     assert_eq!(count_sent_snapshots(&cluster), 2);
@@ -91,6 +90,21 @@ fn sources_replace_their_views_while_a_write_of_the_recipient_hangs() {
     cluster.assert_convergence(&[0, 1, 2, LEARNER]);
 }
 
+/// Leaves node 2 `free_bytes` of its reserve, with a margin in proportion to the small log.
+fn limit_voter_space(cluster: &Cluster, free_bytes: u64) {
+    cluster.nodes[2]
+        .disk_budget
+        .set_space(DiskSpace { margin_bytes: 1 << 20, ..DiskSpace::new(free_bytes, DISK_RESERVE_BYTES) });
+}
+
+/// Runs the cluster while every measurement of the disk of node 2 finds `free_bytes`.
+fn run_with_voter_space(cluster: &mut Cluster, duration_us: u64, free_bytes: u64) {
+    for _ in 0..duration_us / SECOND {
+        limit_voter_space(cluster, free_bytes);
+        cluster.run_for(SECOND);
+    }
+}
+
 /// Returns a cluster in which node 2 lacks a log that does not fit on its disk.
 fn start_with_withheld_log() -> Cluster {
     let mut cluster = Cluster::start(3, |config| config.snapshot_chunk_bytes = 64 << 10);
@@ -100,21 +114,21 @@ fn start_with_withheld_log() -> Cluster {
         cluster.send_commit_with_value(0, id, Value::Bytes(vec![7; 60_000].into()));
     }
     cluster.run_for(SECOND);
-    cluster.nodes[2].budget.set_disk_state(DiskState::AtReserve);
-    cluster.nodes[2].budget.set_free_disk_bytes(2 << 20);
+    limit_voter_space(&cluster, 2 << 20);
     cluster.blocked_links.clear();
     cluster
 }
 
 #[test]
 fn follower_at_its_reserve_gets_a_log_that_does_not_fit_only_if_commits_need_it() {
-    let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[2].budget.set_free_disk_bytes(10 << 20);
-    for change_cluster in [add_space, |cluster| cluster.isolate_node(1)] {
+    for (free_bytes, is_voter_needed) in [(10 << 20, false), (2 << 20, true)] {
         let mut cluster = start_with_withheld_log();
         cluster.run_for(30 * SECOND);
         assert!(cluster.list_store_items(2).len() < cluster.list_store_items(0).len());
-        change_cluster(&mut cluster);
-        cluster.run_for(10 * SECOND);
+        if is_voter_needed {
+            cluster.isolate_node(1);
+        }
+        run_with_voter_space(&mut cluster, 10 * SECOND, free_bytes);
         assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
         assert_eq!(count_sent_snapshots(&cluster), 0);
     }
@@ -130,15 +144,13 @@ fn deletion_reaches_a_follower_whose_log_is_withheld_through_a_snapshot() {
     assert_eq!(count_sent_snapshots(&cluster), 1);
 }
 
-/// An open bug: see `journal/bugs/open/withheld-log-blocks-deletion-on-voter.md`.
 #[test]
-#[should_panic(expected = "the deletion has not reached the voter")]
 fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {
     let mut cluster = start_with_withheld_log();
     cluster.run_for(5 * SECOND);
     let settings = DatabaseSettings { feed_retention_ms: 1, ..DatabaseSettings::default() };
     cluster.call_leader(&Operation::Configure { revision: 9, settings }).unwrap();
-    cluster.run_for(30 * SECOND);
+    run_with_voter_space(&mut cluster, 30 * SECOND, 2 << 20);
     assert!(
         cluster.list_store_items(2) == cluster.list_store_items(0),
         "the deletion has not reached the voter"
@@ -147,13 +159,11 @@ fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {
 
 #[test]
 fn voter_that_commits_need_gets_no_log_larger_than_its_free_space() {
-    let add_space: fn(&mut Cluster) = |cluster| cluster.nodes[2].budget.set_backlog_space_bytes(20 << 20);
-    let leave_reserve: fn(&mut Cluster) =
-        |cluster| cluster.nodes[2].budget.set_disk_state(DiskState::Available);
+    let add_space: fn(&mut Cluster) = |cluster| limit_voter_space(cluster, 20 << 20);
+    let leave_reserve: fn(&mut Cluster) = |cluster| cluster.nodes[2].set_free_disk_bytes(1 << 30);
     for change_cluster in [add_space, leave_reserve] {
         let mut cluster = start_with_withheld_log();
-        cluster.nodes[2].budget.set_free_disk_bytes(1 << 20);
-        cluster.nodes[2].budget.set_backlog_space_bytes(1 << 20);
+        limit_voter_space(&cluster, 1 << 20);
         cluster.run_for(5 * SECOND);
         cluster.isolate_node(1);
         cluster.run_for(10 * SECOND);
@@ -171,8 +181,7 @@ fn voter_that_commits_need_gets_no_log_larger_than_its_free_space() {
 #[test]
 fn voter_without_space_for_a_backlog_gets_the_entries_of_a_deletion() {
     let mut cluster = Cluster::start(3, |_| {});
-    cluster.nodes[2].budget.set_disk_state(DiskState::Exhausted);
-    cluster.nodes[2].budget.set_backlog_space_bytes(0);
+    cluster.nodes[2].set_free_disk_bytes(2 << 20);
     cluster.isolate_node(2);
     cluster.run_for(SECOND);
     cluster.commit_once();

@@ -1,33 +1,70 @@
-//! Pauses the automatic compactions that could fill the disk. RocksDB itself tests the free space only after a failed write.
+//! Reserves the disk space of automatic compactions. RocksDB starts them without asking, and tests the free space only after
+//! a failed write. So a table holds the space of its largest compaction for as long as they are enabled.
 
+use std::sync::Arc;
+
+use kuroshio_budget::{DiskBudget, DiskPriority, DiskReservation, SpaceKind};
 use kuroshio_storage::{StorageError, Table};
+use rocksdb::properties;
 
 use super::format_version::MIGRATED_TABLES;
 use super::{RocksStore, get_family};
 use crate::error::convert_error;
 
+/// The automatic compactions of one table.
+pub(super) struct CompactionState {
+    is_enabled: bool,
+    reservation: DiskReservation,
+}
+
+impl CompactionState {
+    pub fn new(budget: &Arc<DiskBudget>) -> Self {
+        Self { is_enabled: false, reservation: budget.create_reservation(SpaceKind::Temporary) }
+    }
+}
+
 impl RocksStore {
-    /// Enables the automatic compactions of the smallest tables whose outputs fit in `free_bytes` beside a flush, and disables
-    /// the others. Those of an unfinished upgrade stay disabled. It blocks.
-    pub fn limit_compactions(&self, free_bytes: u64) -> Result<(), StorageError> {
-        let states = &mut *self.compaction_states.lock();
-        let tables = Table::ALL.into_iter().map(|table| Ok((self.get_max_input_bytes(table)?, table)));
-        let mut tables = tables.collect::<Result<Vec<_>, StorageError>>()?;
-        tables.sort_by_key(|&(input_bytes, _)| input_bytes);
-        let (mut required_bytes, is_upgrading) =
-            (self.get_statistics()?.memtable_bytes, self.has_pending_upgrade()?);
-        for (input_bytes, table) in tables {
-            required_bytes += input_bytes;
+    /// Enables the automatic compactions of the tables that get their reservation, and disables the others. Those of an
+    /// unfinished upgrade stay disabled. Call it after each measurement of the disk. It blocks.
+    pub fn reserve_compaction_space(&self) -> Result<(), StorageError> {
+        let is_upgrading = self.has_pending_upgrade()?;
+        for (table, state) in Table::ALL.into_iter().zip(&mut *self.compaction_states.lock()) {
+            let input_bytes = self.get_max_input_bytes(table)?;
             let is_enabled =
-                required_bytes < free_bytes && !(is_upgrading && MIGRATED_TABLES.contains(&table));
-            if states[table as usize] != is_enabled {
+                state.reservation.get_total_credit().permits_write(DiskPriority::Compaction, input_bytes)
+                    && !(is_upgrading && MIGRATED_TABLES.contains(&table));
+            if is_enabled {
+                state.reservation.set_size(input_bytes);
+            }
+            if state.is_enabled != is_enabled {
                 let option = ("disable_auto_compactions", if is_enabled { "false" } else { "true" });
                 self.database
                     .set_options_cf(get_family(&self.database, table), &[option])
                     .map_err(convert_error)?;
-                states[table as usize] = is_enabled;
+                state.is_enabled = is_enabled;
+            }
+            // A compaction that has begun cannot be stopped.
+            if !is_enabled && self.get_property(table, properties::NUM_RUNNING_COMPACTIONS)? == 0 {
+                state.reservation.set_remaining_size(0);
             }
         }
         Ok(())
+    }
+
+    /// Returns the most that a manual compaction of `table` may write. It shares the space of the automatic ones, which
+    /// read other files.
+    pub(crate) fn get_max_copy_bytes(&self, table: Table) -> u64 {
+        let held_bytes = self.compaction_states.lock()[table as usize].reservation.get_size_bytes();
+        self.budget.get_credit().get_bytes(DiskPriority::Reclamation).saturating_add(held_bytes)
+    }
+
+    /// Reserves what a manual compaction of `table` that writes `copy_bytes` needs beyond the space of the automatic ones.
+    pub(crate) fn try_reserve_copy(&self, table: Table, copy_bytes: u64) -> Option<DiskReservation> {
+        let held_bytes = self.compaction_states.lock()[table as usize].reservation.get_size_bytes();
+        self.budget.try_reserve(
+            SpaceKind::Temporary,
+            DiskPriority::Reclamation,
+            copy_bytes.saturating_sub(held_bytes),
+        )
     }
 }

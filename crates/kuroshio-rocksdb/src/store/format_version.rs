@@ -80,7 +80,7 @@ impl RocksStore {
         let mut batch = rocksdb::WriteBatch::default();
         batch.delete(PENDING_COMPACTION_KEY);
         self.write_default_family(batch)?;
-        self.limit_compactions(measure_free_bytes(self.database.path())?)
+        self.reserve_compaction_space()
     }
 
     fn write_default_family(&self, batch: rocksdb::WriteBatch) -> Result<(), StorageError> {

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kuroshio_budget::DiskBudget;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -196,6 +197,7 @@ impl Disk {
 /// A simulated directory. Clones refer to the same disk.
 #[derive(Debug, Clone)]
 pub struct MemoryFileSystem {
+    budget: Arc<DiskBudget>,
     disk: Arc<Mutex<Disk>>,
 }
 
@@ -213,7 +215,7 @@ impl MemoryFileSystem {
             remaining_operation_count: None,
             capacity_bytes: None,
         };
-        Self { disk: Arc::new(Mutex::new(disk)) }
+        Self { budget: Arc::default(), disk: Arc::new(Mutex::new(disk)) }
     }
 
     /// Creates a directory that holds the files of `image`.
@@ -221,6 +223,16 @@ impl MemoryFileSystem {
         let file_system = Self::new(seed);
         file_system.disk.lock().load_image(image);
         file_system
+    }
+
+    /// Replaces the directory's own budget, which is unlimited, with that of its disk.
+    pub fn with_budget(self, budget: Arc<DiskBudget>) -> Self {
+        Self { budget, ..self }
+    }
+
+    /// Returns the total size of the files.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.disk.lock().get_used_bytes()
     }
 
     /// Returns what a power loss would leave if it lost every unsynced change.
@@ -335,11 +347,8 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
-    fn measure_free_bytes(&self) -> Result<u64, StorageError> {
-        let disk = self.disk.lock();
-        Ok(disk
-            .capacity_bytes
-            .map_or(u64::MAX, |capacity_bytes| capacity_bytes.saturating_sub(disk.get_used_bytes())))
+    fn get_budget(&self) -> &Arc<DiskBudget> {
+        &self.budget
     }
 
     fn generate_salt(&self) -> u64 {

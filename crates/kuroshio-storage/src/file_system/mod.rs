@@ -10,18 +10,12 @@ mod os;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kuroshio_budget::DiskBudget;
+
 use crate::{StorageError, WritePacer};
 
 pub use memory::*;
 pub use os::*;
-
-/// The disk space that a copy leaves to the log and to flushes.
-const COPY_MARGIN_BYTES: u64 = 32 << 20;
-
-/// Returns the most that a rewrite or relocation may write before it frees its source, on a disk with `free_bytes`.
-pub fn compute_max_copy_bytes(free_bytes: u64) -> u64 {
-    free_bytes - COPY_MARGIN_BYTES.min(free_bytes / 2)
-}
 
 /// One flat directory.
 pub trait FileSystem: Send + Sync {
@@ -43,8 +37,8 @@ pub trait FileSystem: Send + Sync {
     /// Makes every earlier creation, rename and removal durable.
     fn sync_directory(&self) -> Result<(), StorageError>;
 
-    /// Returns the bytes by which the files can still grow.
-    fn measure_free_bytes(&self) -> Result<u64, StorageError>;
+    /// Returns the budget of the disk that holds the directory.
+    fn get_budget(&self) -> &Arc<DiskBudget>;
 
     /// Returns a random number. It is part of this trait so that a simulation replays exactly.
     fn generate_salt(&self) -> u64;

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use kuroshio_budget::DiskBudget;
 use rustix::fs::FallocateFlags;
 
 use super::{File, FileSystem};
@@ -62,6 +63,7 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
 pub struct OsFileSystem {
     path: PathBuf,
     directory: fs::File,
+    budget: Arc<DiskBudget>,
     pacer: Arc<WritePacer>,
 }
 
@@ -77,7 +79,12 @@ impl OsFileSystem {
             }
             fs::TryLockError::Error(error) => describe_error("lock", &path)(error),
         })?;
-        Ok(Self { path, directory, pacer: Arc::default() })
+        Ok(Self { path, directory, budget: Arc::default(), pacer: Arc::default() })
+    }
+
+    /// Replaces the directory's own budget, which is unlimited, with that of its disk.
+    pub fn with_budget(self, budget: Arc<DiskBudget>) -> Self {
+        Self { budget, ..self }
     }
 
     fn open_handle(&self, name: &str, is_new: bool) -> Result<Arc<dyn File>, StorageError> {
@@ -124,8 +131,8 @@ impl FileSystem for OsFileSystem {
         self.directory.sync_all().map_err(describe_error("sync", &self.path))
     }
 
-    fn measure_free_bytes(&self) -> Result<u64, StorageError> {
-        measure_free_bytes(&self.path)
+    fn get_budget(&self) -> &Arc<DiskBudget> {
+        &self.budget
     }
 
     fn generate_salt(&self) -> u64 {

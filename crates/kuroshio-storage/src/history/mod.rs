@@ -98,11 +98,6 @@ impl SegmentedStore {
         HistoryStatistics { memory_bytes, ..self.statistics.lock().clone() }
     }
 
-    /// Returns the size of the records that the next flush writes to a segment.
-    pub fn get_unsealed_bytes(&self) -> usize {
-        self.tail.state.lock().unsealed_bytes
-    }
-
     /// Blocks until [`Self::maintain_tail`] has work.
     pub fn wait_for_tail(&self) {
         self.tail.work_signal.wait_while(&mut self.tail.state.lock(), |state| !self.has_tail_work(state));

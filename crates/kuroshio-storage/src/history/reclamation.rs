@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use kuroshio_budget::{DiskPriority, SpaceKind};
+
 use super::SegmentedStore;
 use super::extent::{Extent, Location, scan_extents_of_ranges};
 use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage, decode_record};
 use super::operations::{Record, ShardOperations};
 use super::segment::{SegmentDirectory, ValueReader, format_file_name};
-use crate::{PacingSuspension, ReadError, ReadMode, StorageError, Table, WritePacer, compute_max_copy_bytes};
+use crate::{PacingSuspension, ReadError, ReadMode, StorageError, Table, WritePacer};
 
 /// Segments are rewritten while their records exceed their garbage by less than this factor.
 const MIN_TOTAL_TO_GARBAGE_RATIO: u64 = 8;
@@ -77,8 +79,10 @@ impl SegmentedStore {
         self.index_deletions(reclamation, now_ms)?;
         self.retire_segments(reclamation, now_ms)?;
         for _ in 0..MAX_REWRITE_COUNT {
-            let sources = self.select_rewritten_segments(reclamation, now_ms)?;
-            if sources.is_empty() {
+            let (sources, copy_bytes) = self.select_rewritten_segments(reclamation, now_ms);
+            let budget = self.tail.file_system.get_budget();
+            let reservation = budget.try_reserve(SpaceKind::Temporary, DiskPriority::Reclamation, copy_bytes);
+            if sources.is_empty() || reservation.is_none() {
                 break;
             }
             let is_urgent = self.index.lock().segments[&sources[0]].has_many_deleted_records();
@@ -92,7 +96,7 @@ impl SegmentedStore {
             }
         }
         self.remove_files(&mut reclamation.obsolete_segments, now_ms)?;
-        Ok(!self.select_rewritten_segments(reclamation, now_ms)?.is_empty()
+        Ok(!self.select_rewritten_segments(reclamation, now_ms).0.is_empty()
             || self.retire_dead_ranges(reclamation, now_ms)?)
     }
 
@@ -257,6 +261,8 @@ impl SegmentedStore {
         }
         let mut statistics = self.statistics.lock();
         statistics.copied_bytes = obsolete_segments.iter().map(|obsolete| obsolete.copied_bytes).sum();
+        let deleted_segments = obsolete_segments.iter().filter(|obsolete| obsolete.is_urgent);
+        statistics.pinned_bytes = deleted_segments.map(|obsolete| obsolete.file_bytes).sum();
         statistics.obsolete_bytes = obsolete_segments.iter().map(|obsolete| obsolete.file_bytes).sum();
         Ok(())
     }
@@ -296,17 +302,12 @@ impl SegmentedStore {
         candidates
     }
 
-    /// Returns the segments whose live records should be copied into one new segment, for which the disk has space.
-    fn select_rewritten_segments(
-        &self,
-        reclamation: &Reclamation,
-        now_ms: u64,
-    ) -> Result<Vec<u64>, StorageError> {
+    /// Returns the segments whose live records should be copied into one new segment, and its size, for which the
+    /// disk has space.
+    fn select_rewritten_segments(&self, reclamation: &Reclamation, now_ms: u64) -> (Vec<u64>, u64) {
         let first_segment = self.find_first_rewritable_segment(reclamation);
-        // The flush that frees the sources seals the tail first.
-        let tail_bytes = self.tail.state.lock().memory_bytes as u64;
         let max_copy_bytes =
-            compute_max_copy_bytes(self.tail.file_system.measure_free_bytes()?.saturating_sub(tail_bytes));
+            self.tail.file_system.get_budget().get_credit().get_bytes(DiskPriority::Reclamation);
         let (options, segments) = (&self.options, &mut self.index.lock().segments);
         let segment_bytes = options.get_segment_bytes() as u64;
         for (_, usage) in segments.range_mut(first_segment..) {
@@ -338,7 +339,8 @@ impl SegmentedStore {
             .take_while(has_space)
             .map(|(&segment, _)| segment)
             .collect();
-        Ok(if is_merge && sources.len() == 1 { Vec::new() } else { sources })
+        let copy_bytes = sources.iter().map(|segment| segments[segment].estimate_copy_bytes()).sum();
+        if is_merge && sources.len() == 1 { (Vec::new(), 0) } else { (sources, copy_bytes) }
     }
 
     /// Returns the extents that refer to `segments`, in key order.

@@ -15,6 +15,8 @@ pub struct HistoryStatistics {
     pub shard_bytes: BTreeMap<u32, u64>,
     /// The size of the segments and ranges without a live record, which wait for a flush or for a snapshot to end.
     pub obsolete_bytes: u64,
+    /// The part of `obsolete_bytes` that deletions of databases and replicas have caused.
+    pub pinned_bytes: u64,
     /// The size of the copies, finished or not, whose sources still exist.
     pub copied_bytes: u64,
     /// The memory of the records that are not indexed yet.

@@ -7,6 +7,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use kuroshio_budget::{DiskPriority, SpaceKind};
+
 use super::manifest::{Manifest, format_segment_name};
 use super::relocation::{RelocationSource, SegmentEntries};
 use crate::{File, FileSystem, StorageError};
@@ -36,10 +38,19 @@ impl Segment {
     }
 
     /// Durably extends the file with zeros to `size_bytes`. Overwriting allocated blocks needs no file system
-    /// journal commit, which halves the cost of a sync.
-    pub fn preallocate_blocks(&self, size_bytes: u64) -> Result<(), StorageError> {
+    /// journal commit, which halves the cost of a sync. On a disk without space for that, the file grows with its frames.
+    pub fn preallocate_blocks(
+        &self,
+        file_system: &dyn FileSystem,
+        size_bytes: u64,
+    ) -> Result<(), StorageError> {
         let (file, zeros) = (&self.handles[0], vec![0; ZERO_FILL_CHUNK_BYTES]);
-        for offset in (file.get_size_bytes()?..size_bytes).step_by(zeros.len()) {
+        let start_offset = file.get_size_bytes()?;
+        let added_bytes = size_bytes.saturating_sub(start_offset);
+        let reservation =
+            file_system.get_budget().try_reserve(SpaceKind::Temporary, DiskPriority::Compaction, added_bytes);
+        let end_offset = if reservation.is_some() { size_bytes } else { start_offset };
+        for offset in (start_offset..end_offset).step_by(zeros.len()) {
             file.write_range_gradually(offset, &zeros[..zeros.len().min((size_bytes - offset) as usize)])?;
         }
         file.sync_data()
@@ -61,7 +72,7 @@ impl Preparation {
             file_system.create_file(&format_segment_name(self.segment))?;
         }
         let segment = Segment::open(file_system, self.segment, self.handle_count)?;
-        segment.preallocate_blocks(self.preallocated_bytes)?;
+        segment.preallocate_blocks(file_system, self.preallocated_bytes)?;
         file_system.sync_directory()?;
         Ok(segment)
     }
@@ -105,7 +116,7 @@ impl MaintenanceJob {
                 .preparation
                 .map(|preparation| preparation.prepare_segment(file_system))
                 .transpose()?,
-            relocated_entries: self.relocation.map(RelocationSource::read_entries).transpose()?.flatten(),
+            relocated_entries: self.relocation.map(RelocationSource::read_entries).transpose()?,
         })
     }
 }

@@ -144,14 +144,8 @@ impl Log {
         let shards = recovery.take_shards();
         let Recovery { manifest: Manifest { salt, first_segment }, index, segment_sizes, end, .. } = recovery;
         let active_segment = Segment::open(&*file_system, end.segment, 1)?;
-        active_segment.preallocate_blocks(options.get_segment_bytes(end.segment))?;
-        let shared = SharedState {
-            index,
-            first_segment,
-            first_unpinned_segment: 0,
-            size_bytes: 0,
-            is_disk_full: false,
-        };
+        active_segment.preallocate_blocks(&*file_system, options.get_segment_bytes(end.segment))?;
+        let shared = SharedState { index, first_segment, first_unpinned_segment: 0, size_bytes: 0 };
         let mut log = Self {
             options,
             reader: LogReader { file_system, salt, shared: Arc::new(Mutex::new(shared)) },
@@ -250,11 +244,6 @@ impl Log {
         self.relocation_count
     }
 
-    /// While `is_disk_full`, each sync removes the spare segments except the next one, and relocates entries earlier.
-    pub fn set_disk_full(&mut self, is_disk_full: bool) {
-        self.reader.replace_disk_full(is_disk_full);
-    }
-
     /// Permits concurrent syncs with the handle indexes `0..handle_count`.
     pub(crate) fn set_handle_count(&mut self, handle_count: usize) -> Result<(), StorageError> {
         // A new handle would miss the errors of earlier writes.
@@ -293,7 +282,8 @@ impl Log {
         Ok(())
     }
 
-    /// Returns a job if a segment must be freed, prepared or relocated, unless a job is running.
+    /// Returns a job if a segment must be freed, prepared or relocated, unless a job is running. A full disk keeps
+    /// one spare segment.
     pub(crate) fn begin_maintenance(&mut self) -> Option<MaintenanceJob> {
         if self.is_maintenance_running {
             return None;
@@ -301,7 +291,7 @@ impl Log {
         let obsolete_segments = self.first_segment..self.first_needed_segment;
         let obsolete_count = obsolete_segments.end - obsolete_segments.start;
         let spare_count = self.last_file_segment - self.end.segment;
-        let is_disk_full = self.reader.shared.lock().is_disk_full;
+        let is_disk_full = self.reader.file_system.get_budget().is_full();
         let max_spare_count = if is_disk_full { 1 } else { self.options.max_spare_segment_count };
         let excess_count = spare_count.saturating_sub(max_spare_count.max(1));
         let relocation = self.begin_relocation();

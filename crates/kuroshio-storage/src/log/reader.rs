@@ -28,8 +28,6 @@ pub(super) struct SharedState {
     /// The shards with entries in lower segments are reported as pinning.
     pub first_unpinned_segment: u64,
     pub size_bytes: u64,
-    /// Whether the disk is at its reserve.
-    pub is_disk_full: bool,
 }
 
 /// A handle for reading a [`Log`](super::Log) from any thread.
@@ -76,11 +74,6 @@ impl LogReader {
     /// Returns the bytes written to the segments that are still needed. Spare segments are not included.
     pub fn get_size_bytes(&self) -> u64 {
         self.shared.lock().size_bytes
-    }
-
-    /// See [`Log::set_disk_full`](super::Log::set_disk_full). Returns the previous value, and never waits for a write.
-    pub(crate) fn replace_disk_full(&self, is_disk_full: bool) -> bool {
-        std::mem::replace(&mut self.shared.lock().is_disk_full, is_disk_full)
     }
 
     fn read_spans(

@@ -9,12 +9,13 @@ mod tests;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use kuroshio_budget::{DiskPriority, DiskReservation, SpaceKind};
 use kuroshio_proto::ShardId;
 
 use super::frame::SegmentPosition;
 use super::index::SPAN_BYTES;
 use super::{Log, LogReader, LogRecord};
-use crate::{StorageError, compute_max_copy_bytes};
+use crate::StorageError;
 
 /// A full disk divides the target size by this.
 const FULL_DISK_TARGET_DIVISOR: u64 = 16;
@@ -24,24 +25,21 @@ pub(super) struct RelocationSource {
     reader: LogReader,
     start: SegmentPosition,
     end_offset: u64,
-    /// An upper bound of the disk space that the copies take.
-    required_bytes: u64,
+    reservation: DiskReservation,
 }
 
 /// The last payload of each shard and index in a [`RelocationSource`], live or not.
 pub(super) struct SegmentEntries {
     segment: u64,
     payloads: BTreeMap<(ShardId, u64), Bytes>,
+    /// The disk space of the copies.
+    _reservation: DiskReservation,
 }
 
 impl RelocationSource {
-    /// Returns `None` if the disk has no space for the copies.
-    pub fn read_entries(self) -> Result<Option<SegmentEntries>, StorageError> {
-        if self.required_bytes > compute_max_copy_bytes(self.reader.file_system.measure_free_bytes()?) {
-            return Ok(None);
-        }
+    pub fn read_entries(self) -> Result<SegmentEntries, StorageError> {
         let payloads = self.reader.read_frames(self.start, self.end_offset, |_, _| true)?;
-        Ok(Some(SegmentEntries { segment: self.start.segment, payloads }))
+        Ok(SegmentEntries { segment: self.start.segment, payloads, _reservation: self.reservation })
     }
 }
 
@@ -51,11 +49,12 @@ impl Log {
     /// time to compact after it is reported as pinning.
     fn select_relocated_segment(&self) -> Option<u64> {
         let shared = self.reader.shared.lock();
-        let divisor = if shared.is_disk_full { FULL_DISK_TARGET_DIVISOR } else { 1 };
+        let is_disk_full = self.reader.file_system.get_budget().is_full();
+        let divisor = if is_disk_full { FULL_DISK_TARGET_DIVISOR } else { 1 };
         let target_bytes = self.options.target_size_bytes / divisor;
         let first_segment = shared.index.find_first_live_segment()?;
         // A full disk may have space for the copy of only one segment.
-        if shared.is_disk_full && self.first_needed_segment < first_segment {
+        if is_disk_full && self.first_needed_segment < first_segment {
             return None;
         }
         let sizes = self.segment_sizes.range((first_segment - self.first_segment) as usize..);
@@ -77,13 +76,12 @@ impl Log {
             .map(|(_, _, span)| (span.start.offset, span.end_offset))
             .reduce(|first, second| (first.0.min(second.0), first.1.max(second.1)))?;
         let live_bytes = self.reader.shared.lock().index.get_live_bytes(segment);
-        // Copies that fill the active segment cause the preallocation of another one.
-        let fills_segment = self.end.offset + live_bytes >= self.options.get_segment_bytes(self.end.segment);
+        let budget = self.reader.file_system.get_budget();
         Some(RelocationSource {
             reader: self.reader.clone(),
             start: SegmentPosition { segment, offset },
             end_offset,
-            required_bytes: live_bytes + if fills_segment { self.options.segment_bytes } else { 0 },
+            reservation: budget.try_reserve(SpaceKind::Temporary, DiskPriority::Reclamation, live_bytes)?,
         })
     }
 

@@ -3,6 +3,8 @@
 // Each test binary uses a different part of this module.
 #![allow(dead_code)]
 
+mod small_file_system;
+
 use std::fs::File;
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -16,6 +18,9 @@ pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
 use tempfile::TempDir;
+
+#[allow(unused_imports)]
+pub use self::small_file_system::SmallFileSystem;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kuroshio");
 /// The client ports of one test cluster.

@@ -7,6 +7,7 @@ mod backlogs;
 mod common;
 mod corrected_clocks;
 mod failover;
+mod full_disks;
 mod ledger;
 mod machine_images;
 mod old_disks;

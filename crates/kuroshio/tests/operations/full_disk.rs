@@ -1,18 +1,15 @@
 //! A node on a small file system that really fills.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader};
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::io;
 use std::time::Duration;
 
 use kuroshio_client::{
     BundleBuilder, Client, ClientConfig, CommitOutcome, Database, UnknownReason, Value, key,
 };
 use rand::RngCore;
-use tempfile::TempDir;
 
-use crate::common::wait_until;
+use crate::common::{SmallFileSystem, wait_until};
 use crate::deployment::Deployment;
 use crate::load::{assert_committed, increment_counter, read_counter};
 
@@ -20,42 +17,12 @@ const FILE_SYSTEM_MIB: u32 = 768;
 const VALUE_BYTES: usize = 60_000;
 const VALUES_PER_BUNDLE: u32 = 16;
 
-/// A tmpfs in a private mount namespace, which needs no privilege and ends with the test.
-struct SmallFileSystem {
-    path: PathBuf,
-    holder: Child,
-    _mount_point: TempDir,
-}
-
-impl SmallFileSystem {
-    fn mount_tmpfs() -> Self {
-        let mount_point = TempDir::new().unwrap();
-        let script =
-            format!("mount -t tmpfs -o size={FILE_SYSTEM_MIB}m tmpfs \"$0\" && echo mounted && exec cat");
-        let mut command = Command::new("unshare");
-        command.args(["--user", "--map-root-user", "--mount", "sh", "-c", &script]).arg(mount_point.path());
-        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        let first_line = BufReader::new(holder.stdout.take().unwrap()).lines().next();
-        let path = format!("/proc/{}/root{}", holder.id(), mount_point.path().display()).into();
-        let file_system = Self { path, holder, _mount_point: mount_point };
-        assert!(first_line.is_some(), "cannot mount a tmpfs; this test needs user namespaces");
-        file_system
-    }
-
-    /// Moves the data directory of node 0 here.
-    fn adopt_data_directory(&self, deployment: &Deployment) {
-        let data_directory = deployment.get_machine_directory(0).join("data");
-        fs::copy(data_directory.join("identity.json"), self.path.join("identity.json")).unwrap();
-        fs::remove_dir_all(&data_directory).unwrap();
-        std::os::unix::fs::symlink(&self.path, data_directory).unwrap();
-    }
-}
-
-impl Drop for SmallFileSystem {
-    fn drop(&mut self) {
-        // This closes the standard input, which ends `cat`.
-        self.holder.wait().unwrap();
-    }
+fn deploy_on_small_file_system() -> (SmallFileSystem, Deployment) {
+    let deployment = Deployment::found_cluster(&["east"], "");
+    (
+        SmallFileSystem::adopt_directory(&deployment.get_machine_directory(0).join("data"), FILE_SYSTEM_MIB),
+        deployment,
+    )
 }
 
 async fn write_values(database: &Database, bundle_index: u32) -> CommitOutcome {
@@ -96,9 +63,7 @@ async fn fill_to_reserve(deployment: &Deployment) {
 
 #[tokio::test]
 async fn records_of_rejected_deletes_leave_space_to_delete_the_database() {
-    let file_system = SmallFileSystem::mount_tmpfs();
-    let mut deployment = Deployment::found_cluster(&["east"], "");
-    file_system.adopt_data_directory(&deployment);
+    let (file_system, mut deployment) = deploy_on_small_file_system();
     deployment.start_cluster().await;
     deployment.create_database("archive").await;
     fill_to_reserve(&deployment).await;
@@ -126,9 +91,7 @@ async fn records_of_rejected_deletes_leave_space_to_delete_the_database() {
 
 #[tokio::test]
 async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
-    let file_system = SmallFileSystem::mount_tmpfs();
-    let mut deployment = Deployment::found_cluster(&["east"], "");
-    file_system.adopt_data_directory(&deployment);
+    let (file_system, mut deployment) = deploy_on_small_file_system();
     deployment.start_cluster().await;
     let (game, archive) =
         (deployment.create_database("game").await, deployment.create_database("archive").await);
@@ -151,9 +114,7 @@ async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
 
 #[tokio::test]
 async fn node_without_any_space_stops_and_recovers_every_commit() {
-    let file_system = SmallFileSystem::mount_tmpfs();
-    let mut deployment = Deployment::found_cluster(&["east"], "");
-    file_system.adopt_data_directory(&deployment);
+    let (file_system, mut deployment) = deploy_on_small_file_system();
     deployment.start_cluster().await;
     let game = deployment.create_database("game").await;
     assert_committed(increment_counter(&game).await);
@@ -173,9 +134,7 @@ async fn node_without_any_space_stops_and_recovers_every_commit() {
 
 #[tokio::test]
 async fn node_starts_on_a_disk_that_an_incomplete_history_segment_has_filled() {
-    let file_system = SmallFileSystem::mount_tmpfs();
-    let mut deployment = Deployment::found_cluster(&["east"], "");
-    file_system.adopt_data_directory(&deployment);
+    let (file_system, mut deployment) = deploy_on_small_file_system();
     deployment.start_cluster().await;
     deployment.stop_node(0).await;
 
@@ -188,9 +147,7 @@ async fn node_starts_on_a_disk_that_an_incomplete_history_segment_has_filled() {
 
 #[tokio::test]
 async fn flush_waits_while_a_foreign_file_has_taken_its_space() {
-    let file_system = SmallFileSystem::mount_tmpfs();
-    let mut deployment = Deployment::found_cluster(&["east"], "");
-    file_system.adopt_data_directory(&deployment);
+    let (file_system, mut deployment) = deploy_on_small_file_system();
     // The memtables and the tail of the history then hold all values.
     let config_path = deployment.get_machine_directory(0).join("node.toml");
     let config = fs::read_to_string(&config_path).unwrap();

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::JobKind;
 use kuroshio_storage::{FileOperation, StorageError, StoreOperation};
@@ -205,10 +204,28 @@ impl Simulation {
         self.call_replica(shard, node, move |replica, _| replica.set_writer_paused(is_paused));
     }
 
-    /// Tells `node` how much of its free-space reserve is left.
-    pub fn set_disk_state(&mut self, node: NodeId, state: DiskState) {
-        self.update_process(node, |process| process.budget.set_disk_state(state));
-        tracing::info!(?state, "setting the free-space state");
+    /// Writes a foreign file that leaves `node` half of its fixed reserve.
+    pub fn fill_disk_reserve(&mut self, node: NodeId) {
+        self.write_foreign_file(node, self.environment.config.disk_reserve_bytes / 2);
+    }
+
+    /// Takes the free space of `node`, except for `unreserved_bytes` and what its accepted writes need.
+    pub fn write_foreign_file(&mut self, node: NodeId, unreserved_bytes: u64) {
+        let (node, environment) = self.get_node(node);
+        let Some(process) = &node.process else { return };
+        tracing::info!(unreserved_bytes, "writing a foreign file");
+        let flush_bytes =
+            node.disk.store.measure_sizes().1 + process.store.get_statistics().memory_bytes as u64;
+        let retained_bytes = flush_bytes + process.disk_budget.get_reserved_bytes() + unreserved_bytes;
+        node.disk.foreign_bytes += node.disk.get_free_bytes().saturating_sub(retained_bytes);
+        process.measure_disk(&node.disk, &environment.config);
+    }
+
+    /// Undoes [`Self::write_foreign_file`].
+    pub fn remove_foreign_file(&mut self, node: NodeId) {
+        let (node, environment) = self.get_node(node);
+        node.disk.foreign_bytes = 0;
+        node.process.iter().for_each(|process| process.measure_disk(&node.disk, &environment.config));
     }
 
     /// Makes the disk of `node` fail.
@@ -309,7 +326,7 @@ impl Simulation {
             self.clear_io_faults(node);
             self.set_clock_rate(node, NOMINAL_RATE);
             self.set_cpu_slowdown(node, self.environment.config.cpu_slowdown);
-            self.set_disk_state(node, DiskState::Available);
+            self.remove_foreign_file(node);
             self.set_link_rate(node, None);
             self.update_process(node, |process| {
                 process.job_faults.clear();

@@ -6,7 +6,6 @@ mod staggered_restart;
 
 use std::time::Duration;
 
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::JobKind;
 use kuroshio_storage::FileOperation;
@@ -23,6 +22,9 @@ use crate::{
 
 /// The range of the duration of a fault, from below a heartbeat interval to above the readmission timeout.
 const FAULT_DURATION_US: std::ops::RangeInclusive<u64> = 20_000..=6_000_000;
+/// A foreign file grows this many times after its creation, at this interval.
+const FOREIGN_FILE_STEP_COUNT: u32 = 3;
+const FOREIGN_FILE_INTERVAL: Duration = Duration::from_millis(500);
 /// With these factors, the shortest turn of a replica takes 1 to 70 ms.
 const SLOW_NODE_SLOWDOWN: std::ops::RangeInclusive<u64> = 150..=10_000;
 const MAX_TRANSITION_DELAY_US: u64 = 60_000;
@@ -134,6 +136,11 @@ impl Simulation {
         if random.random_ratio(1, 6) {
             kinds.truncate(3);
             kinds.extend(MEMBERSHIP_FAULT_KINDS);
+        }
+        // A disk fills only if the load continues, so some runs have few faults that stop it.
+        if random.random_ratio(1, 10) {
+            kinds.truncate(2);
+            kinds.extend([FaultKind::DiskAtReserve; 4]);
         }
         let max_gap_us = random.choose_value(&[400_000, 1_200_000, 3_000_000]);
         let max_duration_us = random.choose_value(&[400_000, 2_000_000, *FAULT_DURATION_US.end()]);
@@ -368,7 +375,29 @@ impl Simulation {
         Some(())
     }
 
-    fn inject_disk_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {
+    /// The file also takes the space that the node frees. The node may then miss writes, for which it has no space.
+    fn inject_foreign_file(&mut self, target @ Target { node, duration, .. }: Target) {
+        // From twice the fixed reserve to 1/32 of it, where only small entries fit.
+        let unreserved_bytes =
+            (2 * self.environment.config.disk_reserve_bytes) >> self.get_random().random_range(0..=6);
+        let is_paused = self.get_random().random();
+        for step in 0..=FOREIGN_FILE_STEP_COUNT {
+            self.schedule_action(FOREIGN_FILE_INTERVAL * step, move |simulation| {
+                if simulation.fault_schedule.is_some() {
+                    simulation.write_foreign_file(node, unreserved_bytes);
+                    if is_paused && step == FOREIGN_FILE_STEP_COUNT {
+                        simulation.inject_fault(FaultKind::Pause, target);
+                    }
+                }
+            });
+        }
+        self.schedule_action(
+            FOREIGN_FILE_INTERVAL * FOREIGN_FILE_STEP_COUNT + 2 * duration,
+            move |simulation| simulation.remove_foreign_file(node),
+        );
+    }
+
+    fn inject_disk_fault(&mut self, kind: FaultKind, target @ Target { node, duration, .. }: Target) {
         use FileOperation::*;
         match kind {
             FaultKind::SyncStall => self.stall_log(node, duration),
@@ -386,13 +415,7 @@ impl Simulation {
                 ]);
                 self.inject_io_fault(node, fault);
             }
-            FaultKind::DiskAtReserve => {
-                let state = self.environment.random.choose_value(&DiskState::ALL[1..]);
-                self.set_disk_state(node, state);
-                self.schedule_action(duration, move |simulation| {
-                    simulation.set_disk_state(node, DiskState::Available)
-                });
-            }
+            FaultKind::DiskAtReserve => self.inject_foreign_file(target),
             _ => {
                 self.inject_io_fault(node, IoFault::NoSpace);
                 self.schedule_action(duration, move |simulation| simulation.clear_io_faults(node));

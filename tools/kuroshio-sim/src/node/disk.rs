@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::DiskBudget;
 use kuroshio_catalog::{ControlStorage, MemoryControlStorage};
 use kuroshio_core::NodeWatermarks;
 use kuroshio_pipeline::decode_history_time_ms;
@@ -14,6 +15,9 @@ use kuroshio_storage::{
 use rand::Rng;
 
 use crate::random::Random;
+
+/// The capacity of a disk without a foreign file.
+const CAPACITY_BYTES: u64 = 64 << 30;
 
 /// The durable content of a data directory at one moment.
 #[derive(Clone)]
@@ -50,6 +54,8 @@ pub(crate) struct Disk {
     pub watermarks: NodeWatermarks,
     /// Whether the next start discards the content.
     pub is_marked_corrupt: bool,
+    /// The space that something other than the node occupies.
+    pub foreign_bytes: u64,
 }
 
 impl Disk {
@@ -62,7 +68,23 @@ impl Disk {
             catalog_storage: MemoryControlStorage::default(),
             watermarks: NodeWatermarks::default(),
             is_marked_corrupt: false,
+            foreign_bytes: 0,
         }
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        let used_bytes =
+            self.file_system.get_used_bytes() + self.history.get_used_bytes() + self.store.measure_sizes().0;
+        CAPACITY_BYTES.saturating_sub(self.foreign_bytes + used_bytes)
+    }
+
+    /// Checks that the node has used neither the last of the space, nor that of the store's next flush.
+    pub fn assert_free_space(&self) {
+        let (free_bytes, flush_bytes) = (self.get_free_bytes(), self.store.measure_sizes().1);
+        assert!(
+            free_bytes > flush_bytes,
+            "the node has filled its disk: free_bytes is {free_bytes}, expected more than flush_bytes {flush_bytes}"
+        );
     }
 
     pub fn erase_data(&mut self, id: DiskId, random: &mut Random) {
@@ -81,6 +103,7 @@ impl Disk {
     }
 
     pub fn restore_image(&mut self, image: DiskImage, scope: RollbackScope, random: &mut Random) {
+        self.foreign_bytes = 0;
         if scope != RollbackScope::DataDisk {
             self.watermarks = image.watermarks;
         }
@@ -111,13 +134,18 @@ impl Disk {
     }
 
     /// Recovers the history, with limits at which a short run seals, rewrites and merges segments.
-    pub fn open_segments(&self, random: &mut Random) -> Result<Arc<SegmentedStore>, StorageError> {
+    pub fn open_segments(
+        &self,
+        budget: Arc<DiskBudget>,
+        random: &mut Random,
+    ) -> Result<Arc<SegmentedStore>, StorageError> {
         let options = HistoryOptions {
             min_garbage_bytes: 1 << random.random_range(10..20),
             max_garbage_age_ms: random.random_range(0..10_000),
             max_small_segment_count: 16,
             ..HistoryOptions::new(decode_history_time_ms, 1 << random.random_range(13..22))
         };
-        SegmentedStore::open(self.store.clone(), Arc::new(self.history.clone()), options).map(Arc::new)
+        SegmentedStore::open(self.store.clone(), Arc::new(self.history.clone().with_budget(budget)), options)
+            .map(Arc::new)
     }
 }

@@ -49,10 +49,6 @@ impl LogHost {
         self.log.get_reader()
     }
 
-    pub fn set_disk_full(&mut self, is_disk_full: bool) {
-        self.log.set_disk_full(is_disk_full);
-    }
-
     /// Queues `records`. `waiter` names the replica and the write id to report once they are durable.
     pub fn submit_records(
         &mut self,

@@ -198,8 +198,15 @@ impl Node {
         match (&mut self.process, &mut self.pause, input) {
             (Some(_), Some(pause), input) => pause.deferred_inputs.push(input),
             (Some(process), None, input) => {
+                let is_maintenance = matches!(input, ProcessInput::RunMaintenance);
+                if is_maintenance {
+                    process.measure_disk(&self.disk, &environment.config);
+                }
                 if let Err(error) = process.handle_input(input, self.cpu_slowdown, environment) {
                     self.stop_process(error, environment);
+                }
+                if is_maintenance || self.disk.foreign_bytes > 0 {
+                    self.disk.assert_free_space();
                 }
             }
             (None, _, ProcessInput::Message(sender, _)) => self.refuse_connection(sender, environment),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
     CoreConfig, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput, ShardOpening,
@@ -118,6 +119,7 @@ pub(crate) struct Process {
     pub replicas: BTreeMap<ShardId, ReplicaHost>,
     pub log: LogHost,
     pub budget: Arc<NodeBudget>,
+    pub disk_budget: Arc<DiskBudget>,
     pub catalog: Option<Arc<Catalog>>,
     pub job_faults: BTreeMap<JobKind, JobFault>,
     /// The shards that this process has opened.
@@ -145,18 +147,26 @@ impl Process {
         clock: Arc<Mutex<Clock>>,
         environment: &mut Environment,
     ) -> Result<Self, StorageError> {
-        let store = disk.open_segments(&mut environment.random)?;
+        let disk_budget = Arc::new(DiskBudget::default());
+        disk_budget.set_space(DiskSpace::new(disk.get_free_bytes(), environment.config.disk_reserve_bytes));
+        let store = disk.open_segments(disk_budget.clone(), &mut environment.random)?;
         let config = &environment.config;
-        let (log, recovered_shards) =
-            Replica::open_log(Arc::new(disk.file_system.clone()), config.log.clone(), &*store)?;
+        let (log, recovered_shards) = Replica::open_log(
+            Arc::new(disk.file_system.clone().with_budget(disk_budget.clone())),
+            config.log.clone(),
+            &*store,
+        )?;
         let client: Arc<dyn ClusterClient> = environment.handle.connect_node(id.node, clock.clone());
         let catalog_storage = Arc::new(disk.catalog_storage.clone());
         let spec = environment.joined_specs.get(&id.node).unwrap_or(&environment.spec);
         let catalog =
             config.runs_catalog.then(|| Catalog::new(id.node, spec.clone(), client.clone(), catalog_storage));
         let budget = NodeBudget::with_limits(config.max_in_flight_bytes, config.max_cache_bytes);
-        let core_config =
-            build_core_config(config, CoreConfig::new(id.node, disk.id, environment.random.random()));
+        let core_config = build_core_config(
+            config,
+            disk_budget.clone(),
+            CoreConfig::new(id.node, disk.id, environment.random.random()),
+        );
         let meter = WorkMeter::default();
         let core =
             NodeCore::new(core_config, meter.wrap_store(store.clone()), log.get_reader(), budget.clone());
@@ -173,6 +183,7 @@ impl Process {
                 config.moves.clone(),
             )),
             budget,
+            disk_budget,
             catalog,
             job_faults: BTreeMap::new(),
             opened_shards: BTreeSet::new(),
@@ -208,6 +219,16 @@ impl Process {
     pub fn record_coverage(&self, environment: &mut Environment) {
         environment.coverage.record_router(&self.core.get_router_metrics());
         self.replicas.values().for_each(|host| host.record_coverage(environment));
+    }
+
+    pub fn measure_disk(&self, disk: &Disk, config: &SimulationConfig) {
+        let (history, memtable_bytes) = (self.store.get_statistics(), disk.store.measure_sizes().1);
+        self.disk_budget.set_space(DiskSpace {
+            flush_bytes: memtable_bytes + history.memory_bytes as u64,
+            compaction_bytes: memtable_bytes + self.store.get_unused_reserve_bytes(),
+            pinned_bytes: history.pinned_bytes,
+            ..DiskSpace::new(disk.get_free_bytes(), config.disk_reserve_bytes)
+        });
     }
 
     pub fn store_watermarks(&mut self) {
@@ -392,8 +413,7 @@ impl Process {
                 if !self.log.get_reader().get_pinning_shards().is_empty() {
                     environment.coverage.record_path(RarePath::LogPinned);
                 }
-                self.log.set_disk_full(self.budget.is_disk_full());
-                core.release_disk_space(self.budget.is_disk_full(), outputs);
+                core.release_disk_space(self.disk_budget.is_full(), outputs);
                 self.store_watermarks();
                 self.store.maintain_tail()?;
                 self.store.reclaim_segments(now.monotonic_us / 1000)?;
@@ -641,7 +661,7 @@ impl Process {
             }));
         }
         let (disk, log_stall_us) = (self.disk, self.budget.get_log_stall_us());
-        let spare_bytes = if self.budget.is_disk_full() { 0 } else { u64::MAX };
+        let spare_bytes = if self.disk_budget.is_full() { 0 } else { u64::MAX };
         let task = join_all(samples).map(move |shards| {
             let shards = shards.into_iter().flatten().collect();
             drop(sender.send(NodeSample { disk, spare_bytes, used_cores: 0.0, log_stall_us, shards }));
@@ -687,8 +707,12 @@ fn find_host<'a>(
     hosts.get_mut(&handle.shard).filter(|host| Arc::ptr_eq(&host.handle, handle))
 }
 
-fn build_core_config(config: &SimulationConfig, defaults: CoreConfig) -> CoreConfig {
-    let template = config.replica.clone();
+fn build_core_config(
+    config: &SimulationConfig,
+    disk_budget: Arc<DiskBudget>,
+    defaults: CoreConfig,
+) -> CoreConfig {
+    let template = ReplicaConfig { disk_budget, ..config.replica.clone() };
     CoreConfig {
         router: config.router.clone(),
         router_count: config.router_count,

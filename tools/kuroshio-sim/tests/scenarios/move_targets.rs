@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use kuroshio_catalog::{Catalog, DatabaseDefinition};
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::*;
 use kuroshio_sim::{Simulation, SimulationConfig};
 
@@ -55,7 +54,7 @@ fn moves_to_a_dead_target_free_their_slots_and_abort_together() {
 #[test]
 fn move_to_a_region_avoids_its_shard_without_disk_space() {
     let (mut simulation, catalog, [_, free_shard], names) = start_cluster(12);
-    simulation.set_disk_state(TARGET_NODES[0], DiskState::AtReserve);
+    simulation.fill_disk_reserve(TARGET_NODES[0]);
     simulation.block_on(async move {
         for name in names {
             catalog.move_database(&name, "region-1", None).await.unwrap();

@@ -1,7 +1,6 @@
 //! Moves under load, with a fault at every step, and with delayed copies of their messages.
 
 use kuroshio_catalog::DatabaseDefinition;
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig};
 
@@ -345,7 +344,7 @@ fn target_at_its_disk_reserve_takes_only_the_chunks_of_a_sealed_source() {
         simulation.wait_until("the step is committed", |simulation| {
             simulation.list_move_steps().len() >= step_count
         });
-        REMOTE_NODES.into_iter().for_each(|node| simulation.set_disk_state(node, DiskState::AtReserve));
+        REMOTE_NODES.into_iter().for_each(|node| simulation.fill_disk_reserve(node));
         simulation.run_for(50 * MILLISECOND);
         let earlier_step_count = simulation.list_move_steps().len();
         let is_activated = simulation.wait_for_task(task);

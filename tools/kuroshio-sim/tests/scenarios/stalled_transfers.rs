@@ -1,7 +1,6 @@
 //! Replicas on nodes that report to their controller, but are full or unreachable. Node `N` of a region is in zone `N % 3`.
 
 use kuroshio_catalog::{MembershipChange, ShardState, Survive};
-use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{NodeId, RegionId};
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig, build_fast_placement};
 
@@ -29,7 +28,7 @@ fn learner_whose_snapshot_is_paused_is_replaced() {
         simulation.run_for(10 * SECOND);
         simulation.erase_disk(A);
         simulation.start_node(A);
-        simulation.set_disk_state(A, DiskState::AtReserve);
+        simulation.fill_disk_reserve(A);
         simulation.run_for(5 * SECOND);
         if is_drained {
             let name = simulation.fetch_topology().get_node_name(A);
@@ -46,7 +45,7 @@ fn full_node_gives_up_the_replicas_of_other_regions() {
     let shard = simulation.create_database("game", HOME, Survive::Region).get_route().shard;
     let members = simulation.fetch_topology().shards[&shard].members.clone();
     let full_node = members.into_iter().find(|node| node.get_region() == RegionId(1)).unwrap();
-    simulation.set_disk_state(full_node, DiskState::AtReserve);
+    simulation.fill_disk_reserve(full_node);
     wait_until_without_replicas(&mut simulation, full_node);
     simulation.wait_until_placed();
 }

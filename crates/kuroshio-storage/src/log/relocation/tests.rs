@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::DiskSpace;
 use kuroshio_proto::ShardId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Log, LogOptions, LogRecord, MemoryFileSystem};
+use crate::{FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem};
 
 const OPTIONS: LogOptions =
     LogOptions { segment_bytes: 1024, max_spare_segment_count: 2, target_size_bytes: 4096 };
@@ -73,7 +74,9 @@ fn relocation_keeps_the_entries_under_concurrent_appends_and_syncs() {
                     durable_model_index = model_index.max(durable_model_index);
                     maintenance_job = maintenance_job.or_else(|| log.begin_maintenance());
                 }
-                8 => log.set_disk_full(random.random()),
+                8 => file_system
+                    .get_budget()
+                    .set_space(DiskSpace::new(1 << 30, u64::from(random.random::<bool>()) << 31)),
                 _ => {
                     if let Some(result) = maintenance_result.take() {
                         log.finish_maintenance(result).unwrap();
