@@ -11,6 +11,8 @@ use crate::{DiskImage, RarePath, RollbackScope, Simulation};
 
 /// It covers a write of the remote watermark that times out, and its repetition.
 const WRITE_DELAY: Duration = Duration::from_secs(5);
+/// It covers the timeout of the read from the home region's control shard.
+const READ_DELAY: Duration = Duration::from_secs(4);
 
 /// Stops the voters of a shard of `home`, and restores an image on one. The operator confirms its disk, and names the others as
 /// absent. The auditor reports the loss of commits if the shard resumes.
@@ -50,7 +52,7 @@ fn override_on_image(
     simulation.start_node(restored);
     simulation.run_for(Duration::from_millis(random.random_range(1..300)));
     simulation.force_recovery(shard, restored, absent);
-    simulation.run_for(Duration::from_secs(2));
+    simulation.run_for(READ_DELAY);
     if simulation.get_status(shard, restored).is_some_and(|status| status.lacks_commits) {
         simulation.environment.coverage.record_path(RarePath::MachineImageRefused);
     }
