@@ -10,10 +10,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future;
-use kuroshio_catalog::{RegionalDatabase, ShardRecord, Topology, get_control_shard};
+use kuroshio_catalog::{
+    RegionalDatabase, ShardRecord, Topology, build_response_type_error, get_control_shard,
+};
 use kuroshio_proto::{
-    Bundle, CounterOperation, EntryPosition, Key, KeyPart, KeyRange, Mutation, Operation, Outcome, RangeRead,
-    ReadRequest, RegionId, RequestError, Response, ShardId, UnknownReason, Value,
+    Bundle, CounterOperation, EntryPosition, Key, KeyPart, KeyRange, Mutation, Operation, OperationResult,
+    Outcome, RangeRead, ReadRequest, RegionId, RequestError, RequestId, Response, ShardId, UnknownReason,
+    Value,
 };
 
 use super::Placement;
@@ -94,15 +97,35 @@ impl Placement<'_> {
             mutations.push(Mutation::Counter { key: build_key(shard, term), operation, expiry: None });
             mutations.extend(is_new_term.then(|| Mutation::DeleteRange { range: build_range(shard, term) }));
         }
-        let (client, route) = (self.catalog.get_client(), RegionalDatabase::Reports.get_route(region));
-        let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
-        let result = client.get_cluster().call_operation(route, &commit, CALL_TIMEOUT).await;
-        // The controller of a new region creates the database only after an interval. The next poll repeats the write.
-        if matches!(&result, Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound)
-        {
-            _ = RegionalDatabase::Reports.create_database(client, region, CALL_TIMEOUT).await;
+        let result = self.commit_idempotent_bundle(region, Bundle { checks: Vec::new(), mutations }).await;
+        let is_committed = matches!(result, Ok(Response::Outcome(Outcome::Committed(_))));
+        if !is_committed {
+            tracing::debug!(?region, ?result, "cannot write the remote watermarks");
         }
-        matches!(result, Ok(Response::Outcome(Outcome::Committed(_))))
+        is_committed
+    }
+
+    /// Commits `bundle` to the reports of `region`, even if that database does not exist yet, or its time is ahead of this node's.
+    async fn commit_idempotent_bundle(&self, region: RegionId, bundle: Bundle) -> OperationResult {
+        let (client, route) = (self.catalog.get_client(), RegionalDatabase::Reports.get_route(region));
+        let call_operation =
+            async |operation| client.get_cluster().call_operation(route, &operation, CALL_TIMEOUT).await;
+        let commit = match call_operation(client.build_commit(bundle.clone())).await {
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
+                RegionalDatabase::Reports.create_database(client, region, CALL_TIMEOUT).await?;
+                client.build_commit(bundle)
+            }
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::RequestIdExpired => {
+                let Response::Read(read) = call_operation(Operation::Read(ReadRequest::default())).await?
+                else {
+                    return Err(build_response_type_error().into());
+                };
+                let random_bytes = std::array::from_fn(|_| client.generate_random_below(256) as u8);
+                Operation::new_commit(RequestId::from_time(read.time_ms, &random_bytes), bundle)
+            }
+            result => return result,
+        };
+        call_operation(commit).await
     }
 
     pub(super) async fn run_watermark_reader(&self) {

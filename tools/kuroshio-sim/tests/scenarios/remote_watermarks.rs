@@ -84,3 +84,16 @@ fn isolated_region_recovers_beside_a_lost_voter() {
     start_nodes(&mut simulation, &members);
     assert!(simulation.run_until(10 * SECOND, |simulation| simulation.find_leader(shard).is_some()));
 }
+
+/// That region refuses request ids from the leader's clock as expired.
+#[test]
+fn region_with_fast_clocks_keeps_current_watermarks() {
+    let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), get_control_shard(WEST));
+    [A, B, C].into_iter().for_each(|node| simulation.set_clock_offset(node, 2 * 3_600_000));
+    simulation.run_for(2 * SECOND);
+    let [(absent_node, _), images @ ..] = stop_members(&mut simulation, shard);
+    for node in start_on_images(&mut simulation, images) {
+        simulation.force_recovery(shard, node, vec![absent_node]);
+    }
+    assert_no_leader(&mut simulation, shard);
+}
