@@ -1,30 +1,26 @@
 /**
- * Leaderboard with rank. A score takes 1 round trip if this client has the player's best score cached, otherwise at
- * most 2. The top list takes 1, and so does the rank of a score. The index sorts by negated score: best first.
+ * Leaderboard: 1 round trip each to submit a score and get its rank, for the top list, and for the players around one.
+ * Ranks are exact at any size. Of equal scores, the one that was reached earlier is first.
  */
 
-import type { Database } from "@kuroshio/client";
+import { BundleBuilder, requireCommitted, type Database, type RankedMember } from "@kuroshio/client";
 
-/** Keeps the player's best score, and exactly one index key for it. Returns that score. */
-export async function submitScore(game: Database, player: string, score: bigint): Promise<bigint> {
-  const { value } = await game.transact(async (transaction) => {
-    const bestScore = (await transaction.getValue(["best", player])) as bigint | null;
-    if (bestScore !== null && bestScore >= score) return bestScore;
-    if (bestScore !== null) transaction.deleteKey(["ranking", -bestScore, player]);
-    transaction.setValue(["best", player], score);
-    transaction.setValue(["ranking", -score, player], score);
-    return score;
-  });
-  return value;
+const prefix = ["leaderboard"];
+
+/** Keeps the player's best score. Returns it with the player's rank, which is absent if only the read failed. */
+export async function submitScore(game: Database, player: string, score: bigint) {
+  const bundle = new BundleBuilder().setScore(prefix, player, score, { mode: "max" });
+  const outcome = await game.commitAndRead(bundle, { ranks: [{ prefix, member: player }] });
+  return { score: requireCommitted(outcome).results[0].score, rank: outcome.read?.ranks[0]?.rank };
 }
 
-export async function listTopPlayers(game: Database, playerCount: number) {
-  const { ranges } = await game.read({ ranges: [{ prefix: ["ranking"], limit: playerCount }] });
-  return ranges[0]!.entries.map(({ key, value }) => ({ player: key[2] as string, score: value as bigint }));
+export async function listTopPlayers(game: Database, playerCount: number): Promise<RankedMember[]> {
+  const { ranks } = await game.read({ ranks: [{ prefix, startRank: 1, limit: playerCount }] });
+  return ranks[0]!.members!;
 }
 
-/** Equal scores share a rank. A count ends at 10,000 keys, so a lower rank is reported as inexact. */
-export async function getRank(game: Database, score: bigint) {
-  const { ranges } = await game.read({ ranges: [{ prefix: ["ranking"], end: ["ranking", -score], count: true }] });
-  return { rank: ranges[0]!.count + 1, isExact: ranges[0]!.cursor === null };
+/** Returns the player and `neighborCount` players on each side, or nothing if the player has no score. */
+export async function listNeighbors(game: Database, player: string, neighborCount: number): Promise<RankedMember[]> {
+  const { ranks } = await game.read({ ranks: [{ prefix, member: player, around: neighborCount }] });
+  return ranks[0]?.members ?? [];
 }

@@ -8,7 +8,12 @@ import { BundleBuilder, requireCommitted, type Database } from "@kuroshio/client
 export type Player = { gold: number; items: string[] };
 
 /** Returns the document after the purchase, or `null` if the player has too little gold or does not exist. */
-export async function buyEquipment(game: Database, player: string, item: string, price: number): Promise<Player | null> {
+export async function buyEquipment(
+  game: Database,
+  player: string,
+  item: string,
+  price: number,
+): Promise<Player | null> {
   const key = ["player", player];
   const bundle = new BundleBuilder().patchDocument(key, [
     { op: "increment", path: "/gold", amount: -price, min: 0 },

@@ -7,7 +7,7 @@ import { BundleBuilder, generateRequestId, requireCommitted, type MutationResult
 
 import { collectItems, createRange, useCluster, waitUntil } from "../sdk/typescript/test/harness.js";
 import { SettingsCache } from "./cache-invalidation.js";
-import { getRank, listTopPlayers, submitScore } from "./leaderboard.js";
+import { listNeighbors, listTopPlayers, submitScore } from "./leaderboard.js";
 import { cancelTicket, endMatch, formMatch, joinQueue } from "./matchmaking.js";
 import { buyEquipment } from "./player-document.js";
 import { buyItem } from "./purchase.js";
@@ -140,21 +140,23 @@ test("matchmaking with cancel", async () => {
 
 test("leaderboard with rank", async () => {
   const { game, expectTrips, connectLossy } = await createGame();
-  assert.equal(await expectTrips(2, () => submitScore(game, "ann", 10n)), 10n);
-  assert.equal(await expectTrips(1, () => submitScore(game, "ann", 205n)), 205n);
-  assert.equal(await expectTrips(1, () => submitScore(game, "ann", 5n)), 205n);
+  assert.deepEqual(await expectTrips(1, () => submitScore(game, "ann", 10n)), { score: 10n, rank: 1 });
+  assert.deepEqual(await expectTrips(1, () => submitScore(game, "bob", 205n)), { score: 205n, rank: 1 });
+  assert.deepEqual(await expectTrips(1, () => submitScore(game, "ann", 205n)), { score: 205n, rank: 2 });
+  assert.deepEqual(await expectTrips(1, () => submitScore(game, "bob", 5n)), { score: 205n, rank: 1 });
+  requireCommitted(await game.commit(new BundleBuilder().removeScore(["leaderboard"], "bob")));
 
   await Promise.all(
     createRange(18).map((index) => submitScore(connectLossy(), `p${index % 3}`, BigInt(100 * (index % 3) + index))),
   );
   assert.deepEqual(await expectTrips(1, () => listTopPlayers(game, 10)), [
-    { player: "p2", score: 217n },
-    { player: "ann", score: 205n },
-    { player: "p1", score: 116n },
-    { player: "p0", score: 15n },
+    { member: "p2", score: 217n, rank: 1 },
+    { member: "ann", score: 205n, rank: 2 },
+    { member: "p1", score: 116n, rank: 3 },
+    { member: "p0", score: 15n, rank: 4 },
   ]);
-  assert.deepEqual(await expectTrips(1, () => getRank(game, 116n)), { rank: 3, isExact: true });
-  assert.deepEqual(await getRank(game, 217n), { rank: 1, isExact: true });
+  assert.deepEqual(await expectTrips(1, () => listNeighbors(game, "p1", 1)), (await listTopPlayers(game, 4)).slice(1));
+  assert.deepEqual(await listNeighbors(game, "bob", 1), []);
 });
 
 test("session lock", async () => {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyRange, Mutation, PatchOperation, RangeToken,
-    Value, Versionstamp,
+    Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyPart, KeyRange, Member, Mutation,
+    PatchOperation, RangeToken, ScoreMode, Value, Versionstamp,
 };
 
 /// Builds a [`Bundle`]. All checks are evaluated first, then the mutations apply in order.
@@ -114,6 +114,16 @@ impl BundleBuilder {
     /// Changes the JSON value of `key`, and keeps its expiry. A missing key or a failed operation rejects the bundle.
     pub fn patch_document(self, key: Key, operations: impl IntoIterator<Item = PatchOperation>) -> Self {
         self.append_mutation(Mutation::Patch { key, operations: operations.into_iter().collect() })
+    }
+
+    /// Submits `score` for `member` of the ranked set under `prefix`. The result is the member's resulting score.
+    pub fn set_score(self, prefix: Key, member: impl Into<KeyPart>, score: i64, mode: ScoreMode) -> Self {
+        self.append_mutation(Mutation::SetScore { prefix, member: Member::new(member), score, mode })
+    }
+
+    /// Removes `member` from the ranked set under `prefix`, if it is there.
+    pub fn remove_score(self, prefix: Key, member: impl Into<KeyPart>) -> Self {
+        self.append_mutation(Mutation::RemoveScore { prefix, member: Member::new(member) })
     }
 
     /// Removes the first `count` entries under `prefix`, which are the result. Fewer reject the bundle.

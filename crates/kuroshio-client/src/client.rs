@@ -120,7 +120,9 @@ impl Client {
             stream_request::Operation::GetIncarnation(_) => RequestClass::Control,
         };
         let can_have_large_reply = match &operation {
-            stream_request::Operation::Read(request) => request.keys.len() > 1 || !request.ranges.is_empty(),
+            stream_request::Operation::Read(request) => {
+                request.keys.len() > 1 || request.ranges.len() + request.ranks.len() > 0
+            }
             _ => class == RequestClass::Feed,
         };
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);

@@ -154,7 +154,7 @@ impl Database {
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
         require_client_fields(&request)?;
-        let expected_lengths = (request.keys.len(), request.ranges.len());
+        let expected_lengths = (request.keys.len(), request.ranges.len(), request.ranks.len());
         let call = self.client.start_call(
             &self.name,
             Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)),
@@ -162,7 +162,8 @@ impl Database {
         )?;
         match call.await? {
             Response::Read(response)
-                if (response.entries.len(), response.ranges.len()) == expected_lengths =>
+                if (response.entries.len(), response.ranges.len(), response.ranks.len())
+                    == expected_lengths =>
             {
                 Ok(response)
             }

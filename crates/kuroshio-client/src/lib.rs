@@ -53,9 +53,10 @@ pub use dispatcher::ClientMetrics;
 pub use kuroshio_proto::{
     BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, CommitReadResult,
     Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedPosition,
-    HistoryId, InvalidRequest, JsonText, Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome,
-    PatchAction, PatchOperation, RangeRead, RangeResult, RangeToken, ReadRequest, ReadResponse, Rejection,
-    RejectionReason, RequestError, RequestId, Unknown, UnknownReason, Value, Versionstamp, key, limits,
+    HistoryId, InvalidRequest, JsonText, Key, KeyPart, KeyRange, Member, Mutation, MutationResult, Outcome,
+    PatchAction, PatchOperation, RangeRead, RangeResult, RangeToken, RankRead, RankResult, RankSelector,
+    ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId, ScoreMode, Standing,
+    Unknown, UnknownReason, Value, Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
 pub use plaintext::is_remote_plaintext_url;

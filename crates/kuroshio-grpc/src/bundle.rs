@@ -5,6 +5,7 @@ use kuroshio_proto::{
     RequestId, Value, Versionstamp,
 };
 
+use crate::ranked_set::{encode_member, encode_score_mode, parse_score_mode};
 use crate::v1::{self, check, counter_update, expiry, mutation};
 use crate::value::{encode_versionstamp, parse_client_value, parse_key, parse_range};
 use crate::{DatabaseOperation, convert_list, parse_list, require_field};
@@ -110,6 +111,15 @@ impl From<Mutation> for v1::Mutation {
             Mutation::Patch { key, operations } => {
                 Kind::Patch(v1::Patch { key: key.0, operations: convert_list(operations) })
             }
+            Mutation::SetScore { prefix, member, score, mode } => Kind::SetScore(v1::ScoreUpdate {
+                prefix: prefix.0,
+                member: encode_member(&member),
+                score,
+                mode: encode_score_mode(mode),
+            }),
+            Mutation::RemoveScore { prefix, member } => {
+                Kind::RemoveScore(v1::ScoreRemoval { prefix: prefix.0, member: encode_member(&member) })
+            }
             Mutation::Pop { prefix, count, min_count, into } => Kind::Pop(v1::Pop {
                 prefix: prefix.0,
                 count,
@@ -149,6 +159,15 @@ impl TryFrom<v1::Mutation> for Mutation {
                 key: Key(patch.key),
                 operations: parse_list(patch.operations, "patch", TryInto::try_into)?,
             },
+            Kind::SetScore(v1::ScoreUpdate { prefix, member, score, mode }) => Self::SetScore {
+                prefix: Key(prefix),
+                member: Key(member).try_into()?,
+                score,
+                mode: parse_score_mode(mode)?,
+            },
+            Kind::RemoveScore(v1::ScoreRemoval { prefix, member }) => {
+                Self::RemoveScore { prefix: Key(prefix), member: Key(member).try_into()? }
+            }
             Kind::Pop(pop) => Self::Pop {
                 prefix: Key(pop.prefix),
                 count: pop.count,

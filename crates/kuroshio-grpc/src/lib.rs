@@ -34,6 +34,7 @@ mod error;
 mod feed;
 mod outcome;
 mod patch;
+mod ranked_set;
 mod read;
 mod schema;
 mod stream;

@@ -100,6 +100,7 @@ impl From<MutationResult> for v1::MutationResult {
     fn from(result: MutationResult) -> Self {
         let kind = match result {
             MutationResult::Empty => None,
+            MutationResult::Score(score) => Some(Kind::Score(score)),
             MutationResult::Value(value) => Some(Kind::Value(value.into())),
             MutationResult::Key(key) => Some(Kind::Key(key.0)),
             MutationResult::Entries(entries) => {
@@ -116,6 +117,7 @@ impl TryFrom<v1::MutationResult> for MutationResult {
     fn try_from(result: v1::MutationResult) -> Result<Self, InvalidRequest> {
         Ok(match result.kind {
             None => Self::Empty,
+            Some(Kind::Score(score)) => Self::Score(score),
             Some(Kind::Value(value)) => Self::Value(value.try_into()?),
             Some(Kind::Key(key)) => Self::Key(Key(key)),
             Some(Kind::Entries(list)) => Self::Entries(parse_list(list.entries, "entries", Entry::try_from)?),

@@ -19,6 +19,7 @@ impl v1::ReadRequest {
             database,
             keys: request.keys.into_iter().map(|key| key.0).collect(),
             ranges: convert_list(request.ranges),
+            ranks: convert_list(request.ranks),
             consistency: consistency.into(),
         }
     }
@@ -29,7 +30,7 @@ impl v1::ReadRequest {
             v1::Consistency::Strong => Consistency::Strong,
             v1::Consistency::Eventual => Consistency::Eventual,
         };
-        let selection = v1::CommitRead { keys: self.keys, ranges: self.ranges };
+        let selection = v1::CommitRead { keys: self.keys, ranges: self.ranges, ranks: self.ranks };
         let read = ReadRequest { consistency, ..parse_selection(selection)? };
         read.validate_limits()?;
         Ok((self.database, read))
@@ -44,14 +45,15 @@ fn parse_selection(selection: v1::CommitRead) -> Result<ReadRequest, InvalidRequ
             let v1::RangeRead { range, limit, reverse, count_only } = read;
             Ok(RangeRead { range: parse_range(range)?, limit, reverse, count_only })
         })?,
+        ranks: parse_list(selection.ranks, "ranks", TryInto::try_into)?,
         ..ReadRequest::default()
     })
 }
 
 impl From<ReadRequest> for v1::CommitRead {
     fn from(request: ReadRequest) -> Self {
-        let v1::ReadRequest { keys, ranges, .. } = v1::ReadRequest::new(String::new(), request);
-        Self { keys, ranges }
+        let v1::ReadRequest { keys, ranges, ranks, .. } = v1::ReadRequest::new(String::new(), request);
+        Self { keys, ranges, ranks }
     }
 }
 
@@ -90,6 +92,7 @@ impl From<ReadResponse> for v1::ReadResponse {
             position: response.position.to_string(),
             entries: response.entries.into_iter().map(convert_entry).collect(),
             ranges: convert_list(response.ranges),
+            ranks: convert_list(response.ranks),
         }
     }
 }
@@ -106,6 +109,7 @@ impl TryFrom<v1::ReadResponse> for ReadResponse {
                 result.entry.map(Entry::try_from).transpose()
             })?,
             ranges: parse_list(response.ranges, "ranges", RangeResult::try_from)?,
+            ranks: parse_list(response.ranks, "ranks", TryInto::try_into)?,
         })
     }
 }

@@ -142,6 +142,7 @@ fn every_result_round_trips() {
             time_ms: 2,
             entries: vec![None, Some(entry)],
             ranges: vec![range],
+            ranks: Vec::new(),
         })),
         Ok(Response::Changes(ChangesResponse::new(0.into(), events))),
         Err(InvalidRequest::new_too_large("large").into()),

@@ -107,6 +107,9 @@ impl FromJson for Mutation {
                 "min_count",
                 "into",
                 "patch",
+                "member",
+                "score",
+                "mode",
             ])?;
             Err(error)
         })?;
@@ -153,6 +156,22 @@ impl FromJson for Mutation {
                 let operations = object.get_field("patch")?.parse_array(MAX_PATCH_OPERATION_COUNT)?;
                 Ok(Self::Patch { key: object.parse_required("key")?, operations })
             }
+            "set_score" => {
+                object.check_field_names(&["op", "prefix", "member", "score", "mode"])?;
+                Ok(Self::SetScore {
+                    prefix: object.parse_required("prefix")?,
+                    member: object.parse_required("member")?,
+                    score: object.parse_required("score")?,
+                    mode: object.parse_optional("mode")?.unwrap_or_default(),
+                })
+            }
+            "remove_score" => {
+                object.check_field_names(&["op", "prefix", "member"])?;
+                Ok(Self::RemoveScore {
+                    prefix: object.parse_required("prefix")?,
+                    member: object.parse_required("member")?,
+                })
+            }
             "pop" => {
                 object.check_field_names(&["op", "prefix", "count", "min_count", "into"])?;
                 let count = object.parse_required("count")?;
@@ -163,8 +182,9 @@ impl FromJson for Mutation {
                     into: object.parse_optional("into")?,
                 })
             }
-            _ => Err(operation_name
-                .describe_mismatch("set, delete, delete_range, add, min, max, push, pop or patch")),
+            _ => Err(operation_name.describe_mismatch(
+                "set, delete, delete_range, add, min, max, push, pop, patch, set_score or remove_score",
+            )),
         }
     }
 }

@@ -11,6 +11,7 @@ mod key;
 mod masked_json;
 mod outcome;
 mod patch;
+mod ranked_set;
 mod read;
 mod reader;
 mod split;

@@ -59,6 +59,7 @@ impl ToJson for MutationResult {
             Self::Empty => {}
             Self::Value(value) => object.add_field("value", value),
             Self::Key(key) => object.add_field("key", key),
+            Self::Score(score) => object.add_field("score", score),
             Self::Entries(entries) => object.add_field("entries", entries),
         });
     }

@@ -4,7 +4,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use kuroshio_proto::limits::{
-    MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT,
+    MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT, MAX_READ_RANK_COUNT,
 };
 use kuroshio_proto::{
     Consistency, InvalidRequest, KeyRange, RangeRead, RangeResult, ReadRequest, ReadResponse, codec,
@@ -77,7 +77,7 @@ impl FromJson for Consistency {
 
 impl FromJson for ReadRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        let object = element.parse_object(&["keys", "ranges", "consistency"])?;
+        let object = element.parse_object(&["keys", "ranges", "ranks", "consistency"])?;
         let forms: Vec<RangeForm> = parse_list(object.find_non_null("ranges"), MAX_READ_RANGE_COUNT)?;
         let entry_limit = DEFAULT_RANGE_LIMIT.min(MAX_READ_ENTRY_COUNT / forms.len().max(1) as u32);
         let ranges = forms.into_iter().map(|RangeForm { range, limit, reverse, count_only }| {
@@ -87,6 +87,7 @@ impl FromJson for ReadRequest {
         Ok(Self {
             keys: parse_list(object.find_non_null("keys"), MAX_READ_KEY_COUNT)?,
             ranges: ranges.collect(),
+            ranks: parse_list(object.find_non_null("ranks"), MAX_READ_RANK_COUNT)?,
             consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
             is_unpaged: false,
             min_revision: 0,
@@ -115,6 +116,7 @@ impl ToJson for ReadReply<'_> {
                 self.ranges.iter().zip(&self.response.ranges),
                 write_range_result,
             );
+            object.add_field("ranks", &self.response.ranks);
         });
     }
 }

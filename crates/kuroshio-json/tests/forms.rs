@@ -174,6 +174,7 @@ fn cursor_and_range_token_return_to_the_server_unchanged() {
         position: "1-2-0003".parse().unwrap(),
         entries: vec![None],
         ranges: vec![page, count],
+        ranks: Vec::new(),
     };
     let reply = convert_to_document(&ReadReply { ranges: &request.ranges, response: &response });
     assert_eq!(

@@ -5,6 +5,7 @@
 //! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
 mod patch;
+mod ranked_set;
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -12,10 +13,12 @@ use std::ops::Bound;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_POP_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
-    Rejection, RejectionReason, Value, Versionstamp,
+    Rejection, RejectionReason, ScoreMode, Value, Versionstamp,
 };
 
+use self::ranked_set::visit_score_accesses;
 use crate::bundle_writes::{BundleWrites, RowWrite};
+use crate::format::ranked_set::Position;
 use crate::format::row::{Row, RowValue};
 use crate::format::stamped_key::build_stamped_key;
 use crate::quorum_time::BatchTime;
@@ -173,6 +176,14 @@ impl Work {
                     visit_key(&build_stamped_key(prefix, versionstamp, None));
                 }
                 Mutation::Patch { key, .. } => visitor(Access::Key { key, needs_value: true }),
+                Mutation::SetScore { prefix, member, score, mode } => {
+                    let position = (*mode != ScoreMode::Add)
+                        .then(|| Position::new(*score, versionstamp.sequence, index));
+                    visit_score_accesses(prefix, member, position, &mut visitor);
+                }
+                Mutation::RemoveScore { prefix, member } => {
+                    visit_score_accesses(prefix, member, None, &mut visitor)
+                }
                 Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
                 Mutation::Pop { prefix, count, .. } => {
                     visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
@@ -203,6 +214,7 @@ impl Work {
             cleared_ranges: RangeSet::default(),
             live_written_keys: None,
             popped_bytes: 0,
+            rank_row_count: 0,
             patched_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
@@ -275,6 +287,8 @@ struct Transaction<'a, S> {
     /// The keys of the live rows in `writes`. Built by the first range operation.
     live_written_keys: Option<BTreeSet<Key>>,
     popped_bytes: usize,
+    /// The rows of ranked sets that scores have visited.
+    rank_row_count: usize,
     /// The size that counts toward `MAX_PATCHED_BYTES`.
     patched_bytes: usize,
     failed_checks: Vec<FailedCheck>,
@@ -390,6 +404,12 @@ impl<S: RowSource> Transaction<'_, S> {
                 self.collect_missing(|transaction| transaction.patch_document(key, operations))?;
                 Ok(MutationResult::Empty)
             }
+            Mutation::SetScore { prefix, member, score, mode } => self
+                .collect_missing(|transaction| transaction.set_score(index, prefix, member, *score, *mode))
+                .map(MutationResult::Score),
+            Mutation::RemoveScore { prefix, member } => self
+                .collect_missing(|transaction| transaction.remove_score(prefix, member))
+                .map(|()| MutationResult::Empty),
             Mutation::Pop { prefix, count, min_count, into } => {
                 let rows = self.pop_rows(prefix, *count as usize, *min_count as usize)?;
                 if let Some(into) = into {

@@ -165,7 +165,7 @@ impl PipelineJob {
     pub fn is_scan(&self) -> bool {
         match &*self.task {
             Task::Fetch { fetch, .. } => fetch.has_ranges(),
-            Task::Read { request, .. } => !request.ranges.is_empty(),
+            Task::Read { request, .. } => !request.has_only_keys(),
             Task::FindRequests { .. }
             | Task::Lookup { .. }
             | Task::LoadSlice(_)

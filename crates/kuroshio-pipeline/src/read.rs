@@ -2,24 +2,31 @@
 //!
 //! The state at the leader's committed sequence number is a store snapshot with the committed, unapplied rows
 //! on top. Those rows are copied when the read starts, so the read can finish on any thread. A follower reads
-//! the snapshot alone, and so does a leader that has waited for the apply because there were too many such rows.
+//! the snapshot alone, and so does a leader that has waited for the apply because there were too many such rows,
+//! or any in a ranked set that it queries.
+
+mod ranks;
 
 use std::ops::ControlFlow;
 use std::task::Poll;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::{
     DatabaseId, ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken,
-    ReadRequest, ReadResponse, Response, ShardId, ShardReply, Versionstamp,
+    RankRead, RankResult, ReadRequest, ReadResponse, Response, ShardId, ShardReply, Unknown, UnknownReason,
+    Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::ranks::{DESCENT_ROW_COUNT, RankError, RankReader};
 use crate::encoded_entries::{EncodedEntries, MAX_DECODED_ENTRY_BYTES};
 use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{KeySpace, ScanAllowance, StoreView};
+use crate::format::ranked_set::build_set_range;
 use crate::format::row::Row;
 use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
@@ -194,6 +201,16 @@ impl CapturedRead {
         committed: &Header,
         cost: &mut CaptureCost,
     ) -> Option<Self> {
+        // A descent does not know its ranges in advance.
+        for read in request.ranks.iter().dedup_by(|first, second| first.prefix == second.prefix) {
+            let set_read = RangeRead {
+                range: build_set_range(&read.prefix),
+                limit: 0,
+                reverse: false,
+                count_only: true,
+            };
+            overlay.capture_range(&set_read, committed, cost).filter(Vec::is_empty)?;
+        }
         for (read, rows) in request.ranges.iter().zip(&mut self.range_overlays) {
             *rows = overlay.capture_range(read, committed, cost)?;
         }
@@ -212,7 +229,7 @@ impl CapturedRead {
     pub fn list_point_keys<'a>(&self, request: &'a ReadRequest) -> Option<impl Iterator<Item = &'a Key>> {
         let read_count = self.suspended.as_ref().map_or(0, |execution| execution.entries.len());
         let keys = request.keys.iter().zip(&self.key_rows).skip(read_count).filter(|(_, row)| row.is_none());
-        request.ranges.is_empty().then(|| keys.map(|(key, _)| key))
+        request.has_only_keys().then(|| keys.map(|(key, _)| key))
     }
 
     /// Estimates the cost in point reads. A range also passes the stored rows that its overlay replaces.
@@ -223,7 +240,10 @@ impl CapturedRead {
             .zip(&self.range_overlays)
             .map(|(read, overlay)| overlay.len().max(read.limit as usize).div_ceil(ROWS_PER_READ));
         let stored_key_count = self.key_rows.iter().filter(|row| row.is_none()).count();
-        stored_key_count + self.key_rows.len() / ROWS_PER_READ + range_read_count.sum::<usize>()
+        let rank_row_count = request.ranks.len() * DESCENT_ROW_COUNT + request.count_max_members();
+        stored_key_count
+            + (self.key_rows.len() + rank_row_count) / ROWS_PER_READ
+            + range_read_count.sum::<usize>()
     }
 
     /// Returns whether the last call of [`Self::execute_read`] ended without an output.
@@ -263,6 +283,7 @@ impl CapturedRead {
                 entries: Vec::with_capacity(request.keys.len()),
                 encoded_entries: None,
                 ranges: Vec::with_capacity(request.ranges.len()),
+                ranks: Vec::with_capacity(request.ranks.len()),
                 partial_range: PartialRange::default(),
             },
         };
@@ -280,9 +301,9 @@ impl CapturedRead {
                 return Err(error);
             }
         }
-        let Execution { entries, ranges, .. } = execution;
+        let Execution { entries, ranges, ranks, .. } = execution;
         let cacheable_entries = if view.mode == ReadMode::CachedOnly { entries.clone() } else { Vec::new() };
-        let response = ReadResponse { sequence, time_ms, position, entries, ranges };
+        let response = ReadResponse { sequence, time_ms, position, entries, ranges, ranks };
         let (reply, reservation) = match execution.encoded_entries.filter(|_| !execution.meter.is_refused()) {
             Some(entries) => (entries.encode_response(response), execution.meter.into_reservation()),
             None => (execution.meter.encode_response(Response::Read(response)), None),
@@ -327,6 +348,12 @@ impl CapturedRead {
             };
             execution.ranges.push(result);
         }
+        for read in &request.ranks[execution.ranks.len()..] {
+            if execution.meter.is_refused() || execution.slice_bytes > SLICE_BYTES {
+                return Ok(execution.meter.is_refused());
+            }
+            execution.read_ranks(read, view)?;
+        }
         Ok(true)
     }
 }
@@ -357,6 +384,7 @@ struct Execution {
     encoded_entries: Option<EncodedEntries>,
     ranges: Vec<RangeResult>,
     partial_range: PartialRange,
+    ranks: Vec<RankResult>,
 }
 
 impl Execution {
@@ -366,6 +394,31 @@ impl Execution {
             self.overdue_keys.push(key.clone());
         }
         is_live
+    }
+
+    fn read_ranks(&mut self, read: &RankRead, view: StoreView<'_>) -> Result<(), ReadError> {
+        let mut reader = RankReader { view, prefix: &read.prefix, time_ms: self.time_ms, row_count: 0 };
+        match reader.read_selection(&read.selector) {
+            Ok(result) => {
+                let member_sizes = result
+                    .members
+                    .iter()
+                    .flatten()
+                    .map(|(member, _)| ENTRY_OVERHEAD_BYTES + member.as_key().len());
+                let _ = self.meter.add_bytes(ENTRY_OVERHEAD_BYTES + member_sizes.sum::<usize>());
+                self.slice_bytes += reader.row_count * ROW_COST_BYTES;
+                self.ranks.push(result);
+            }
+            Err(RankError::DamagedSet) => {
+                let message = format!(
+                    "the set of ranks[{}] is damaged: other mutations have written or removed some of its rows",
+                    self.ranks.len()
+                );
+                self.meter.refuse_result(Unknown::new(UnknownReason::Conflict, message));
+            }
+            Err(RankError::Read(error)) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Returns `None` if `allowance` or the slice ends first.

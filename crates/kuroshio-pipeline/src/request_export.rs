@@ -35,7 +35,9 @@ pub(crate) fn read_request_ids(
     view: StoreView<'_>,
     now_ms: u64,
 ) -> Result<Option<ReadResponse>, ReadError> {
-    let ([], [read]) = (&request.keys[..], &request.ranges[..]) else { return Ok(None) };
+    let ([], [read], []) = (&request.keys[..], &request.ranges[..], &request.ranks[..]) else {
+        return Ok(None);
+    };
     let Some(first_id) = parse_request_key(&read.range.start) else { return Ok(None) };
     if read.range.end != REQUEST_KEY_RANGE.end || read.reverse || read.count_only {
         return Ok(None);
@@ -65,6 +67,7 @@ pub(crate) fn read_request_ids(
         position: header.get_position(),
         entries: Vec::new(),
         ranges,
+        ranks: Vec::new(),
     }))
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, OperationResult, Response};
+use kuroshio_proto::{NodeId, OperationResult, Response, Unknown};
 
 use crate::gate::encode_result;
 
@@ -81,6 +81,11 @@ impl ResultMeter {
     pub fn into_reservation(mut self) -> Option<Bytes> {
         self.release_unused_bytes();
         self.reservation.map(|reservation| reservation.attach_to([]))
+    }
+
+    /// Replaces the result with `error`.
+    pub fn refuse_result(&mut self, error: Unknown) {
+        self.refusal = Some(Err(error.into()));
     }
 
     pub fn is_refused(&self) -> bool {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Key, KeyRange, PatchOperation, RangeToken, Value, Versionstamp, codec};
+use crate::{Key, KeyRange, Member, PatchOperation, RangeToken, ScoreMode, Value, Versionstamp, codec};
 
 /// A buffer of this size holds the encoding of most bundles without growing.
 const TYPICAL_BUNDLE_BYTES: usize = 1024;
@@ -56,7 +56,9 @@ impl Bundle {
             Mutation::Delete { .. }
             | Mutation::DeleteRange { .. }
             | Mutation::Pop { .. }
-            | Mutation::Patch { .. } => None,
+            | Mutation::Patch { .. }
+            | Mutation::SetScore { .. }
+            | Mutation::RemoveScore { .. } => None,
         })
     }
 }
@@ -210,5 +212,23 @@ pub enum Mutation {
         key: Key,
         /// The changes and tests, in order.
         operations: Vec<PatchOperation>,
+    },
+    /// Adds a member to the ranked set under `prefix`, or updates its score. Returns the resulting score.
+    SetScore {
+        /// The set.
+        prefix: Key,
+        /// The member.
+        member: Member,
+        /// The submitted score.
+        score: i64,
+        /// Its combination with the member's score. An unchanged score keeps its rank among equal ones.
+        mode: ScoreMode,
+    },
+    /// Removes a member from the ranked set under `prefix`, if it is there.
+    RemoveScore {
+        /// The set.
+        prefix: Key,
+        /// The member.
+        member: Member,
     },
 }

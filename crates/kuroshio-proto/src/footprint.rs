@@ -14,7 +14,7 @@ pub const MAX_ELEMENT_BYTES: usize = 48;
 pub enum SpaceEffect {
     /// It removes rows, and returns none.
     Deletes,
-    /// It removes rows, and returns them.
+    /// It removes rows, and returns them or updates their counts.
     Consumes,
     /// It returns rows, and stores them under other keys.
     Relocates,
@@ -41,6 +41,17 @@ impl Footprint {
     /// Returns whether the result holds stored entries.
     pub fn returns_entries(&self) -> bool {
         matches!(self.effect, SpaceEffect::Consumes | SpaceEffect::Relocates)
+    }
+
+    /// Describes a change of one member of a ranked set. It writes 3 rows of the member, and up to 4 in each of 4 levels.
+    fn for_score(request_bytes: usize, effect: SpaceEffect) -> Self {
+        const MAX_ROW_COUNT: usize = 3 + 4 * 4;
+        let row_bytes = MAX_ROW_COUNT * (request_bytes + 2 * MAX_ELEMENT_BYTES);
+        Self {
+            max_growth_bytes: row_bytes,
+            max_feed_bytes: row_bytes,
+            ..Self::from_request(request_bytes, effect)
+        }
     }
 
     /// Describes a mutation that writes only what its request holds, and returns at most a number.
@@ -81,6 +92,12 @@ impl Mutation {
                     max_feed_bytes: MAX_VALUE_BYTES,
                     ..Footprint::from_request(key.len() + size_of_val(&operations[..]) + operand_bytes, Grows)
                 }
+            }
+            Self::SetScore { prefix, member, .. } => {
+                Footprint::for_score(prefix.len() + member.as_key().len(), Grows)
+            }
+            Self::RemoveScore { prefix, member } => {
+                Footprint::for_score(prefix.len() + member.as_key().len(), Consumes)
             }
             Self::Pop { prefix, count, into, .. } => {
                 let (count, into_bytes) = (*count as usize, into.as_ref().map_or(0, |into| into.len()));

@@ -34,11 +34,17 @@ pub const MAX_PATCH_OPERATION_COUNT: usize = 2000;
 pub const MAX_PATCHED_BYTES: usize = 1024 * 1024;
 /// The digits on each side of the decimal point in the operands of an `increment`.
 pub const MAX_DECIMAL_DIGIT_COUNT: i64 = 400;
+/// The total size of the prefix of a ranked set and one member.
+pub const MAX_RANKED_KEY_BYTES: usize = 512;
+/// The queries of ranked sets in a read.
+pub const MAX_READ_RANK_COUNT: usize = 1000;
+/// The ranks on each side of a member that one query lists.
+pub const MAX_AROUND_COUNT: u32 = 1000;
 /// The point keys in a read.
 pub const MAX_READ_KEY_COUNT: usize = 1000;
 /// The ranges in a read.
 pub const MAX_READ_RANGE_COUNT: usize = 100;
-/// The sum of the limits of a read's ranges.
+/// The sum of the limits of a read's ranges and member lists.
 pub const MAX_READ_ENTRY_COUNT: u32 = 10_000;
 /// The size after which the ranges of a read end early and return a continuation.
 pub const READ_PAGE_BYTES: usize = 4 * 1024 * 1024;

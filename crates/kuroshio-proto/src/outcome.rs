@@ -53,6 +53,8 @@ pub enum MutationResult {
     Key(Key),
     /// The entries that a pop removed, as they were before the removal.
     Entries(Vec<Entry>),
+    /// The resulting score of a member.
+    Score(i64),
 }
 
 /// The details of a bundle that took a sequence number and had no effect.
@@ -78,7 +80,7 @@ pub enum RejectionReason {
     CheckFailed,
     /// A cancellation was sequenced before any copy of the bundle.
     Cancelled,
-    /// A counter operation or a patch met a value of another type.
+    /// A counter operation or a patch met a value of another type, or a score met a damaged ranked set.
     TypeMismatch,
     /// An addition left the signed 64-bit range.
     Overflow,

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ENTRY_BYTES, READ_PAGE_BYTES};
-use crate::{Entry, FeedPosition, Key, KeyRange};
+use crate::limits::{MAX_ENTRY_BYTES, MAX_RANKED_KEY_BYTES, READ_PAGE_BYTES};
+use crate::{Entry, FeedPosition, Key, KeyRange, RankRead, RankResult};
 
 /// The freshness that a read requires.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct ReadRequest {
     pub keys: Vec<Key>,
     /// The ranges.
     pub ranges: Vec<RangeRead>,
+    /// The queries of ranked sets.
+    pub ranks: Vec<RankRead>,
     /// The required freshness.
     pub consistency: Consistency,
     /// Disables `READ_PAGE_BYTES`, for KV Connect clients, which take a short result for the end of a range.
@@ -42,12 +44,24 @@ impl ReadRequest {
         self.keys.len() + listed_ranges.map(|read| read.limit as usize).sum::<usize>()
     }
 
+    /// Returns the largest number of members that the result can list.
+    pub fn count_max_members(&self) -> usize {
+        self.ranks.iter().map(RankRead::count_max_members).sum()
+    }
+
+    /// Returns whether the read needs no scan.
+    pub fn has_only_keys(&self) -> bool {
+        self.ranges.is_empty() && self.ranks.is_empty()
+    }
+
     /// Returns an upper bound on the size of the entries of the result.
     pub fn compute_result_bound_bytes(&self) -> usize {
         let entry_count = self.count_max_entries();
         let page_bytes = if self.is_unpaged { usize::MAX } else { READ_PAGE_BYTES + MAX_ENTRY_BYTES };
         let range_bytes = ((entry_count - self.keys.len()) * MAX_ENTRY_BYTES).min(page_bytes);
-        self.keys.len() * MAX_ENTRY_BYTES + range_bytes + entry_count * ENTRY_OVERHEAD_BYTES
+        let rank_bytes = self.count_max_members() * (MAX_RANKED_KEY_BYTES + ENTRY_OVERHEAD_BYTES)
+            + self.ranks.len() * ENTRY_OVERHEAD_BYTES;
+        self.keys.len() * MAX_ENTRY_BYTES + range_bytes + rank_bytes + entry_count * ENTRY_OVERHEAD_BYTES
     }
 }
 
@@ -76,6 +90,8 @@ pub struct ReadResponse {
     pub time_ms: u64,
     /// The position from which the feed has every later change.
     pub position: FeedPosition,
+    /// One element per query of a ranked set.
+    pub ranks: Vec<RankResult>,
     /// One element per point key.
     pub entries: Vec<Option<Entry>>,
     /// One element per range.
@@ -85,7 +101,8 @@ pub struct ReadResponse {
 impl ReadResponse {
     /// Returns the number of elements in all its lists.
     pub fn count_entries(&self) -> usize {
-        self.entries.len() + self.ranges.iter().map(|range| range.entries.len()).sum::<usize>()
+        let member_count: usize = self.ranks.iter().flat_map(|result| &result.members).map(Vec::len).sum();
+        self.entries.len() + member_count + self.ranges.iter().map(|range| range.entries.len()).sum::<usize>()
     }
 }
 

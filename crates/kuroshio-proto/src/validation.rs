@@ -3,9 +3,10 @@
 use std::fmt::Display;
 
 use crate::limits::*;
+use crate::ranked_set::validate_member;
 use crate::{
     Bounds, Bundle, ChangesRequest, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation,
-    PatchOperation, ReadRequest, Value,
+    PatchOperation, RankRead, ReadRequest, Value,
 };
 
 /// The string part that `Push` appends: a tag, 24 hex digits and a terminator.
@@ -14,7 +15,7 @@ const PUSH_SUFFIX_BYTES: usize = 26;
 const VERSIONSTAMP_SUFFIX_BYTES: usize = 22;
 
 /// The size of the keys and values of a valid element.
-type SizeResult = Result<usize, InvalidRequest>;
+pub(crate) type SizeResult = Result<usize, InvalidRequest>;
 
 impl InvalidRequest {
     /// Prepends `path`, the location of the element whose field the message names.
@@ -43,8 +44,16 @@ impl ReadRequest {
             validate_integer("limit", read.limit, 1, max_limit)?;
             validate_range(&read.range)
         })?;
-        let entry_count = self.ranges.iter().filter(|read| !read.count_only).map(|read| read.limit).sum();
-        validate_integer("the sum of ranges[].limit", entry_count, 0, MAX_READ_ENTRY_COUNT)
+        validate_list("ranks", &self.ranks, MAX_READ_RANK_COUNT, RankRead::validate_limits)?;
+        let (entry_count, max_count) =
+            (self.count_max_entries() - self.keys.len(), MAX_READ_ENTRY_COUNT as usize);
+        validate_integer("the sum of ranges[].limit", entry_count, 0, max_count)?;
+        validate_integer(
+            "the number of members that ranks may list",
+            self.count_max_members(),
+            0,
+            max_count - entry_count,
+        )
     }
 }
 
@@ -99,6 +108,9 @@ fn validate_mutation(mutation: &Mutation) -> SizeResult {
             };
             Ok(validate_written_key(key)?
                 + validate_list("patch", operations, MAX_PATCH_OPERATION_COUNT, validate_operation)?)
+        }
+        Mutation::SetScore { prefix, member, .. } | Mutation::RemoveScore { prefix, member } => {
+            validate_member(prefix, member)
         }
         Mutation::Pop { prefix, count, min_count, into } => {
             validate_integer("count", *count, 1, MAX_POP_COUNT)?;
@@ -159,7 +171,7 @@ fn validate_list<T>(
     list.iter().enumerate().map(validate_element).sum()
 }
 
-fn validate_size(field: &str, size_bytes: usize, max_bytes: usize) -> SizeResult {
+pub(crate) fn validate_size(field: &str, size_bytes: usize, max_bytes: usize) -> SizeResult {
     if size_bytes > max_bytes {
         let message = format!("{field} has {size_bytes} bytes, expected at most {max_bytes}");
         return Err(InvalidRequest::new_too_large(message));
@@ -167,7 +179,12 @@ fn validate_size(field: &str, size_bytes: usize, max_bytes: usize) -> SizeResult
     Ok(size_bytes)
 }
 
-fn validate_integer<T: Ord + Display>(field: &str, value: T, min: T, max: T) -> Result<(), InvalidRequest> {
+pub(crate) fn validate_integer<T: Ord + Display>(
+    field: &str,
+    value: T,
+    min: T,
+    max: T,
+) -> Result<(), InvalidRequest> {
     if value < min || value > max {
         return Err(InvalidRequest::new(format!("{field} is {value}, expected {min}..={max}")));
     }

@@ -547,3 +547,38 @@ async fn patch_changes_a_document_atomically_and_keeps_its_ttl() {
         assert!(reply["message"].as_str().unwrap().contains(expected), "{reply} lacks {expected}");
     }
 }
+
+#[tokio::test]
+async fn ranked_set_answers_each_form_of_query() {
+    let client = ValidatingClient::start_with_database().await;
+    let mutations = json!([
+        {"op": "set_score", "prefix": ["board"], "member": "bob", "score": 5},
+        {"op": "set_score", "prefix": ["board"], "member": "ann", "score": 5, "mode": "min"},
+        {"op": "set_score", "prefix": ["board"], "member": "bob", "score": 3, "mode": "max"},
+        {"op": "set_score", "prefix": ["board"], "member": {"bigint": "7"}, "score": "9007199254740993"},
+        {"op": "remove_score", "prefix": ["board"], "member": {"bigint": "7"}},
+    ]);
+    let results = client.commit_bundle(json!([]), mutations).await["results"].take();
+    assert_eq!(collect_field(&results, "score"), json!([5, 5, 5, "9007199254740993", null]));
+    let ranks = json!([
+        {"prefix": ["board"], "member": "ann"},
+        {"prefix": ["board"], "member": "ann", "around": 0},
+        {"prefix": ["board"], "member": {"bigint": "7"}, "around": 1},
+        {"prefix": ["board"], "start_rank": 2, "limit": 9},
+    ]);
+    let members = json!([{"member": "ann", "score": 5, "rank": 2}]);
+    assert_eq!(
+        client.read_entries(json!({"ranks": ranks})).await["ranks"],
+        json!([{"score": 5, "rank": 2}, {"score": 5, "rank": 2, "members": members}, null, {"members": members}])
+    );
+    for (query, expected) in [
+        (json!({"prefix": ["board"]}), "needs either `member`"),
+        (json!({"prefix": ["board"], "member": "ann", "limit": 1}), "unknown field `limit`"),
+        (json!({"prefix": ["board"], "member": "ann", "around": 1001}), "around is 1001"),
+        (json!({"prefix": ["board"], "start_rank": 0, "limit": 1}), "start_rank is 0"),
+    ] {
+        let reply =
+            client.expect_reply("POST", &format!("{GAME}/read"), json!({"ranks": [query]}), 400).await;
+        assert!(reply["message"].as_str().unwrap().contains(expected), "{reply} lacks {expected}");
+    }
+}

@@ -1,11 +1,13 @@
 /** The bundle builder. It serializes each element at once, so later changes to an argument have no effect. */
 
 import { quoteString } from "./json.js";
-import { encodeKey, encodeRange, formatWireKey, type Key, type KeyRange } from "./key.js";
+import { encodeKey, encodePart, encodeRange, formatWireKey, type Key, type KeyPart, type KeyRange } from "./key.js";
 import type { MutationResult } from "./outcome.js";
 import { formatPatchOperations, type PatchOperation } from "./patch.js";
+import type { ScoreMode } from "./ranked-set.js";
 import {
   checkArgumentCount,
+  createEnumParser,
   createIntegerParser,
   describeMismatch,
   parseBoolean,
@@ -46,6 +48,11 @@ export interface CounterBounds {
 
 const TTL_FIELDS = { ttlMs: parsePositive };
 const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...TTL_FIELDS };
+const SCORE_FIELDS = { mode: createEnumParser<ScoreMode>("set", "max", "min", "add") };
+
+function formatMemberFields(prefix: Key, member: KeyPart): string {
+  return `"prefix":${formatWireKey("prefix", prefix)},"member":${JSON.stringify(encodePart("member", member))}`;
+}
 
 /** Returns a comma and the field `name`, or nothing if `integer` is absent. */
 function formatIntegerField(name: string, integer: bigint | undefined): string {
@@ -191,6 +198,25 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     checkArgumentCount("patchDocument", arguments.length, 2);
     const operations = formatPatchOperations("patch", patch).join(",");
     return this.#appendMutation(`{"op":"patch","key":${formatWireKey("key", key)},"patch":[${operations}]}`);
+  }
+
+  /** Submits `score` for `member` of the ranked set under `prefix`. The result is the member's resulting score. */
+  setScore(
+    prefix: Key,
+    member: KeyPart,
+    score: Integer,
+    options?: { mode?: ScoreMode },
+  ): BundleBuilder<[...Results, { score: bigint }]> {
+    checkArgumentCount("setScore", arguments.length, 4);
+    const { mode = "set" } = parseOptions(options, SCORE_FIELDS);
+    const fields = `${formatMemberFields(prefix, member)},"score":"${parseSigned("score", score)}"`;
+    return this.#appendMutation(`{"op":"set_score",${fields},"mode":"${mode}"}`);
+  }
+
+  /** Removes `member` from the ranked set under `prefix`, if it is there. */
+  removeScore(prefix: Key, member: KeyPart): BundleBuilder<[...Results, NoResult]> {
+    checkArgumentCount("removeScore", arguments.length, 2);
+    return this.#appendMutation(`{"op":"remove_score",${formatMemberFields(prefix, member)}}`);
   }
 
   /** Returns the JSON body of a commit of this bundle. */

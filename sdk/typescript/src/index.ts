@@ -30,6 +30,7 @@ export type {
   Unknown,
 } from "./outcome.js";
 export type { PatchOperation } from "./patch.js";
+export type { RankedMember, RankRead, RankResult, ScoreMode } from "./ranked-set.js";
 export type {
   Change,
   Consistency,

@@ -61,7 +61,7 @@ function encodeFloatText(parameter: string, value: unknown): WireKey[number] {
   return { number: String(number) };
 }
 
-function encodePart(parameter: string, part: unknown): WireKey[number] {
+export function encodePart(parameter: string, part: unknown): WireKey[number] {
   if (typeof part === "string") return parseString(parameter, part);
   if (typeof part === "boolean" || (typeof part === "number" && isSafeNumber(part))) return part;
   if (typeof part === "bigint") return { bigint: part.toString() };
@@ -89,11 +89,13 @@ export function formatWireKey(parameter: string, key: unknown): string {
   return `[${text}]`;
 }
 
+export function decodePart(part: WireKey[number]): KeyPart {
+  if (typeof part !== "object" || "number" in part) return part;
+  return "bigint" in part ? BigInt(part.bigint) : decodeBase64(part.bytes);
+}
+
 export function decodeKey(key: WireKey): Key {
-  return key.map((part) => {
-    if (typeof part !== "object" || "number" in part) return part;
-    return "bigint" in part ? BigInt(part.bigint) : decodeBase64(part.bytes);
-  });
+  return key.map(decodePart);
 }
 
 /** Validates `key`, and returns a copy that the caller cannot change. */

@@ -6,11 +6,12 @@ import type { ReadResult } from "./read.js";
 import { createEnumParser } from "./validation.js";
 import { decodeEntry, decodeValue, type Entry, type WireEntry, type WireInteger, type WireValue } from "./value.js";
 
-/** What one mutation returned: `value` for a counter, `key` for a push, and `entries` for a pop. */
+/** What one mutation returned: `value` for a counter, `key` for a push, `score` for a score, and `entries` for a pop. */
 export interface MutationResult {
   value?: bigint;
   key?: Key;
   entries?: Entry[];
+  score?: bigint;
 }
 
 /** The mutations applied once, and are durable. */
@@ -77,7 +78,7 @@ export type WireOutcome = { sequence: WireInteger; time_ms: number } & (
   | {
       status: "committed";
       versionstamp: string;
-      results: { value?: WireValue; key?: WireKey; entries?: WireEntry[] }[];
+      results: { value?: WireValue; key?: WireKey; entries?: WireEntry[]; score?: WireInteger }[];
     }
   | {
       status: "not_committed";
@@ -93,7 +94,8 @@ export function decodeOutcome(requestId: string, reply: WireOutcome): Committed 
   const timeMs = reply.time_ms;
   switch (reply.status) {
     case "committed": {
-      const results = reply.results.map(({ value, key, entries }): MutationResult => {
+      const results = reply.results.map(({ value, key, entries, score }): MutationResult => {
+        if (score !== undefined) return { score: BigInt(score) };
         if (value) return { value: decodeValue(value) as bigint };
         return key ? { key: decodeKey(key) } : entries ? { entries: entries.map(decodeEntry) } : {};
       });

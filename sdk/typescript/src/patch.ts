@@ -50,7 +50,12 @@ function formatOperation(parameter: string, operation: unknown): string {
   if (!isOrdinaryObject(operation)) throw describeMismatch(parameter, operation, "an object");
   const op = parseOperationName(`${parameter}.op`, operation.op);
   const required = { op: () => `"${op}"`, path: formatPointer, ...OPERAND_FIELDS[op] };
-  const fields: Record<string, string> = parseFields(parameter, operation, required, op === "increment" ? BOUND_FIELDS : {});
+  const fields: Record<string, string> = parseFields(
+    parameter,
+    operation,
+    required,
+    op === "increment" ? BOUND_FIELDS : {},
+  );
   let text = "";
   for (const name in fields) text += `${text && ","}"${name}":${fields[name]}`;
   return `{${text}}`;

@@ -2,6 +2,7 @@
 
 import { RequestError, type ErrorReason } from "./errors.js";
 import { checkRangeBounds, decodeKey, encodeKeys, RANGE_FIELDS, type Key, type KeyRange, type WireKey } from "./key.js";
+import { decodeRankResult, encodeRankRead, type RankRead, type RankResult, type WireRankResult } from "./ranked-set.js";
 import {
   allowUndefined,
   createArrayParser,
@@ -39,6 +40,7 @@ export type RangeRead = KeyRange & {
 export interface ReadRequest {
   keys?: readonly Key[];
   ranges?: readonly RangeRead[];
+  ranks?: readonly RankRead[];
   consistency?: Consistency;
 }
 
@@ -61,6 +63,8 @@ export interface ReadResult {
   /** One element per key of the request; `null` if the key is absent. */
   entries: (Entry | null)[];
   ranges: RangePage[];
+  /** One element per query of a ranked set; `null` if its member is not in the set. */
+  ranks: (RankResult | null)[];
 }
 
 export interface Change {
@@ -94,6 +98,7 @@ export interface WireReadResult {
   position: string;
   entries: (WireEntry | null)[];
   ranges: { entries?: WireEntry[]; count?: number; cursor?: string | null; range_token: string }[];
+  ranks?: (WireRankResult | null)[];
 }
 
 export interface WireCommitRead {
@@ -130,6 +135,7 @@ function encodeRangeRead(parameter: string, read: unknown) {
 const READ_FIELDS = {
   keys: allowUndefined(encodeKeys),
   ranges: allowUndefined(createArrayParser(encodeRangeRead)),
+  ranks: allowUndefined(createArrayParser(encodeRankRead)),
   consistency: parseConsistency,
 };
 
@@ -138,6 +144,7 @@ export function formatReadRequest(request: ReadRequest) {
   const fields = parseFields("request", request, {}, READ_FIELDS);
   let maxEntryCount = fields.keys?.length ?? 0;
   for (const { count, limit } of fields.ranges ?? []) maxEntryCount += count ? 0 : Number(limit ?? Infinity);
+  for (const { around = 0, limit } of fields.ranks ?? []) maxEntryCount += limit ?? 2 * around + 1;
   return { body: JSON.stringify(fields), maxEntryCount, consistency: fields.consistency ?? "strong" };
 }
 
@@ -153,6 +160,7 @@ export function decodeReadResult(reply: WireReadResult): ReadResult {
       cursor,
       rangeToken: range_token,
     })),
+    ranks: reply.ranks?.map((result) => result && decodeRankResult(result)) ?? [],
   };
 }
 

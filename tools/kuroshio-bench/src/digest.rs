@@ -4,9 +4,11 @@
 use std::cell::RefCell;
 
 use kuroshio_proto::limits::READ_PAGE_BYTES;
-use kuroshio_proto::{Change, Entry, Outcome, ReadResponse, codec};
+use kuroshio_proto::{Change, Entry, Outcome, RankResult, ReadResponse, codec};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::keys::BOARD_PREFIX;
 
 fn compute_digest(value: &impl Serialize) -> u32 {
     thread_local! {
@@ -36,7 +38,11 @@ pub fn digest_outcome(outcome: &Outcome) -> u32 {
 ///
 /// The cluster may end the scans of a read anywhere near `READ_PAGE_BYTES`, so the digest covers only the
 /// first half of that size.
-pub fn digest_read<'a>(entries: &[Option<Entry>], scans: impl Iterator<Item = ScanAnswer<'a>>) -> u32 {
+pub fn digest_read<'a>(
+    entries: &[Option<Entry>],
+    scans: impl Iterator<Item = ScanAnswer<'a>>,
+    ranks: &[RankResult],
+) -> u32 {
     let get_size_bytes = |entry: &Entry| entry.key.len() + entry.value.get_size_bytes();
     let mut size_bytes: usize = entries.iter().flatten().map(get_size_bytes).sum();
     let mut covered_scans = Vec::new();
@@ -53,7 +59,7 @@ pub fn digest_read<'a>(entries: &[Option<Entry>], scans: impl Iterator<Item = Sc
             None => scan,
         });
     }
-    compute_digest(&(entries, covered_scans))
+    compute_digest(&(entries, covered_scans, ranks))
 }
 
 /// Returns the ranges of `response` in the form that the digests cover.
@@ -69,7 +75,12 @@ pub fn digest_page(page: &ScanAnswer<'_>) -> u32 {
     compute_digest(page)
 }
 
-/// Returns the sum of the digests of `changes`, so that the verifier can add an optional change to it.
+/// Returns the sum of the digests of `changes`, so that the verifier can add an optional change to it. It omits the
+/// rows of the ranked set, which the model does not have.
 pub fn digest_changes<'a>(changes: impl IntoIterator<Item = &'a Change>) -> u32 {
-    changes.into_iter().map(compute_digest).fold(0, u32::wrapping_add)
+    changes
+        .into_iter()
+        .filter(|change| !change.key.starts_with(&BOARD_PREFIX))
+        .map(compute_digest)
+        .fold(0, u32::wrapping_add)
 }

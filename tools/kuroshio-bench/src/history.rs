@@ -82,7 +82,11 @@ impl Record {
     /// Records the read of the transaction `id`.
     pub fn from_read(id: TransactionId, response: &ReadResponse, interval: Interval) -> Self {
         let record = Self::new(RecordKind::Read, id.0, response.sequence, response.time_ms);
-        Self { digest: digest_read(&response.entries, list_scans(response)), interval, ..record }
+        Self {
+            digest: digest_read(&response.entries, list_scans(response), &response.ranks),
+            interval,
+            ..record
+        }
     }
 
     /// Returns whether the record is the outcome of a bundle.

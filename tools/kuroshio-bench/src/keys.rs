@@ -1,7 +1,7 @@
 //! The keys of a benchmark database, as integers that sort like their encodings.
 //!
 //! Counters are `["c", index]`, queue entries are `["q", versionstamp and mutation index]` and values are
-//! `["v", index]`.
+//! `["v", index]`. The ranked set `["b"]` has the indexes as its members, and its rows have no codes.
 
 use std::sync::LazyLock;
 
@@ -9,6 +9,9 @@ use kuroshio_proto::{Key, KeyPart, KeyRange, Versionstamp, key};
 
 /// An upper bound on the size of an encoded key.
 pub const MAX_ENCODED_KEY_BYTES: usize = 32;
+
+/// The prefix of the ranked set.
+pub static BOARD_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["b"]);
 
 /// The three key spaces, in key order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,6 +84,11 @@ impl KeyCode {
             _ => return None,
         };
         (code.encode_key() == *key).then_some(code)
+    }
+
+    /// Returns the index of a value or a counter.
+    pub fn get_index(self) -> u32 {
+        self.0 as u32
     }
 
     /// Returns the key space.

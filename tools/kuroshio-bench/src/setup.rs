@@ -9,10 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use kuroshio_client::{DatabaseDefinition, generate_request_id};
 use kuroshio_progress::start_step_progress;
-use kuroshio_proto::{Bundle, Mutation, Outcome, RequestError};
+use kuroshio_proto::{Bundle, Member, Mutation, Outcome, RequestError, ScoreMode};
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::history::{History, Interval, Record};
+use crate::keys::BOARD_PREFIX;
 use crate::plan::{DatabaseIndex, TransactionId};
 use crate::run::RunContext;
 
@@ -110,7 +111,13 @@ async fn commit_preload_bundle(
         value: tenant.derive_value(value),
         expiry: None,
     });
-    let bundle = Bundle { checks: Vec::new(), mutations: mutations.collect() };
+    let scores = tenant.list_preload_scores(bundle_index).map(|(member, score)| Mutation::SetScore {
+        prefix: BOARD_PREFIX.clone(),
+        member: Member::new(member),
+        score,
+        mode: ScoreMode::Set,
+    });
+    let bundle = Bundle { checks: Vec::new(), mutations: mutations.chain(scores).collect() };
     let name = context.plan.get_database_name(database);
     let (connection, id) = (context.get_home_connection(database), generate_request_id());
     let mut attempt_count = 0;

@@ -6,6 +6,7 @@
 
 mod application;
 mod patch;
+mod ranked_set;
 
 use std::collections::VecDeque;
 
@@ -186,7 +187,7 @@ impl Generator {
 
     fn generate_mutation(&mut self) -> Mutation {
         let expiry = self.generate_expiry();
-        match self.random.random_range(0..44) {
+        match self.random.random_range(0..49) {
             0..7 => Mutation::Set { key: self.generate_key("value"), value: self.generate_value(), expiry },
             7..10 => Mutation::Delete { key: self.generate_key("value") },
             10 => Mutation::Delete { key: self.generate_key("counter") },
@@ -228,6 +229,7 @@ impl Generator {
                 Mutation::Set { key, value: self.generate_value(), expiry }
             }
             40..44 => self.generate_document_mutation(),
+            44..49 => self.generate_score_mutation(),
             _ => Mutation::Counter {
                 key: self.generate_key("counter"),
                 operation: self.generate_counter_operation(),
@@ -270,7 +272,8 @@ impl Generator {
         let ranges = (0..range_count).map(|_| generate_range_read(self)).collect();
         let consistency =
             if self.random.random_ratio(1, 4) { Consistency::Eventual } else { Consistency::Strong };
-        ReadRequest { keys, ranges, consistency, is_unpaged: false, ..ReadRequest::default() }
+        let ranks = Vec::from_iter(self.random.random_ratio(1, 5).then(|| self.generate_rank_read()));
+        ReadRequest { keys, ranges, ranks, consistency, is_unpaged: false, ..ReadRequest::default() }
     }
 
     fn generate_changes_request(&mut self) -> ChangesRequest {

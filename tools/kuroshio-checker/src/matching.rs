@@ -33,6 +33,8 @@ impl Attempt<'_> {
                 | Mutation::Counter { key: written, .. }
                 | Mutation::Patch { key: written, .. } => **written == *key,
                 Mutation::Push { prefix, .. }
+                | Mutation::SetScore { prefix, .. }
+                | Mutation::RemoveScore { prefix, .. }
                 | Mutation::SetVersionstamped { prefix, .. }
                 | Mutation::Pop { into: Some(prefix), .. } => key.starts_with(prefix),
                 _ => false,

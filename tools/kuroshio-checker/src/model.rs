@@ -4,6 +4,7 @@
 //! it. Checks, mutations and reads see only the keys that are live at the commit time.
 
 mod patch;
+mod ranked_set;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -284,6 +285,10 @@ impl Transaction<'_> {
                 let entry = self.get_entry(key).ok_or(RejectionReason::PatchFailed)?;
                 self.write_entry(key, &patch::patch_value(&entry.value, operations)?, entry.expires_at_ms);
             }
+            Mutation::SetScore { prefix, member, score, mode } => {
+                return self.set_score(index, prefix, member, *score, *mode).map(MutationResult::Score);
+            }
+            Mutation::RemoveScore { prefix, member } => self.remove_score(prefix, member),
             Mutation::Pop { prefix, count, min_count, into } => {
                 let mut entries = self.list_entries(&KeyRange::from_prefix(prefix));
                 entries.truncate(*count as usize);

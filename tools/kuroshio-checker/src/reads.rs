@@ -14,6 +14,10 @@ pub(crate) fn compare_read(
     if !response.entries.iter().map(Option::as_ref).eq(expected_entries.iter().copied()) {
         return Err(format!("entries is {:?}, expected {expected_entries:?}", response.entries));
     }
+    let expected_ranks: Vec<_> = request.ranks.iter().map(|read| model.read_ranks(read)).collect();
+    if response.ranks != expected_ranks {
+        return Err(format!("ranks is {:?}, expected {expected_ranks:?}", response.ranks));
+    }
     if response.ranges.len() != request.ranges.len() {
         return Err(format!(
             "ranges has {} elements, expected {}",

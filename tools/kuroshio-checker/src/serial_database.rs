@@ -63,6 +63,7 @@ impl SerialDatabase {
             time_ms: self.model.time_ms,
             position: self.get_position(self.get_sequence()),
             entries: request.keys.iter().map(|key| self.model.get_entry(key).cloned()).collect(),
+            ranks: request.ranks.iter().map(|read| self.model.read_ranks(read)).collect(),
             ranges: request.ranges.iter().map(|read| self.serve_range(read, max_page_length)).collect(),
         }
     }

@@ -36,6 +36,13 @@ function formatValue(value) {
   return value?.v8 ? { v8: encodeBase64(value.v8) } : value;
 }
 
+const formatKeyPart = (part) => (typeof part === "bigint" ? { bigint: String(part) } : part);
+
+function parseRead({ ranks = [], ...request }) {
+  const parseRank = ({ start_rank, ...query }) => (start_rank ? { ...query, startRank: start_rank } : query);
+  return { ...request, ranks: ranks.map(parseRank) };
+}
+
 /** The SDK's results have the fields of the API in camel case. */
 function formatResult(result) {
   if (typeof result === "bigint") return String(result);
@@ -44,7 +51,7 @@ function formatResult(result) {
   if (Array.isArray(result)) return result.map(formatResult);
   const formatField = ([name, field]) => [
     name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),
-    name === "value" ? formatValue(field) : formatResult(field),
+    name === "value" ? formatValue(field) : name === "key" ? field.map(formatKeyPart) : formatResult(field),
   ];
   return Object.fromEntries(Object.entries(result).map(formatField));
 }
@@ -75,6 +82,8 @@ function appendMutation(target, mutation) {
   else if (op === "max") target.keepMaximum(key, BigInt(amount), options);
   else if (op === "push") target.pushValue(prefix, parseValue(value), options);
   else if (op === "patch") target.patchDocument(key, mutation.patch);
+  else if (op === "set_score") target.setScore(prefix, mutation.member, mutation.score, { mode: mutation.mode });
+  else if (op === "remove_score") target.removeScore(prefix, mutation.member);
   else target.popEntries(prefix, count, options);
 }
 
@@ -83,12 +92,12 @@ await serveCommands({
     const bundle = new BundleBuilder();
     for (const check of checks) appendCheck(bundle, check);
     for (const mutation of mutations) appendMutation(bundle, mutation);
-    if (read) return getDatabase(database).commitAndRead(bundle, read, request_id).then(formatResult);
+    if (read) return getDatabase(database).commitAndRead(bundle, parseRead(read), request_id).then(formatResult);
     return getDatabase(database).commit(bundle, request_id).then(formatResult);
   },
   cancel: ({ database, request_id }) => getDatabase(database).cancel(request_id).then(formatResult),
   lookup: ({ database, request_id }) => getDatabase(database).lookup(request_id).then(formatResult),
-  read: ({ database, ...request }) => getDatabase(database).read(request).then(formatResult, formatError),
+  read: ({ database, ...request }) => getDatabase(database).read(parseRead(request)).then(formatResult, formatError),
 
   async list({ database, range, ...options }) {
     const entries = [];

@@ -6,8 +6,8 @@ use kuroshio_json::{FromJson, ToJson, format_json, parse_json};
 use kuroshio_proto::{
     Bounds, Bundle, Change, ChangesResponse, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck,
     FeedEvent, InvalidRequest, JsonText, Key, KeyRange, Mutation, MutationResult, Operation, Outcome,
-    OutcomeReply, PatchAction, PatchOperation, ReadRequest, ReadResponse, Rejection, RequestError, RequestId,
-    Response, Unknown,
+    OutcomeReply, PatchAction, PatchOperation, RankRead, RankResult, RankSelector, ReadRequest, ReadResponse,
+    Rejection, RequestError, RequestId, Response, Standing, Unknown,
 };
 use serde_json::{Value as Json, json};
 
@@ -36,7 +36,25 @@ pub(crate) fn format_commit(
 
 pub(crate) fn format_read(request: &ReadRequest) -> Option<Json> {
     let keys = convert_to_json(&request.keys);
-    request.ranges.is_empty().then(|| json!({"keys": keys, "consistency": request.consistency}))
+    let ranks = Json::from_iter(request.ranks.iter().map(format_rank_read));
+    request
+        .ranges
+        .is_empty()
+        .then(|| json!({"keys": keys, "ranks": ranks, "consistency": request.consistency}))
+}
+
+fn format_rank_read(RankRead { prefix, selector }: &RankRead) -> Json {
+    let prefix = convert_to_json(prefix);
+    match selector {
+        RankSelector::Member { member, around } => build_object([
+            ("prefix", Some(prefix)),
+            ("member", Some(convert_to_json(member))),
+            ("around", around.map(Json::from)),
+        ]),
+        RankSelector::Ranks { start_rank, limit } => {
+            json!({"prefix": prefix, "start_rank": start_rank, "limit": limit})
+        }
+    }
 }
 
 pub(crate) fn format_range(range: &KeyRange) -> Json {
@@ -109,6 +127,17 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
             let operations = Json::from_iter(operations.iter().map(format_patch_operation));
             (json!({"op": "patch", "key": convert_to_json(key), "patch": operations}), None)
         }
+        Mutation::SetScore { prefix, member, score, mode } => {
+            let (prefix, member) = (convert_to_json(prefix), convert_to_json(member));
+            (
+                json!({"op": "set_score", "prefix": prefix, "member": member, "score": score, "mode": mode}),
+                None,
+            )
+        }
+        Mutation::RemoveScore { prefix, member } => {
+            let (prefix, member) = (convert_to_json(prefix), convert_to_json(member));
+            (json!({"op": "remove_score", "prefix": prefix, "member": member}), None)
+        }
         Mutation::SetVersionstamped { .. } => return None,
     };
     match expiry {
@@ -172,6 +201,7 @@ fn parse_mutation_result(result: &Json) -> Result<MutationResult> {
     Ok(match result.as_object().context("a result is not an object")?.keys().next().map(String::as_str) {
         None => MutationResult::Empty,
         Some("value") => MutationResult::Value(parse_field(result, "value")?),
+        Some("score") => MutationResult::Score(parse_field(result, "score")?),
         Some("key") => MutationResult::Key(parse_field(result, "key")?),
         Some(_) => MutationResult::Entries(parse_list(result, "entries", parse_entry)?),
     })
@@ -218,6 +248,21 @@ pub(crate) fn parse_read(reply: &Json) -> Result<ReadResponse> {
         position: parse_field::<String>(reply, "position")?.parse()?,
         entries: parse_list(reply, "entries", parse_optional_entry)?,
         ranges: Vec::new(),
+        ranks: parse_list(reply, "ranks", parse_rank_result)?,
+    })
+}
+
+fn parse_standing(object: &Json) -> Result<Standing> {
+    Ok(Standing { score: parse_field(object, "score")?, rank: parse_field(object, "rank")? })
+}
+
+fn parse_rank_result(result: &Json) -> Result<RankResult> {
+    let parse_members = |_| {
+        parse_list(result, "members", |member| Ok((parse_field(member, "member")?, parse_standing(member)?)))
+    };
+    Ok(RankResult {
+        standing: result.get("rank").map(|_| parse_standing(result)).transpose()?,
+        members: result.get("members").map(parse_members).transpose()?,
     })
 }
 

@@ -493,6 +493,7 @@ async fn validation_in_several_parts_notices_an_expiry_that_the_feed_does_not_sh
             position: FeedPosition::from_event(Versionstamp { sequence, term: 1 }, sequence),
             entries,
             ranges: Vec::new(),
+            ranks: Vec::new(),
         })));
     });
     let database = cluster.connect_client(|_| {}).await.get_database("game");

@@ -104,8 +104,12 @@ pub fn take_large_read(response: &mut ReadResponse) -> Option<MessageParts> {
         entries: vec![v1::KeyResult { entry: entry.map(Into::into) }],
         ..v1::ReadResponse::default()
     });
-    let other_fields =
-        ReadResponse { entries: Vec::new(), ranges: std::mem::take(&mut response.ranges), ..*response };
+    let other_fields = ReadResponse {
+        entries: Vec::new(),
+        ranges: std::mem::take(&mut response.ranges),
+        ranks: std::mem::take(&mut response.ranks),
+        ..*response
+    };
     Some(MessageParts::from_bytes(v1::ReadResponse::from(other_fields).encode_to_vec()).append_parts(entries))
 }
 

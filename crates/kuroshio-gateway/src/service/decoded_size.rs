@@ -20,7 +20,7 @@ fn measure_list<T>(elements: &[T]) -> usize {
 }
 
 fn measure_read_lists(request: &ReadRequest) -> usize {
-    measure_list(&request.keys) + measure_list(&request.ranges)
+    measure_list(&request.keys) + measure_list(&request.ranges) + measure_list(&request.ranks)
 }
 
 /// Returns the memory of `bundle` beyond its request of `encoded_bytes`. Canonical JSON can be longer than its source.

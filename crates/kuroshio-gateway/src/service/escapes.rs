@@ -68,8 +68,14 @@ mod tests {
         };
         let token = RangeToken { range: KeyRange::from_prefix(&key![]), digest: [0; 16] };
         let ranges = vec![RangeResult { entries: vec![entry; 500], count: 500, remainder: None, token }];
-        let response =
-            ReadResponse { sequence: 1, time_ms: 1, position: 1.into(), entries: Vec::new(), ranges };
+        let response = ReadResponse {
+            sequence: 1,
+            time_ms: 1,
+            position: 1.into(),
+            entries: Vec::new(),
+            ranges,
+            ranks: Vec::new(),
+        };
         let budget = ByteBudget::new("tests", 15_000_000);
         let mut reservations = [(); 3].map(|()| budget.create_reservation(None));
         let results = reservations.each_mut().map(|reservation| {

@@ -25,6 +25,8 @@ use super::{Service, Session, convert_result, describe_unexpected_response};
 
 /// The number of entries from which a read is probably large.
 const LARGE_READ_ENTRY_COUNT: usize = 128;
+/// The listed members of a ranked set that have the size of a typical entry.
+const MEMBERS_PER_ENTRY: usize = 12;
 /// Results that are only probably large take at most one part in this many of the budget.
 const SPECULATIVE_DIVISOR: usize = 4;
 /// The time for which a large result waits for memory before it is refused.
@@ -73,7 +75,7 @@ impl QueryAttempts {
 
 /// Returns whether `request` should reserve memory before its first attempt.
 pub fn is_probably_large(request: &ReadRequest) -> bool {
-    request.count_max_entries() >= LARGE_READ_ENTRY_COUNT
+    request.count_max_entries() + request.count_max_members() / MEMBERS_PER_ENTRY >= LARGE_READ_ENTRY_COUNT
 }
 
 /// Returns whether the result of `request` can exceed the size that needs no reservation.

@@ -132,6 +132,7 @@ async fn large_read_is_encoded_in_parts_for_grpc_and_kv_connect() {
         keys: keys.clone(),
         ranges: vec![range.into()],
         consistency: 0,
+        ranks: Vec::new(),
     };
     let unary_reply = fetch_reply_parts("/kuroshio.v1.Kuroshio/Read", encode_grpc_message(&read)).await;
     let batch = encode_batch(vec![v1::stream_request::Operation::Read(read)]);

@@ -19,6 +19,7 @@ mod model;
 mod oracle;
 mod overwrites;
 mod parallelism;
+mod ranked_sets;
 mod record_limits;
 mod refusals;
 pub(crate) mod scenarios;

@@ -50,7 +50,7 @@ impl FollowerRead {
     /// Returns the keys of a read without ranges.
     fn get_point_keys(&self) -> &[Key] {
         match self {
-            Self::Keys(read) if read.get_request().ranges.is_empty() => &read.get_request().keys,
+            Self::Keys(read) if read.get_request().has_only_keys() => &read.get_request().keys,
             _ => &[],
         }
     }

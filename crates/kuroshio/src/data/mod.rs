@@ -4,6 +4,7 @@ mod commit;
 mod connection;
 mod database;
 mod output;
+mod ranks;
 mod read;
 mod token;
 mod transfer;
@@ -23,6 +24,8 @@ pub enum DataCommand {
     Get(read::GetArguments),
     /// List the entries of a key range.
     List(read::ListArguments),
+    /// List members of a ranked set. The exit code is 5 if the given member is absent.
+    Ranks(ranks::RanksArguments),
     /// Commit a bundle. The exit code is 0 if it committed, 3 if it did not, and 4 if that is unknown.
     Commit(commit::CommitArguments),
     /// Print the change feed.
@@ -39,6 +42,7 @@ impl DataCommand {
     async fn execute_command(self) -> Result<ExitCode> {
         match self {
             Self::Get(arguments) => return read::run_get(arguments).await,
+            Self::Ranks(arguments) => return ranks::run_ranks(arguments).await,
             Self::Commit(arguments) => return commit::run_commit(arguments).await,
             Self::Db(arguments) => database::run_database(arguments).await?,
             Self::Token(arguments) => token::run_token(arguments).await?,

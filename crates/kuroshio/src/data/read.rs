@@ -15,7 +15,7 @@ use kuroshio_json::parse_json;
 use super::connection::CommonArguments;
 use super::output::{format_text, format_time, print_lines, print_table};
 
-const ABSENT_EXIT_CODE: u8 = 5;
+pub(super) const ABSENT_EXIT_CODE: u8 = 5;
 const PAGE_LENGTH: u64 = 1000;
 const WATCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -70,7 +70,7 @@ pub struct WatchArguments {
     common: CommonArguments,
 }
 
-fn parse_key(text: &str) -> Result<Key, String> {
+pub(super) fn parse_key(text: &str) -> Result<Key, String> {
     parse_json(text.as_bytes()).map_err(|error| format!(r#"{error}; a key is written as '["gold", 42]'"#))
 }
 

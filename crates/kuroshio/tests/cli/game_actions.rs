@@ -35,3 +35,33 @@ async fn commit_carries_a_read() {
     let reply = run_json_command(&cluster, &format!("commit game {bundle}")).await;
     assert_eq!(reply["read"]["ranges"][0]["entries"][0]["value"], json!({"int": 6}));
 }
+
+#[tokio::test]
+async fn restored_database_continues_its_ranked_set_and_its_patched_document() {
+    let cluster = start_cluster().await;
+    let game = cluster.create_database("game", REGION).await;
+    let document = Value::from_json_text("[]").unwrap();
+    expect_commit(game.commit(BundleBuilder::new().set_value(key!["log"], document)).await);
+    let build_submission = |member: i32| {
+        let append = PatchOperation::new("/-", PatchAction::Add(i64::from(member).into()));
+        BundleBuilder::new()
+            .set_score(key!["board"], member, 5, ScoreMode::Max)
+            .patch_document(key!["log"], [append])
+    };
+    let location = build_path(&cluster, "backup");
+    for member in [3, 2] {
+        expect_commit(game.commit(build_submission(member)).await);
+        run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    }
+    run_json_command(&cluster, &format!("restore copy --from {location}")).await;
+    expect_commit(open_database(&cluster, "copy").await.commit(build_submission(1)).await);
+
+    assert_eq!(run_json_command(&cluster, r#"get copy ["log"]"#).await["value"]["json"], json!([3, 2, 1]));
+    let table = expect_exit_code(&run_command(&cluster, r#"ranks copy ["board"]"#).await, 0);
+    assert_eq!(Vec::from_iter(table.split_whitespace()).join(" "), "RANK SCORE MEMBER 1 5 3 2 5 2 3 5 1");
+    assert_eq!(
+        run_json_command(&cluster, r#"ranks copy ["board"] 1 --around 1"#).await["members"][0]["member"],
+        2
+    );
+    expect_exit_code(&run_command(&cluster, r#"ranks copy ["board"] "ann""#).await, 5);
+}

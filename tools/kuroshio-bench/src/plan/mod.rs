@@ -7,7 +7,7 @@
 mod popularity;
 mod transaction;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
 use rand::distr::weighted::WeightedIndex;
@@ -67,6 +67,8 @@ pub struct TenantPlan {
     pub settings: Tenant,
     pub databases: Range<DatabaseIndex>,
     pub has_ttl: bool,
+    /// The scores of preloaded members, if a transaction submits scores.
+    preload_scores: Option<RangeInclusive<i64>>,
     seed: i64,
     programs: Vec<Program>,
     program_weights: WeightedIndex<f64>,
@@ -205,6 +207,7 @@ impl TenantPlan {
             settings: settings.clone(),
             databases: first_database..first_database + settings.database_count,
             has_ttl: programs.iter().any(Program::has_ttl),
+            preload_scores: programs.iter().find_map(Program::find_score_operands),
             seed: workload.seed,
             programs,
             program_weights: WeightedIndex::new(settings.transactions.iter().map(|item| item.weight))?,
@@ -233,7 +236,8 @@ impl TenantPlan {
     }
 
     fn count_ranks_per_preload_bundle(&self) -> u32 {
-        let max_rank_count = kuroshio_proto::limits::MAX_MUTATION_COUNT as u32 / 2;
+        let max_rank_count = kuroshio_proto::limits::MAX_MUTATION_COUNT as u32
+            / (2 + u32::from(self.preload_scores.is_some()));
         (PRELOAD_BUNDLE_BYTES / self.get_preload_rank_bytes()).min(max_rank_count)
     }
 }

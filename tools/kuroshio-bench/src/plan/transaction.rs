@@ -3,8 +3,8 @@
 use std::fmt::{self, Write};
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, KeyRange, Mutation, PatchAction, PatchOperation,
-    RangeRead, ReadRequest, ReadResponse, Value,
+    Bounds, Bundle, Check, CounterOperation, Expiry, KeyRange, Member, Mutation, PatchAction, PatchOperation,
+    RangeRead, RankRead, ReadRequest, ReadResponse, Value,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore};
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{DatabaseIndex, RandomStream, TenantPlan, derive_random};
-use crate::keys::{KeyCode, KeySpace};
+use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace};
 use crate::workload::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
 
 /// One attempt of one transaction: a generator (12 bits), a phase (8 bits), the generator's transaction
@@ -100,7 +100,7 @@ pub struct Transaction<'plan> {
     tenant: &'plan TenantPlan,
     /// One element per placeholder.
     keys: SmallVec<[KeyCode; 4]>,
-    /// One element per mutation; 0 unless it updates a counter.
+    /// One element per mutation; 0 unless it updates a counter or a score.
     operands: SmallVec<[i64; 4]>,
 }
 
@@ -127,7 +127,9 @@ impl TenantPlan {
         });
         let keys = keys.collect();
         let operands = program.mutations.iter().map(|step| match step {
-            MutationStep::Counter { operands, .. } => random.random_range(operands.clone()),
+            MutationStep::Counter { operands, .. } | MutationStep::Score { operands, .. } => {
+                random.random_range(operands.clone())
+            }
             _ => 0,
         });
         Transaction { program, tenant: self, keys, operands: operands.collect() }
@@ -154,6 +156,18 @@ impl TenantPlan {
         let mut bytes = vec![0; size_bytes as usize];
         random.fill_bytes(&mut bytes);
         Value::Bytes(bytes.into())
+    }
+
+    /// Returns the members and scores that preload bundle `bundle_index` sets after its keys.
+    pub fn list_preload_scores(&self, bundle_index: u32) -> impl Iterator<Item = (u32, i64)> {
+        let mut random =
+            derive_random(self.seed, RandomStream::Transactions, TransactionId::new_preload(bundle_index).0);
+        let counters = self
+            .list_preload_writes(0, bundle_index)
+            .filter(|(key, _)| key.get_space() == KeySpace::Counters);
+        counters.map_while(move |(key, _)| {
+            Some((key.get_index(), random.random_range(self.preload_scores.clone()?)))
+        })
     }
 
     /// Returns the keys and values that preload bundle `bundle_index` of `database` sets.
@@ -209,6 +223,14 @@ impl Transaction<'_> {
         for step in &self.program.reads {
             match *step {
                 ReadStep::Get(slot) => request.keys.push(self.get_key(slot).encode_key()),
+                ReadStep::Rank { slot, around } => request.ranks.push(RankRead::for_member(
+                    BOARD_PREFIX.clone(),
+                    self.get_key(slot).get_index(),
+                    around,
+                )),
+                ReadStep::Top { limit } => {
+                    request.ranks.push(RankRead::for_ranks(BOARD_PREFIX.clone(), 1, limit))
+                }
                 ReadStep::Scan { start, limit } => {
                     let range = match start.map(|slot| self.get_key(slot)) {
                         Some(key) => {
@@ -273,6 +295,12 @@ impl Transaction<'_> {
                         operations: vec![PatchOperation::new("/count", action)],
                     }
                 }
+                MutationStep::Score { slot, mode, .. } => Mutation::SetScore {
+                    prefix: BOARD_PREFIX.clone(),
+                    member: Member::new(self.get_key(slot).get_index()),
+                    score: self.operands[index],
+                    mode,
+                },
                 MutationStep::Push => {
                     Mutation::Push { prefix: get_queue_prefix(), value: derive_value(), expiry: None }
                 }

@@ -5,6 +5,7 @@
 //! 3. The owner reads the final state, and the feed events of the sequence numbers that no client took.
 //! 4. The owner replays the records against a serial model.
 
+mod board;
 mod evidence;
 mod feed_log;
 mod findings;

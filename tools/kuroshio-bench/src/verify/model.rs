@@ -1,16 +1,18 @@
 //! A serial model of one database, for the operations of the workload format. It shares no code with the
 //! cluster's evaluator. It stores the seed of each value, and builds the bytes only for an answer.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use foldhash::HashMap;
 use kuroshio_proto::limits::MAX_RESULT_BYTES;
 use kuroshio_proto::{
-    Change, Commit, Entry, FailedCheck, MutationResult, Outcome, Rejection, RejectionReason, Value,
-    Versionstamp,
+    Change, Commit, Entry, FailedCheck, MutationResult, Outcome, Rejection, RejectionReason, ScoreMode,
+    Value, Versionstamp,
 };
 
+use super::board::{Board, Position};
 use crate::keys::{KeyCode, KeySpace};
 use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
 use crate::workload::{CheckStep, CounterFunction, MutationStep};
@@ -78,6 +80,9 @@ pub struct Model<'plan> {
     ordered_keys: BTreeSet<KeyCode>,
     /// The keys that the latest bundle wrote, in order, each with its previous content.
     undo_log: Vec<(KeyCode, Option<StoredValue>)>,
+    pub board: Board,
+    /// The same for the members of `board`.
+    board_undo_log: Vec<(u32, Option<Position>)>,
 }
 
 impl<'plan> Model<'plan> {
@@ -89,6 +94,8 @@ impl<'plan> Model<'plan> {
             values: HashMap::default(),
             ordered_keys: BTreeSet::new(),
             undo_log: Vec::new(),
+            board: Board::default(),
+            board_undo_log: Vec::new(),
         }
     }
 
@@ -153,10 +160,14 @@ impl<'plan> Model<'plan> {
     /// Starts a bundle, which has no changes yet.
     pub fn begin_bundle(&mut self) {
         self.undo_log.clear();
+        self.board_undo_log.clear();
     }
 
     /// Reverts the changes of the current bundle.
     pub fn revert_bundle(&mut self) {
+        while let Some((member, previous)) = self.board_undo_log.pop() {
+            self.board.replace_position(member, previous);
+        }
         while let Some((key, previous)) = self.undo_log.pop() {
             self.replace_value(key, previous);
         }
@@ -167,7 +178,25 @@ impl<'plan> Model<'plan> {
         for (key, value) in self.tenant.list_preload_writes(self.database, bundle_index) {
             self.write_key(key, value, None, stamp);
         }
-        stamp.build_commit(vec![MutationResult::Empty; self.undo_log.len()])
+        let mut results = vec![MutationResult::Empty; self.undo_log.len()];
+        for (member, score) in self.tenant.list_preload_scores(bundle_index) {
+            results.push(self.write_score(member, score, results.len(), stamp));
+        }
+        stamp.build_commit(results)
+    }
+
+    fn write_score(
+        &mut self,
+        member: u32,
+        score: i64,
+        mutation_index: usize,
+        stamp: Stamp,
+    ) -> MutationResult {
+        if self.board.get_score(member) != Some(score) {
+            let position = (Reverse(score), stamp.sequence, mutation_index as u16);
+            self.board_undo_log.push((member, self.board.replace_position(member, Some(position))));
+        }
+        MutationResult::Score(score)
     }
 
     /// Evaluates the bundle of attempt `id`, and returns its outcome. `read_versions` holds, for each version
@@ -270,6 +299,17 @@ impl<'plan> Model<'plan> {
                 };
                 self.write_key(key, value, stored.expires_at_ms, stamp);
                 MutationResult::Empty
+            }
+            MutationStep::Score { slot, mode, .. } => {
+                let (member, operand) =
+                    (transaction.get_key(slot).get_index(), transaction.get_operand(index));
+                let score = self.board.get_score(member).map_or(Some(operand), |old| match mode {
+                    ScoreMode::Set => Some(operand),
+                    ScoreMode::Max => Some(old.max(operand)),
+                    ScoreMode::Min => Some(old.min(operand)),
+                    ScoreMode::Add => old.checked_add(operand),
+                });
+                self.write_score(member, score.ok_or(RejectionReason::Overflow)?, index, stamp)
             }
             MutationStep::Push => {
                 let key = KeyCode::from_push(stamp.sequence, stamp.term, index);

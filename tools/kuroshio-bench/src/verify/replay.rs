@@ -5,7 +5,7 @@
 //! pages of the final state must then match the model's state at their sequence number.
 
 use foldhash::HashMap;
-use kuroshio_proto::{Outcome, RejectionReason};
+use kuroshio_proto::{Outcome, RankResult, RejectionReason};
 use smallvec::SmallVec;
 
 use super::Findings;
@@ -211,12 +211,19 @@ impl Replay<'_> {
     fn check_read(&mut self, record: &Record) {
         let id = TransactionId(record.subject);
         let transaction = self.tenant.derive_transaction(id);
-        let (mut entries, mut scans) = (Vec::new(), Vec::new());
+        let (mut entries, mut scans, mut ranks) = (Vec::new(), Vec::new(), Vec::new());
         for step in &transaction.program.reads {
             match *step {
                 ReadStep::Get(slot) => {
                     entries.push(self.model.get_entry(transaction.get_key(slot), self.time_ms))
                 }
+                ReadStep::Rank { slot, around } => {
+                    ranks.push(self.model.board.read_member(transaction.get_key(slot).get_index(), around))
+                }
+                ReadStep::Top { limit } => ranks.push(RankResult {
+                    standing: None,
+                    members: Some(self.model.board.list_members(0, limit as usize)),
+                }),
                 ReadStep::Scan { start, limit } => {
                     let start =
                         start.map_or(KeySpace::Queue.get_start_code(), |slot| transaction.get_key(slot));
@@ -226,8 +233,8 @@ impl Replay<'_> {
             }
         }
         let answers = scans.iter().map(|(entries, has_more)| ScanAnswer { entries, has_more: *has_more });
-        self.record_check(digest_read(&entries, answers) == record.digest, || {
-            format!("the read of {id} differs from the model's entries {entries:?} and scans {scans:?}")
+        self.record_check(digest_read(&entries, answers, &ranks) == record.digest, || {
+            format!("the read of {id} differs from the model's entries {entries:?}, scans {scans:?} and ranks {ranks:?}")
         });
         if transaction.program.has_commit() && transaction.program.has_separate_read() {
             let keys = transaction.program.list_version_slots().map(|slot| transaction.get_key(slot));

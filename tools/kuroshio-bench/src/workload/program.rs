@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
-use kuroshio_proto::limits;
+use kuroshio_proto::{ScoreMode, limits};
 
 use super::{TransactionType, validate_range};
 use crate::keys::{KeySpace, MAX_ENCODED_KEY_BYTES};
@@ -19,6 +19,13 @@ pub enum ReadStep {
     /// Reads from `start` to the end of its key space, or from the queue's head if `start` is `None`.
     Scan {
         start: Option<Slot>,
+        limit: u32,
+    },
+    Rank {
+        slot: Slot,
+        around: Option<u32>,
+    },
+    Top {
         limit: u32,
     },
 }
@@ -51,6 +58,7 @@ pub enum MutationStep {
     Delete(Slot),
     Counter { slot: Slot, function: CounterFunction, operands: RangeInclusive<i64>, ttl_ms: Option<u64> },
     Patch(Slot),
+    Score { slot: Slot, mode: ScoreMode, operands: RangeInclusive<i64> },
     Push,
     Pop { count: u32 },
 }
@@ -120,6 +128,14 @@ impl Program {
         self.mutations.iter().any(has_ttl)
     }
 
+    /// Returns the operands of the bundle's first score.
+    pub fn find_score_operands(&self) -> Option<RangeInclusive<i64>> {
+        self.mutations.iter().find_map(|step| match step {
+            MutationStep::Score { operands, .. } => Some(operands.clone()),
+            _ => None,
+        })
+    }
+
     /// Returns the number of fresh values that the bundle writes.
     pub fn count_values(&self) -> usize {
         self.mutations
@@ -139,7 +155,8 @@ impl Program {
     /// Checks that no request can exceed a limit of the protocol with values of `max_value_bytes`.
     pub fn validate_limits(&self, max_value_bytes: u32) -> Result<()> {
         let scan_limits = self.reads.iter().filter_map(|step| match step {
-            ReadStep::Scan { limit, .. } => Some(*limit),
+            ReadStep::Scan { limit, .. } | ReadStep::Top { limit } => Some(*limit),
+            ReadStep::Rank { around, .. } => around.map(|around| 2 * around + 1),
             ReadStep::Get(_) => None,
         });
         let pop_counts = self.mutations.iter().filter_map(|step| match step {
@@ -179,7 +196,17 @@ impl Parser {
                 start: (key != "q").then(|| self.parse_slot(key, ANY_KEY)).transpose()?,
                 limit: parse_count("the limit", limit, limits::MAX_READ_ENTRY_COUNT)?,
             },
-            _ => bail!("expected `get KEY`, `scan KEY N` or `scan q N`"),
+            ["rank", key, ref around @ ..] if around.len() <= 1 => ReadStep::Rank {
+                slot: self.parse_slot(key, ANY_KEY)?,
+                around: around
+                    .first()
+                    .map(|text| parse_count("the count", text, limits::MAX_AROUND_COUNT))
+                    .transpose()?,
+            },
+            ["top", limit] => {
+                ReadStep::Top { limit: parse_count("the limit", limit, limits::MAX_READ_ENTRY_COUNT)? }
+            }
+            _ => bail!("expected `get KEY`, `scan KEY N`, `scan q N`, `rank KEY [N]` or `top N`"),
         };
         self.program.reads.push(step);
         Ok(())
@@ -203,6 +230,7 @@ impl Parser {
                 let is_read = self.program.reads.iter().any(|step| match *step {
                     ReadStep::Get(read_slot) => read_slot == slot,
                     ReadStep::Scan { start, .. } => start == Some(slot),
+                    ReadStep::Rank { .. } | ReadStep::Top { .. } => false,
                 });
                 ensure!(is_read, "read has no `get {key}` that supplies the version");
                 CheckStep::Version(slot)
@@ -237,6 +265,11 @@ impl Parser {
                 ttl_ms: parse_ttl(options)?,
             },
             ["patch", key] => MutationStep::Patch(self.parse_slot(key, VALUE_KEY)?),
+            ["score", key, mode, operands] => MutationStep::Score {
+                slot: self.parse_slot(key, ANY_KEY)?,
+                mode: serde_json::from_value(mode.into())?,
+                operands: parse_operands(operands)?,
+            },
             ["push", "q"] => MutationStep::Push,
             ["pop", "q", count] => {
                 MutationStep::Pop { count: parse_count("the count", count, limits::MAX_POP_COUNT)? }
@@ -244,7 +277,7 @@ impl Parser {
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
                  `set v0 [ttl=MS]`, `delete KEY`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
-                 `patch v0`, `push q` or `pop q N`"
+                 `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q` or `pop q N`"
             ),
         })
     }

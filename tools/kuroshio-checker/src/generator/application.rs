@@ -40,6 +40,7 @@ impl Generator {
     pub fn generate_simple_read(&mut self) -> ReadRequest {
         let mut request = self.generate_read();
         request.ranges.truncate(1);
+        request.ranks.clear();
         if let Some(read) = request.ranges.first_mut() {
             read.count_only = false;
             request.keys.clear();

@@ -31,7 +31,8 @@ fn apply_operation(document: &mut Json, PatchOperation { path, action }: &PatchO
             let sum = target.as_f64()? + parse_number(amount);
             let bounds =
                 min.as_ref().map_or(f64::MIN, parse_number)..=max.as_ref().map_or(f64::MAX, parse_number);
-            return bounds.contains(&sum).then(|| *target = sum.into());
+            *target = if sum.fract() == 0.0 { (sum as i64).into() } else { sum.into() };
+            return bounds.contains(&sum).then_some(());
         }
     };
     add_value(document, path, added_value)
