@@ -7,6 +7,7 @@ use kuroshio_proto::{
     UnknownReason,
 };
 
+use crate::positions::PositionIndex;
 use crate::report::{build_violation, require};
 use crate::requests::RequestIndex;
 use crate::timeline::{Timeline, describe_call};
@@ -51,32 +52,39 @@ pub(crate) fn merge_feed_pages<'a>(
 }
 
 /// Checks every `FeedTrimmed` answer.
-pub(crate) fn check_feed_retention(history: &History, requests: &RequestIndex) -> Result<(), Violation> {
+pub(crate) fn check_feed_retention(
+    history: &History,
+    requests: &RequestIndex,
+    positions: &PositionIndex,
+) -> Result<(), Violation> {
     for call in &history.calls {
         if let (Operation::Changes(request), Err(RequestError::Unknown(unknown))) =
             (&call.operation, &call.result)
             && unknown.reason == UnknownReason::FeedTrimmed
         {
-            check_trimming(call, request.after.zip(unknown.oldest_sequence), history, requests)?;
+            let (after, oldest) = request.get_position().zip(unknown.oldest_sequence).unwrap_or_default();
+            if after.sequence + 1 < oldest {
+                check_trimming(call, oldest, history, requests)?;
+            } else {
+                require!(
+                    !positions.has_reached(after, call.start_us),
+                    WrongFeed,
+                    "{} reports trimming, but the next event is retained",
+                    describe_call(call)
+                );
+            }
         }
     }
     Ok(())
 }
 
-/// Checks that the event after `after` is among those before `oldest`, and that their retention can have passed.
+/// Checks that the retention of the events before `oldest` can have passed.
 fn check_trimming(
     call: &Call,
-    positions: Option<(u64, u64)>,
+    oldest: u64,
     History { options, has_accepted_loss, .. }: &History,
     requests: &RequestIndex,
 ) -> Result<(), Violation> {
-    let (after, oldest) = positions.unwrap_or_default();
-    require!(
-        after + 1 < oldest,
-        WrongFeed,
-        "{} reports trimming, but the next event is retained",
-        describe_call(call)
-    );
     // An accepted loss trims up to a skipped number, which has no outcome.
     if *has_accepted_loss && !requests.resolved.contains_key(&(oldest - 1)) {
         return Ok(());
@@ -114,7 +122,8 @@ fn check_page_bounds(call: &Call, request: &ChangesRequest, page: &ChangesRespon
     }
     let event_count = page.events.len() as u64;
     require!(
-        event_count <= request.limit.into() && page.next_after == after + event_count,
+        event_count <= request.limit.into()
+            && [page.next_after, page.position.sequence] == [after + event_count; 2],
         WrongFeed,
         "{} has {event_count} events and next_after {}",
         describe_call(call),

@@ -28,6 +28,7 @@ mod lifetimes;
 mod matching;
 mod model;
 mod observations;
+mod positions;
 mod reads;
 mod replay;
 mod report;

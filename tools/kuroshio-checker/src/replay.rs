@@ -17,6 +17,7 @@ use crate::lifetimes::{Evaluation, Lifetimes};
 use crate::matching::Matching;
 use crate::model::{Model, Writes, convert_to_changes};
 use crate::observations::Observations;
+use crate::positions::PositionIndex;
 use crate::reads::compare_read;
 use crate::report::{build_violation, require};
 use crate::requests::{Request, RequestIndex};
@@ -32,7 +33,10 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
     let mut requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
     let writes = collect_writes(history, &mut requests)?;
     let mut commits = index_commits(&writes, &requests)?;
-    check_feed_retention(history, &requests)?;
+    let positions = PositionIndex::new(history, &timeline);
+    check_feed_retention(history, &requests, &positions)?;
+    // A wrong outcome or event also shows a wrong position, and is the more exact finding.
+    let position_result = positions.check_positions();
     let events = merge_feed_pages(history, &mut summary)?;
     check_empty_pages(history, &timeline)?;
     for (request_id, outcome_sequence, read_sequence) in &history.commit_reads {
@@ -135,7 +139,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         return Err(build_violation!(SequenceGap, "the feed has no event for {:?}", write.call));
     }
     replay.observations.check_assigned_before(u64::MAX)?;
-    Ok(replay.summary)
+    position_result.map(|()| replay.summary)
 }
 
 fn check_read_freshness(

@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::lasting_cut::simulate_lasting_cut;
 use crate::lasting_fault::simulate_lasting_fault;
+use crate::lost_history::simulate_lost_history;
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
 use crate::workload::{CatalogWorkload, LifecycleWorkload, MoveWorkload};
@@ -26,6 +27,8 @@ const LONG_RETENTION_MS: u64 = 24 * 3_600_000;
 const MANAGED_SEED_INTERVAL: u64 = 32;
 /// One seed in this many has a single fault, which lasts, and another has a single partial cut.
 const LASTING_FAULT_SEED_INTERVAL: u64 = 64;
+/// One seed in this many takes every machine back to an image.
+const LOST_HISTORY_SEED_INTERVAL: u64 = 32;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
 /// With it, a node of one core commits about 500 bundles per second.
@@ -63,6 +66,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     if seed % LASTING_FAULT_SEED_INTERVAL == 34 {
         let (simulation, history) = simulate_lasting_cut(&mut random);
+        return build_report(simulation, history);
+    }
+    if seed % LOST_HISTORY_SEED_INTERVAL == 11 {
+        let (simulation, history) = simulate_lost_history(draw_settings(&mut random), &mut random);
         return build_report(simulation, history);
     }
     let mut config = SimulationConfig::draw_config(&mut random);

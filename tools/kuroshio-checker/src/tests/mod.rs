@@ -2,6 +2,7 @@
 
 mod application;
 mod lifetimes;
+mod positions;
 mod semantics;
 mod server;
 mod terms;

@@ -9,7 +9,8 @@ use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, chec
 use kuroshio_core::CLOCK_SLEW_DIVISOR;
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{
-    DatabaseSettings, NodeId, Operation, OperationResult, RequestError, Route, ShardId, UnknownReason,
+    DatabaseSettings, FeedPosition, NodeId, Operation, OperationResult, RequestError, Route, ShardId,
+    UnknownReason,
 };
 use kuroshio_replica::Timing;
 
@@ -70,6 +71,11 @@ impl DatabaseClient {
     /// See [`History::record_accepted_loss`].
     pub fn record_accepted_loss(&self) {
         self.0.has_accepted_loss.set(true);
+    }
+
+    /// Returns the feed positions that the answers have shown so far.
+    pub(crate) fn list_positions(&self) -> Vec<FeedPosition> {
+        self.0.calls.borrow().iter().flat_map(Call::list_positions).collect()
     }
 
     pub(super) fn record_move(&self, shard: ShardId) {

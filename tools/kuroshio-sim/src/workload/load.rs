@@ -114,20 +114,15 @@ impl LoadState {
 
     /// Resumes the feed through a random gateway after each page.
     async fn follow_feed(self: Rc<Self>) {
-        let (mut after, mut random) = (0, self.handle.fork_random());
+        let (mut after, mut random) = (0.into(), self.handle.fork_random());
         while !self.is_stopped.get() {
-            let request = ChangesRequest {
-                after: Some(after),
-                limit: 64,
-                wait_ms: 500,
-                prefix: None,
-                ..ChangesRequest::default()
-            };
+            let request =
+                ChangesRequest { limit: 64, wait_ms: 500, ..ChangesRequest::default() }.with_position(after);
             match self.client.clone().attempt_operation(Operation::Changes(request), SUBSCRIBER_TIMEOUT).await
             {
-                Ok(Response::Changes(page)) => after = page.next_after,
+                Ok(Response::Changes(page)) => after = page.position,
                 Err(RequestError::Unknown(unknown)) => {
-                    after = unknown.oldest_sequence.map_or(after, |oldest| oldest - 1)
+                    after = unknown.oldest_sequence.map_or(after, |oldest| (oldest - 1).into())
                 }
                 _ => {}
             }
