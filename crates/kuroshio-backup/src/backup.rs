@@ -18,7 +18,7 @@ use object_store::PutMode;
 use tokio::time::{sleep, timeout};
 
 use crate::feed_reader::{
-    FeedPage, FeedPosition, FeedQueue, is_trimmed, read_latest_point, validate_succession,
+    FeedPage, FeedQueue, ReaderStart, get_oldest_sequence, read_latest_position, validate_succession,
 };
 use crate::object::ObjectDirectory;
 use crate::settings::{SettingsChange, SourceSettings};
@@ -60,7 +60,7 @@ impl Backup {
         let mut loading = pin!(Manifest::load_for_extension(&location));
         let (prefetched_queue, manifest) = match timeout(PREFETCH_DELAY, &mut loading).await {
             Ok(manifest) => (None, manifest?),
-            Err(_) => (Some(start_reader(FeedPosition::Oldest)), loading.await?),
+            Err(_) => (Some(start_reader(ReaderStart::Oldest)), loading.await?),
         };
         let mut page_points = BTreeSet::new();
         let (mut backup, _progress) = if let Some(manifest) = manifest {
@@ -69,7 +69,7 @@ impl Backup {
             let prefetched_queue = prefetched_queue.and_then(|mut queue| {
                 // Otherwise the source's history is identified by the backup's last event.
                 let is_identified = source.sequence.is_some()
-                    && matches!(position, FeedPosition::Identified(_))
+                    && matches!(position, ReaderStart::Identified(_))
                     && source
                         .feed_trimmed_time_ms
                         .is_none_or(|time_ms| time_ms == manifest.last_point.time_ms);
@@ -85,15 +85,16 @@ impl Backup {
         } else {
             drop(prefetched_queue);
             let progress = start_byte_progress("backing up", source.size_bytes);
-            let start = read_latest_point(&connection).await?;
-            let mut manifest = Manifest::new(source.clone(), start);
+            let position = read_latest_position(&connection).await?;
+            let start = Point::from(position);
+            let mut manifest = Manifest::new(source.clone(), position);
             let is_leading =
                 |source: &DatabaseDescription| start.time_ms > source.min_next_time_ms + HORIZON_MARGIN_MS;
             // The first description precedes `start`, possibly by a long outage.
             if is_leading(&source) && is_leading(&connection.describe_source(&mut true).await?) {
                 manifest.leading_time_ms = Some(start.time_ms);
             }
-            let mut backup = Self::new(&location, manifest, start_reader(FeedPosition::Identified(start)));
+            let mut backup = Self::new(&location, manifest, start_reader(ReaderStart::Identified(position)));
             backup.directory.location.create_subdirectory().await?;
             let scan = write_snapshot(connection.clone(), backup.directory.clone(), start, progress.clone());
             let snapshot = backup.copy_feed_during(scan, None).await?;
@@ -220,13 +221,15 @@ impl Backup {
     }
 
     async fn take_page(&mut self) -> Result<FeedPage> {
-        self.queue.take_page().await.map_err(|error| match is_trimmed(&error) {
-            true => error.context(format!(
+        self.queue.take_page().await.map_err(|error| match get_oldest_sequence(&error) {
+            Some(sequence) if sequence <= self.manifest.last_point.sequence + 1 => error.context(
+                "the backup is of another database, or the source has lost commits; use a new location"),
+            Some(_) => error.context(format!(
                 "the feed was trimmed, or the database was deleted, so the backup in {} cannot continue after \
                  sequence {}; back up to a new location, and consider a higher feed_retention_ms or max_feed_bytes",
                 self.directory.location, self.manifest.last_point.sequence
             )),
-            false => error,
+            None => error,
         })
     }
 
@@ -236,7 +239,7 @@ impl Backup {
         self.store_settings(&page.settings).await?;
         // An adopted object may end before or after the page.
         while let events @ [_, ..] = self.select_new_events(&page.events)? {
-            let point = validate_succession(events, self.manifest.last_point.sequence)?;
+            let position = validate_succession(events, self.manifest.last_point.sequence)?;
             let index = self.manifest.feed.object_count;
             match self
                 .directory
@@ -246,7 +249,7 @@ impl Backup {
                 Some(size_bytes) => {
                     self.manifest.feed.add_object(size_bytes);
                     self.manifest.raise_feed_horizon(events);
-                    self.manifest.last_point = point;
+                    self.manifest.set_last_position(position);
                     self.manifest.min_next_time_ms = page.min_next_time_ms;
                 }
                 None => self.manifest.add_feed_object(self.directory.read_object(index).await?)?,
@@ -261,13 +264,13 @@ impl Backup {
 
     /// Returns those of `events` that the backup lacks. Refuses events that contradict its last one.
     fn select_new_events<'a>(&self, events: &'a [FeedEvent]) -> Result<&'a [FeedEvent]> {
-        let last_point = self.manifest.last_point;
-        let (stored_events, new_events) = events
-            .split_at(events.partition_point(|event| event.versionstamp.sequence <= last_point.sequence));
-        let point =
-            stored_events.last().map(Point::from).filter(|point| point.sequence == last_point.sequence);
+        let last = self.manifest.get_last_position();
+        let (stored_events, new_events) =
+            events.split_at(events.partition_point(|event| event.versionstamp.sequence <= last.sequence));
+        let position = stored_events.last().map(FeedEvent::get_position);
         ensure!(
-            point.is_none_or(|point| point == last_point),
+            position
+                .is_none_or(|position| position.sequence < last.sequence || position.matches_position(last)),
             describe_foreign_backup(&self.directory.location, &self.manifest)
         );
         Ok(new_events)
@@ -308,15 +311,15 @@ fn validate_source(
     manifest: &Manifest,
     source: &DatabaseDescription,
     location: &Location,
-) -> Result<FeedPosition> {
-    let (instance_id, point) = (&manifest.get_settings(None).instance_id, manifest.last_point);
+) -> Result<ReaderStart> {
+    let (instance_id, position) = (&manifest.get_settings(None).instance_id, manifest.get_last_position());
     let is_same = manifest.database == source.record.name
-        && source.record.settings.initial_sequence <= point.sequence
+        && source.record.settings.initial_sequence <= position.sequence
         && (instance_id.is_empty() || *instance_id == source.instance_id);
     ensure!(is_same, describe_foreign_backup(location, manifest));
     Ok(if instance_id.is_empty() {
-        FeedPosition::Unidentified(point)
+        ReaderStart::Unidentified(position)
     } else {
-        FeedPosition::Identified(point)
+        ReaderStart::Identified(position)
     })
 }

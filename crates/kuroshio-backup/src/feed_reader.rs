@@ -9,15 +9,15 @@ use kuroshio_progress::print_notice;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, MAX_FEED_EVENT_COUNT};
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{
-    Change, ChangesRequest, FeedEvent, ReadRequest, RequestError, Unknown, UnknownReason, Value,
+    Change, ChangesRequest, FeedEvent, FeedPosition, ReadRequest, RequestError, Unknown, UnknownReason, Value,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::connection::{RETRY_DELAY, get_unknown_reason, is_retryable};
+use crate::Connection;
+use crate::connection::{RETRY_DELAY, is_retryable};
 use crate::settings::SourceSettings;
-use crate::{Connection, Point};
 
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// The events that wait for one description of the source, which shows that they are those of the right database.
@@ -43,13 +43,13 @@ pub(crate) struct FeedPage {
 
 /// The position after which a reader starts.
 #[derive(Clone, Copy)]
-pub(crate) enum FeedPosition {
+pub(crate) enum ReaderStart {
     /// Before the oldest retained event.
     Oldest,
     /// The end of a backup that does not identify its source.
-    Unidentified(Point),
-    /// A point of this database.
-    Identified(Point),
+    Unidentified(FeedPosition),
+    /// A position of this database.
+    Identified(FeedPosition),
 }
 
 /// The output of a reader, which makes one pass after another through any outage of the cluster.
@@ -64,7 +64,7 @@ pub(crate) struct FeedQueue {
 
 impl FeedQueue {
     /// Reads the database `instance_id` from `position`. The first pass starts at once.
-    pub fn start_reader(connection: Connection, instance_id: String, position: FeedPosition) -> Self {
+    pub fn start_reader(connection: Connection, instance_id: String, position: ReaderStart) -> Self {
         let ((sender, pages), (interval, intervals)) =
             (mpsc::unbounded_channel(), watch::channel(DEFAULT_INTERVAL));
         let memory = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
@@ -123,7 +123,7 @@ struct FeedReader {
     connection: Connection,
     instance_id: String,
     /// The position after the last queued event.
-    position: FeedPosition,
+    position: ReaderStart,
     sender: mpsc::UnboundedSender<Result<FeedPage>>,
     memory: Arc<Semaphore>,
 }
@@ -136,13 +136,15 @@ impl FeedReader {
             let result = self.read_new_events().await;
             let delay = match (result, self.position) {
                 (Ok(()), _) => interval,
-                (Err(error), FeedPosition::Oldest) if is_retryable(&error) || is_trimmed(&error) => {
+                (Err(error), ReaderStart::Oldest)
+                    if is_retryable(&error) || get_oldest_sequence(&error).is_some() =>
+                {
                     CLOCK_POLL_INTERVAL
                 }
-                (Err(error), FeedPosition::Identified(point) | FeedPosition::Unidentified(point))
+                (Err(error), ReaderStart::Identified(position) | ReaderStart::Unidentified(position))
                     if is_retryable(&error) =>
                 {
-                    print_notice!("retrying after sequence {}: {error}", point.sequence);
+                    print_notice!("retrying after sequence {}: {error}", position.sequence);
                     RETRY_DELAY
                 }
                 (Err(error), _) => return drop(self.sender.send(Err(error))),
@@ -151,65 +153,28 @@ impl FeedReader {
         }
     }
 
-    /// Returns the reader's position. Refuses a source, now at `latest_point`, whose history does not include it.
-    async fn validate_position(&self, latest_point: Point) -> Result<u64> {
-        let (FeedPosition::Identified(point) | FeedPosition::Unidentified(point)) = self.position else {
-            return match self.fetch_events(0, 1).await {
+    /// Returns the position from which a pass reads a source that is at `latest`.
+    async fn resolve_start(&self, latest: FeedPosition) -> Result<FeedPosition> {
+        match self.position {
+            ReaderStart::Oldest => match self.fetch_events(0.into(), 1).await {
                 Err(RequestError::Unknown(Unknown { oldest_sequence: Some(sequence), .. })) => {
-                    Ok(latest_point.sequence.min(sequence - 1))
+                    Ok(latest.sequence.min(sequence - 1).into())
                 }
-                result => Ok(result.map(|_| 0)?),
-            };
-        };
-        self.require_point(point, latest_point).await?;
-        Ok(point.sequence)
-    }
-
-    /// Refuses a source, now at `latest_point`, whose history does not include `point`.
-    async fn require_point(&self, point: Point, latest_point: Point) -> Result<()> {
-        let is_included = match point.sequence.checked_sub(1) {
-            _ if latest_point.sequence <= point.sequence => latest_point == point,
-            None => true,
-            Some(after) => match self.fetch_events(after, 1).await {
-                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
-                    if matches!(self.position, FeedPosition::Unidentified(position) if position == point) {
-                        self.fetch_events(point.sequence, 1).await?;
-                        bail!(
-                            "the backup may be of another database: it has format_version 1, which identifies its \
-                             source only by the event {}, and the source has trimmed that event; use a new location",
-                            point.sequence
-                        );
-                    }
-                    self.matches_trimmed_event(point).await?
-                }
-                result => validate_succession(&result?, after)? == point,
+                result => Ok(result.map(|_| 0.into())?),
             },
-        };
-        ensure!(
-            is_included,
-            "the backup is of another database, or the source has lost commits: it lacks the event {} with time_ms {}; \
-             use a new location",
-            point.sequence,
-            point.time_ms
-        );
-        Ok(())
-    }
-
-    /// Returns whether `point` may be the source's latest trimmed event. It fails if a later one is trimmed.
-    async fn matches_trimmed_event(&self, point: Point) -> Result<bool, RequestError> {
-        let source = self.connection.describe_source(&mut true).await?;
-        if source.sequence.is_none() {
-            return Err(Unknown::new(UnknownReason::Unavailable, "the database has no leader").into());
-        }
-        if source.feed_trimmed_time_ms.is_none_or(|time_ms| time_ms == point.time_ms) {
-            return Ok(true);
-        }
-        // Only the leader's refusal tells which event has that time. A follower may still have later ones.
-        match self.fetch_events(point.sequence - 1, 1).await {
-            Err(RequestError::Unknown(cause)) if cause.oldest_sequence == Some(point.sequence + 1) => {
-                Ok(false)
+            ReaderStart::Unidentified(position) if (1..latest.sequence).contains(&position.sequence) => {
+                // An earlier release may have trimmed the event without recording its time.
+                self.fetch_events(position, 1).await?;
+                match self.fetch_events((position.sequence - 1).into(), 1).await {
+                    Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => bail!(
+                        "the backup may be of another database: it has format_version 1, which identifies its \
+                         source only by the event {}, and the source has trimmed that event; use a new location",
+                        position.sequence
+                    ),
+                    result => Ok(result.map(|_| position)?),
+                }
             }
-            result => Ok(result?.first().map(Point::from) == Some(point)),
+            ReaderStart::Identified(position) | ReaderStart::Unidentified(position) => Ok(position),
         }
     }
 
@@ -217,22 +182,31 @@ impl FeedReader {
     /// the time of the last event is a point that can be restored.
     async fn read_new_events(&mut self) -> Result<()> {
         let start_time = Instant::now();
-        let latest_point = read_latest_point(&self.connection).await?;
-        let (mut sequence, mut target_sequence) =
-            (self.validate_position(latest_point).await?, latest_point.sequence);
+        let latest = read_latest_position(&self.connection).await?;
+        let (mut position, mut target_sequence) = (self.resolve_start(latest).await?, latest.sequence);
+        if position.sequence >= latest.sequence && !position.matches_position(latest) {
+            self.fetch_events(position, 1).await?;
+            return Err(build_history_change_error().into());
+        }
         let (mut pages, mut size_bytes, mut poll_count) = (Vec::new(), 0, 0);
         // A pass waits for the catalog only once, so an outage does not limit its throughput.
         let mut allows_stale_record = false;
         loop {
             let mut min_next_time_ms = 0;
-            while sequence < target_sequence && size_bytes < MAX_UNCONFIRMED_BYTES && min_next_time_ms == 0 {
-                let mut events = self.fetch_events(sequence, MAX_FEED_EVENT_COUNT).await?;
-                let last_point = validate_succession(&events, sequence)?;
-                if last_point.time_ms > latest_point.time_ms {
-                    min_next_time_ms = last_point.time_ms;
+            while position.sequence < target_sequence
+                && size_bytes < MAX_UNCONFIRMED_BYTES
+                && min_next_time_ms == 0
+            {
+                let mut events = self.fetch_events(position, MAX_FEED_EVENT_COUNT).await?;
+                let last_time_ms = validate_succession(&events, position.sequence)?.history_id.time_ms;
+                if last_time_ms > latest.history_id.time_ms {
+                    min_next_time_ms = last_time_ms;
                     events.truncate(events.partition_point(|event| event.time_ms < min_next_time_ms));
                 }
-                sequence += events.len() as u64;
+                position = events.last().map_or(position, FeedEvent::get_position);
+                if min_next_time_ms > 0 && position.sequence < latest.sequence {
+                    return Err(build_history_change_error().into());
+                }
                 size_bytes += measure_events(&events);
                 pages.push(events);
             }
@@ -242,25 +216,21 @@ impl FeedReader {
                 "the name {:?} now belongs to another database; use a new location",
                 self.connection.get_name()
             );
-            // A retried request can span the outage after which the source resumed from old disks.
-            if !pages.is_empty()
-                && let Err(error) =
-                    self.require_point(latest_point, read_latest_point(&self.connection).await?).await
-                && !is_trimmed(&error)
-            {
-                return Err(error);
-            }
+            let sequence = position.sequence;
             if source.sequence == Some(sequence) {
                 min_next_time_ms = source.min_next_time_ms;
             }
-            let is_current = sequence >= latest_point.sequence;
-            if is_current && min_next_time_ms <= latest_point.time_ms && poll_count < MAX_CLOCK_POLL_COUNT {
+            let is_current = sequence >= latest.sequence;
+            if is_current
+                && min_next_time_ms <= latest.history_id.time_ms
+                && poll_count < MAX_CLOCK_POLL_COUNT
+            {
                 (target_sequence, poll_count) = (source.sequence.unwrap_or(sequence), poll_count + 1);
                 sleep(CLOCK_POLL_INTERVAL).await;
                 continue;
             }
-            if sequence == latest_point.sequence && pages.is_empty() {
-                self.position = FeedPosition::Identified(latest_point);
+            if sequence == latest.sequence && pages.is_empty() {
+                self.position = ReaderStart::Identified(latest);
             }
             pages.retain(|events| !events.is_empty());
             let (settings, last_events) = (SourceSettings::from(source), pages.pop().unwrap_or_default());
@@ -295,15 +265,15 @@ impl FeedReader {
 
     fn queue_page(&mut self, page: FeedPage) {
         self.position =
-            page.events.last().map_or(self.position, |event| FeedPosition::Identified(event.into()));
+            page.events.last().map_or(self.position, |event| ReaderStart::Identified(event.get_position()));
         // The receiver is dropped only together with this task.
         _ = self.sender.send(Ok(page));
     }
 
-    /// Returns up to `limit` events that follow the sequence number `after`, with the exported request ids.
-    async fn fetch_events(&self, after: u64, limit: u32) -> Result<Vec<FeedEvent>, RequestError> {
-        let (after, prefix) = (Some(after), Some(EXPORT_FEED_PREFIX));
-        let request = ChangesRequest { after, limit, wait_ms: 0, prefix, ..ChangesRequest::default() };
+    /// Returns up to `limit` events that follow `after`, with the exported request ids.
+    async fn fetch_events(&self, after: FeedPosition, limit: u32) -> Result<Vec<FeedEvent>, RequestError> {
+        let request = ChangesRequest { limit, prefix: Some(EXPORT_FEED_PREFIX), ..ChangesRequest::default() }
+            .with_position(after);
         Ok(self.connection.get_changes(&request).await?.events)
     }
 }
@@ -316,20 +286,31 @@ fn measure_events(events: &[FeedEvent]) -> usize {
     size_of_val(events) + events.iter().flat_map(|event| &event.changes).map(measure_change).sum::<usize>()
 }
 
-pub(crate) async fn read_latest_point(connection: &Connection) -> Result<Point> {
-    let response = connection.send_read(&ReadRequest::default()).await?;
-    Ok(Point { sequence: response.sequence, time_ms: response.time_ms })
+/// Repeats a pass that spans the outage after which the source resumed from old disks.
+fn build_history_change_error() -> RequestError {
+    Unknown::new(UnknownReason::Unavailable, "the feed lacks the latest position that the source had").into()
 }
 
-pub(crate) fn is_trimmed(error: &anyhow::Error) -> bool {
-    get_unknown_reason(error) == Some(UnknownReason::FeedTrimmed)
+pub(crate) async fn read_latest_position(connection: &Connection) -> Result<FeedPosition> {
+    Ok(connection.send_read(&ReadRequest::default()).await?.position)
 }
 
-/// Returns the point of the last of `events`, which must directly follow `previous_sequence` without a gap.
-pub(crate) fn validate_succession(events: &[FeedEvent], previous_sequence: u64) -> Result<Point> {
+/// Returns the number of the oldest retained event, if `error` is the refusal of a position.
+pub(crate) fn get_oldest_sequence(error: &anyhow::Error) -> Option<u64> {
+    match error.downcast_ref()? {
+        RequestError::Unknown(cause) => cause.oldest_sequence,
+        RequestError::Invalid(_) => None,
+    }
+}
+
+/// Returns the position of the last of `events`, which must directly follow `previous_sequence` without a gap.
+pub(crate) fn validate_succession(events: &[FeedEvent], previous_sequence: u64) -> Result<FeedPosition> {
     for (event, expected) in events.iter().zip(previous_sequence + 1..) {
         let sequence = event.versionstamp.sequence;
         ensure!(sequence == expected, "a feed page has the event {sequence}, expected {expected}");
     }
-    Ok(events.last().with_context(|| format!("the feed has no event after {previous_sequence}"))?.into())
+    Ok(events
+        .last()
+        .with_context(|| format!("the feed has no event after {previous_sequence}"))?
+        .get_position())
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::{DatabaseDefinition, DatabaseDescription};
-use kuroshio_proto::FeedEvent;
+use kuroshio_proto::{FeedEvent, FeedPosition, HistoryId};
 use object_store::PutMode;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -35,9 +35,15 @@ pub struct Point {
     pub time_ms: u64,
 }
 
+impl From<FeedPosition> for Point {
+    fn from(position: FeedPosition) -> Self {
+        Self { sequence: position.sequence, time_ms: position.history_id.time_ms }
+    }
+}
+
 impl From<&FeedEvent> for Point {
     fn from(event: &FeedEvent) -> Self {
-        Self { sequence: event.versionstamp.sequence, time_ms: event.time_ms }
+        event.get_position().into()
     }
 }
 
@@ -75,6 +81,9 @@ pub struct Manifest {
     pub first_point: Point,
     /// The latest point that can be restored.
     pub last_point: Point,
+    /// It completes the feed position of `last_point`. It is 0 if an earlier release wrote the manifest.
+    #[serde(default)]
+    last_epoch_id: u16,
     /// No event after `last_point` has an earlier commit time.
     #[serde(default)]
     pub(crate) min_next_time_ms: u64,
@@ -130,15 +139,16 @@ async fn read_manifest(location: &Location, name: &str) -> Result<Option<Manifes
 
 impl Manifest {
     /// Describes a new backup of `source`, whose scan begins at `start`.
-    pub(crate) fn new(source: DatabaseDescription, start: Point) -> Self {
+    pub(crate) fn new(source: DatabaseDescription, start: FeedPosition) -> Self {
         Self {
             backup_id: format!("{:032x}", rand::random::<u128>()),
             database: source.record.name.clone(),
             settings: source.into(),
             settings_changes: Vec::new(),
             start_sequence: start.sequence,
-            first_point: start,
-            last_point: start,
+            first_point: start.into(),
+            last_point: start.into(),
+            last_epoch_id: start.history_id.epoch_id,
             min_next_time_ms: 0,
             leading_time_ms: None,
             snapshot_horizon_ms: 0,
@@ -147,6 +157,15 @@ impl Manifest {
             feed: ObjectSeries::default(),
             has_origin: false,
         }
+    }
+
+    pub(crate) fn get_last_position(&self) -> FeedPosition {
+        let Point { sequence, time_ms } = self.last_point;
+        FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id: self.last_epoch_id } }
+    }
+
+    pub(crate) fn set_last_position(&mut self, position: FeedPosition) {
+        (self.last_point, self.last_epoch_id) = (position.into(), position.history_id.epoch_id);
     }
 
     /// Describes the backup at least up to `target`, or up to its end. Returns `None` if `location` holds no complete
@@ -209,7 +228,7 @@ impl Manifest {
     }
 
     pub(crate) fn add_feed_object(&mut self, object: Object<FeedEvent>) -> Result<()> {
-        self.last_point = validate_succession(&object.elements, self.last_point.sequence)?;
+        self.set_last_position(validate_succession(&object.elements, self.last_point.sequence)?);
         self.min_next_time_ms = object.min_next_time_ms.unwrap_or(0);
         self.feed.add_object(object.size_bytes);
         self.raise_feed_horizon(&object.elements);
