@@ -130,12 +130,12 @@ paths:
       parameters:
         - name: after
           in: query
-          description: The exclusive start. It is required unless a stream has Last-Event-ID.
-          schema: {type: string, pattern: "^([0-9]+|now)$"}
+          description: The exclusive start, which is a position, a sequence number or now. It is required unless a stream has Last-Event-ID.
+          schema: {type: string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
         - {name: prefix, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
-        - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
+        - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
         "200":
           description: Consecutive events.
@@ -144,10 +144,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [events, next_after]
+                required: [events, next_after, position]
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
                   next_after: {$ref: "#/components/schemas/Int64"}
+                  position: {type: string, description: The opaque after of the next request.}
             text/event-stream:
               schema: {type: string, description: "The data of each message is a FeedEvent, or an Error for the type error."}
         default: {$ref: "#/components/responses/Error"}
@@ -867,8 +868,9 @@ components:
     ReadReply:
       type: object
       additionalProperties: false
-      required: [sequence, time_ms, entries, ranges]
+      required: [sequence, time_ms, position, entries, ranges]
       properties:
+        position: {type: string, description: The opaque after from which the feed has every later change.}
         sequence: {$ref: "#/components/schemas/Int64"}
         time_ms: {type: integer}
         entries: {type: array, items: {$ref: "#/components/schemas/OptionalEntry"}}

@@ -10,7 +10,7 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 
 | Option | Result |
 |---|---|
-| The override writes an epoch | Not built for the catalog, because a deletion of the watermarks runs no command. Tenants' feeds [have one](../bugs/open/feed-position-survives-lost-commits.md) |
+| The override writes an epoch | Not built for the catalog, because a deletion of the watermarks runs no command. Tenants' feeds [have one](../bugs/fixed/feed-position-survives-lost-commits.md) |
 | Compare the term of the last event | Not built. The old disks elect the same term again |
 | Read the last event again after each page | Not built. It adds a round trip to every change, and an idle catalog has trimmed that event |
 | A digest in every commit | Chosen. Each page proves that it continues the copy, also between peers |
@@ -27,7 +27,6 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 - A database id takes 9 bytes in messages and entries, instead of 3. A commit to the catalog has two more mutations.
 - A new leader describes each of its databases once, at 1,000 per second.
 - A move, a creation after a deletion, and a creation that changes nothing each take one more round trip to a shard. The last waits at most 2 s for each silent shard.
-- A pass of a backup that finds events sends two more requests.
 
 ## What remains
 
@@ -35,7 +34,7 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 |---|---|
 | Token ids and secrets | Random. A lost revocation is lost, and must be repeated |
 | Node, region and shard ids | Kept by the node that finds the mismatch. [Shard ids](../bugs/open/resumed-catalog-reuses-shard-id.md) repeat only after a start on images of whole machines without an override. Region and [node ids](../bugs/fixed/resumed-catalog-reuses-node-id.md) repeat only if the cluster directory is old too |
-| Sequence numbers of a tenant | `--accept-data-loss` [skips them](../bugs/open/feed-position-survives-lost-commits.md). Otherwise they repeat, and feed positions and a gateway's shared feed pages are not invalidated. [Versionstamps](../bugs/fixed/resumed-shard-repeats-versionstamps.md) repeat only after a start on images of whole machines without an override |
+| Sequence numbers of a tenant | `--accept-data-loss` [skips them](../bugs/fixed/feed-position-survives-lost-commits.md). Otherwise they repeat, but positions and versionstamps [name their history](named-histories.md) |
 | A node that has not compared its copy yet | It uses lost routes for about a second, or while it is cut off, so a commit can reach [the unused copy of a lost move](../bugs/open/commit-reaches-copy-of-lost-move.md) |
 | A lost record that a node knew only from a strong read, stored, and loaded after a restart | It stays until the next snapshot, if no other node finds a mismatch |
 | Disks from the middle of a move that later finished | The source serves gateways that have the old route |

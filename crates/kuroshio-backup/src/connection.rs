@@ -59,7 +59,7 @@ fn build_timeout_error(name: &str, duration: Duration) -> RequestError {
         .into()
 }
 
-pub(crate) fn get_unknown_reason(error: &anyhow::Error) -> Option<UnknownReason> {
+fn get_unknown_reason(error: &anyhow::Error) -> Option<UnknownReason> {
     match error.downcast_ref()? {
         RequestError::Unknown(cause) => Some(cause.reason),
         RequestError::Invalid(_) => None,

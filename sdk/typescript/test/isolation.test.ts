@@ -8,7 +8,7 @@ import { BundleBuilder, Client, type ClientConfig } from "@kuroshio/client";
 
 const STAMP = { sequence: 1, versionstamp: "0".repeat(20), time_ms: 0 };
 const COMMIT = JSON.stringify({ status: "committed", ...STAMP, results: [] });
-const PAGE = JSON.stringify({ events: [{ ...STAMP, changes: [] }], next_after: 1 });
+const PAGE = JSON.stringify({ events: [{ ...STAMP, changes: [] }], next_after: 1, position: "1-0-0000" });
 const REFUSAL = { status: "unknown", retryable: true, reason: "unavailable", message: "" };
 
 const TICK_MS = 10;

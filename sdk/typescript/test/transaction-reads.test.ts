@@ -155,11 +155,11 @@ test("a validation in several parts notices an expiry that the feed does not sho
   const sequences = [0, 1, 1, 2];
   const sendRequest = (url: string, { body }: RequestInit) => {
     if (url.includes("/changes"))
-      return { events: [{ sequence: 2, versionstamp, time_ms: 2, changes: [] }], next_after: 2 };
+      return { events: [{ sequence: 2, versionstamp, time_ms: 2, changes: [] }], next_after: 2, position: "2-2-0000" };
     const sequence = sequences.shift() ?? 2;
     const request = JSON.parse(body as string) as { keys: Key[] };
     const entries = request.keys.map((key) => (key[1] === 0 && sequence === 1 ? entry : null));
-    return { sequence, time_ms: sequence, entries, ranges: [] };
+    return { sequence, time_ms: sequence, position: `${sequence}-${sequence}-0000`, entries, ranges: [] };
   };
   const client = cluster.connectClient({
     fetch: (url, init) => Promise.resolve(Response.json(sendRequest(url, init))),

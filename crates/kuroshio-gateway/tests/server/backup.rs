@@ -30,6 +30,7 @@ async fn trimmed_feed_is_not_reported_as_lost_commits_while_a_follower_lags() {
         ChangesRequest { after: Some(1), limit: 1, wait_ms: 0, prefix: None, ..ChangesRequest::default() };
     let event = connection.get_changes(&request).await.unwrap().events.remove(0);
     gateway.cluster.state.lock().follower_event = Some(event);
+    gateway.set_key(json!(["key"]), "third").await;
     let definition = json!({"home_region": "home", "feed_retention_ms": 1});
     assert_eq!(fetch_status(&gateway, ADMIN_TOKEN, Method::PUT, "", definition).await, 200);
     wait_until("the feed is trimmed", async || describe_game(&gateway).await["feed_bytes"] == 0).await;

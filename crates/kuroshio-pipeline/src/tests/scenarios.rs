@@ -6,7 +6,7 @@ use kuroshio_proto::*;
 use kuroshio_storage::{MemoryStore, StateStore, StorageError, Table, WriteBatch};
 
 use super::full_disk::{AVAILABLE_BYTES, NO_GROWTH_BYTES};
-use super::host::{Host, SHARD};
+use super::host::{Host, SHARD, START_MS};
 use crate::{Applier, NodeBudget, PipelineConfig};
 
 pub const DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
@@ -476,7 +476,7 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             revision: 2,
             move_count: 0,
             min_next_time_ms: 0,
-            feed_trimmed_time_ms: None,
+            feed_trimmed_time_ms: Some(START_MS),
             is_deleted: true,
             settings: Box::default(),
         }))
@@ -492,7 +492,7 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             revision: 3,
             move_count: 0,
             min_next_time_ms: 0,
-            feed_trimmed_time_ms: None,
+            feed_trimmed_time_ms: Some(START_MS),
             is_deleted: false,
             settings: Box::new(DatabaseSettings { initial_sequence: 3, ..Default::default() }),
         }))

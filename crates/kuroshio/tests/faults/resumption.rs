@@ -1,11 +1,12 @@
 //! What is done after the catalog or a shard has resumed from old disks, while other nodes and backups know later changes.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use futures::StreamExt;
 use futures::future::join_all;
 use kuroshio_catalog::Topology;
-use kuroshio_proto::ShardId;
+use kuroshio_proto::{RequestError, ShardId, UnknownReason};
 use kuroshio_verify::copy_directory;
 use serde_json::{Value as Json, json};
 
@@ -71,6 +72,38 @@ impl Scenario {
         self.cluster.wait_until_ready().await;
     }
 
+    /// Restarts the old nodes after `copy_files(live_path, image_path)` for their data and their watermarks.
+    async fn copy_machines(&mut self, copy_files: fn(&Path, &Path)) {
+        self.restart_old_nodes(|scenario, node| {
+            let (cluster, image) = (&scenario.cluster, scenario.get_image_directory(node));
+            copy_files(cluster.get_data_directory(node), &image);
+            copy_files(
+                &cluster.get_log_path(node).with_file_name("watermarks"),
+                &image.with_extension("watermarks"),
+            );
+        })
+        .await;
+        self.cluster.wait_until_ready().await;
+    }
+
+    async fn save_machine_images(&mut self) {
+        self.copy_machines(|live_path, image_path| copy_directory(live_path, image_path).unwrap()).await;
+    }
+
+    async fn resume_from_machine_images(&mut self) {
+        self.copy_machines(|live_path, image_path| copy_directory(image_path, live_path).unwrap()).await;
+    }
+
+    /// The nodes keep their watermarks, and so need the override.
+    async fn accept_loss_since_images(&mut self) {
+        self.restart_old_nodes(|scenario, node| {
+            copy_directory(&scenario.get_image_directory(node), scenario.cluster.get_data_directory(node))
+                .unwrap()
+        })
+        .await;
+        self.cluster.accept_data_loss(&self.old_nodes).await;
+    }
+
     /// Repeats a request until its answer is final.
     async fn call_api(&self, method: &str, path: &str, body: Option<Json>) -> (u16, Json) {
         wait_until(&format!("{method} {path} has a final answer"), async || {
@@ -111,6 +144,16 @@ impl Scenario {
         self.write_value("game", value).await;
         let (_, reply) = self.call_api("POST", "databases/game/read", Some(json!({"keys": [["key"]]}))).await;
         u16::from_str_radix(&reply["entries"][0]["versionstamp"].as_str().unwrap()[16..], 16).unwrap()
+    }
+
+    /// Returns the sequence number and the position of a read of `name`.
+    async fn fetch_feed_starts(&self, name: &str) -> [String; 2] {
+        let (_, reply) = self.call_api("POST", &format!("databases/{name}/read"), Some(json!({}))).await;
+        [reply["sequence"].to_string(), reply["position"].as_str().unwrap_or_default().into()]
+    }
+
+    async fn fetch_feed_status(&self, name: &str, after: &str) -> u16 {
+        self.call_api("GET", &format!("databases/{name}/changes?after={after}"), None).await.0
     }
 
     /// Returns the value, which may be null, or the status code of the error.
@@ -293,13 +336,7 @@ async fn feed_refuses_a_position_of_the_history_whose_loss_is_accepted() {
     scenario.save_images().await;
     scenario.write_value("game", "lost").await;
     scenario.expect_success(&earlier_backup);
-    scenario
-        .restart_old_nodes(|scenario, node| {
-            copy_directory(&scenario.get_image_directory(node), scenario.cluster.get_data_directory(node))
-                .unwrap()
-        })
-        .await;
-    scenario.cluster.accept_data_loss(&scenario.old_nodes).await;
+    scenario.accept_loss_since_images().await;
 
     for value in ["second", "third"] {
         scenario.write_value("game", value).await;
@@ -310,6 +347,79 @@ async fn feed_refuses_a_position_of_the_history_whose_loss_is_accepted() {
     assert_eq!(scenario.call_api("GET", &path, None).await.1["events"].as_array().unwrap().len(), 2);
     assert_failure(&scenario.run_command(&earlier_backup), "new location");
     scenario.expect_success(&later_backup);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_refuses_a_lost_position_after_a_start_on_machine_images() {
+    let mut scenario = Scenario::start(1, 0).await;
+    let database = scenario.cluster.create_database("game", "us-east").await;
+    scenario.write_value("game", "kept").await;
+    let [_, kept_position] = scenario.fetch_feed_starts("game").await;
+    scenario.save_machine_images().await;
+    scenario.write_value("game", "lost").await;
+    let [lost_sequence, lost_position] = scenario.fetch_feed_starts("game").await;
+    let mut events = database.watch_changes(Some(1), None);
+    assert_eq!(events.next().await.unwrap().unwrap().get_position().to_string(), lost_position);
+    scenario.resume_from_machine_images().await;
+
+    for value in ["second", "third", "fourth"] {
+        assert_eq!(scenario.fetch_feed_status("game", &lost_position).await, 410, "before {value}");
+        scenario.write_value("game", value).await;
+    }
+    let item = events.next().await.unwrap();
+    assert!(
+        matches!(&item, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed),
+        "{item:?}"
+    );
+    assert_failure(
+        &scenario.run_command(&format!("watch game --limit 1 --after {lost_position}")),
+        "has lost",
+    );
+    let output = scenario.run_command(&format!("watch game --limit 1 --json --after {kept_position}"));
+    let event: Json = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(event["changes"][0]["value"]["string"], "second");
+    for after in [&lost_sequence, event["position"].as_str().unwrap()] {
+        assert_eq!(scenario.fetch_feed_status("game", after).await, 200, "after is {after}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn starts_on_one_machine_image_repeat_no_versionstamp() {
+    let mut scenario = Scenario::start(1, 0).await;
+    scenario.create_database("game", 0);
+    scenario.save_machine_images().await;
+    let mut terms = BTreeSet::from([scenario.fetch_write_term("lost").await]);
+    for _ in 0..2 {
+        scenario.resume_from_machine_images().await;
+        let term = scenario.fetch_write_term("new").await;
+        assert!(terms.insert(term), "two histories have a versionstamp that ends with {term:04x}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
+    let mut scenario = Scenario::start(1, 0).await;
+    let copy_database = |scenario: &Scenario, source: &str, target: &str| {
+        let location = scenario.cluster.directory.path().join(source);
+        if !location.exists() {
+            scenario.expect_success(&format!("backup {source} --to {}", location.display()));
+        }
+        scenario.expect_success(&format!("restore {target} --from {}", location.display()));
+    };
+    scenario.create_database("original", 0);
+    copy_database(&scenario, "original", "game");
+    copy_database(&scenario, "game", "earlier");
+    scenario.save_images().await;
+    scenario.write_value("game", "lost").await;
+    scenario.accept_loss_since_images().await;
+    scenario.write_value("game", "new").await;
+
+    copy_database(&scenario, "game", "later");
+    for after in scenario.fetch_feed_starts("game").await {
+        for name in ["later", "earlier"] {
+            assert_eq!(scenario.fetch_feed_status(name, &after).await, 410, "{name} after {after}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -30,8 +30,10 @@ fn assert_resumed(mut scenario: Scenario, lost_nodes: &[NodeId]) {
 fn assert_resumed_after_gap(mut scenario: Scenario, lost_nodes: &[NodeId]) {
     scenario.client.record_accepted_loss();
     assert_eq!(scenario.read_gold(), 5);
-    let result = scenario.call_operation(SPARE, &build_changes(6, 1, 1000));
-    assert_eq!(expect_unknown(result), UnknownReason::FeedTrimmed);
+    for after in [6, 5, 6] {
+        let result = scenario.call_operation(SPARE, &build_changes(after, 1, 1000));
+        assert_eq!(expect_unknown(result), UnknownReason::FeedTrimmed);
+    }
     let read = expect_read(scenario.call_operation(SPARE, &build_gold_read(Consistency::Strong)));
     assert_eq!(read.sequence, 5 + (1 << 32), "expected exactly one gap");
     assert_resumed(scenario, lost_nodes);
