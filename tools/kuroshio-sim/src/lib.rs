@@ -35,6 +35,7 @@ mod placement;
 mod random;
 mod run;
 mod simulation;
+mod small_disks;
 mod trace;
 mod workload;
 

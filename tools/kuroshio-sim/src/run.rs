@@ -12,6 +12,7 @@ use crate::lasting_fault::simulate_lasting_fault;
 use crate::lost_history::simulate_lost_history;
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
+use crate::small_disks::simulate_small_disks;
 use crate::workload::{CatalogWorkload, LifecycleWorkload, MoveWorkload};
 use crate::{
     Coverage, DatabaseClient, FixedRateLoad, FixedRateOptions, Load, LoadOptions, OperationKind, Simulation,
@@ -29,6 +30,8 @@ const MANAGED_SEED_INTERVAL: u64 = 32;
 const LASTING_FAULT_SEED_INTERVAL: u64 = 64;
 /// One seed in this many takes every machine back to an image.
 const LOST_HISTORY_SEED_INTERVAL: u64 = 32;
+/// One seed in this many writes more than its disks hold.
+const SMALL_DISK_SEED_INTERVAL: u64 = 32;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
 /// With it, a node of one core commits about 500 bundles per second.
@@ -71,6 +74,9 @@ fn simulate_seed(seed: u64) -> RunReport {
     if seed % LOST_HISTORY_SEED_INTERVAL == 11 {
         let (simulation, history) = simulate_lost_history(draw_settings(&mut random), &mut random);
         return build_report(simulation, history);
+    }
+    if seed % SMALL_DISK_SEED_INTERVAL == 5 {
+        return build_report(simulate_small_disks(&mut random), Summary::default());
     }
     let mut config = SimulationConfig::draw_config(&mut random);
     let has_overload = seed % OVERLOAD_SEED_INTERVAL == 1;

@@ -11,17 +11,19 @@ use crate::requests::Request;
 pub(super) fn compute_disk_charge(request: &Request, usage: &RecordUsage<'_>) -> (DiskPriority, DiskCharge) {
     let mut charge = DiskCharge { input_bytes: request.cost_bytes as u64, max_expansion_bytes: 0 };
     let Some(bundle) = request.get_bundle() else { return (DiskPriority::Delete, charge) };
-    let effect = bundle.get_space_effect();
     charge.max_expansion_bytes = bundle.compute_max_feed_bytes() as u64;
-    if effect == SpaceEffect::Deletes {
-        // Its feed event holds only keys of the database.
-        charge.max_expansion_bytes =
-            charge.max_expansion_bytes.min(usage.evaluated.size_bytes + usage.reserved_row_bytes);
+    if charge.max_expansion_bytes > 0 {
+        // Deletions copy only keys of the database.
+        let writes = bundle.iter_footprints().filter(|footprint| footprint.effect != SpaceEffect::Deletes);
+        let written_bytes =
+            charge.input_bytes + writes.map(|footprint| footprint.max_feed_bytes as u64).sum::<u64>();
+        let stored_bytes = usage.evaluated.size_bytes + usage.reserved_row_bytes;
+        charge.max_expansion_bytes = charge.max_expansion_bytes.min(stored_bytes + written_bytes);
     }
     if !bundle.checks.is_empty() || bundle.iter_footprints().any(|footprint| footprint.returns_entries()) {
         charge.max_expansion_bytes += compute_max_record_bytes(Some(bundle));
     }
-    let priority = match effect {
+    let priority = match bundle.get_space_effect() {
         SpaceEffect::Deletes if bundle.checks.is_empty() => DiskPriority::Delete,
         SpaceEffect::Deletes | SpaceEffect::Consumes | SpaceEffect::Relocates => DiskPriority::Pop,
         SpaceEffect::Grows => DiskPriority::Growth,

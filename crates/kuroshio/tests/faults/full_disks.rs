@@ -43,14 +43,29 @@ impl Fixture {
     }
 
     /// Makes the absent node need a snapshot before it stops being a voter. A full disk retains no log for it.
-    async fn truncate_logs(&self, source_disks: [&SmallFileSystem; 2]) {
+    async fn truncate_logs(&self, sources: [(&str, &SmallFileSystem); 2]) {
         // They exceed the buffers of the connection.
         write_bundles(&self.database, 0..20).await;
-        source_disks.iter().for_each(|disk| disk.write_foreign_file(100));
-        sleep(Duration::from_secs(1)).await;
-        source_disks.iter().for_each(|disk| disk.write_foreign_file(63));
-        sleep(Duration::from_secs(2)).await;
-        source_disks.into_iter().for_each(SmallFileSystem::remove_foreign_file);
+        futures::future::join_all(sources.map(|(name, disk)| self.release_log(name, disk))).await;
+        sources.iter().for_each(|(_, disk)| disk.remove_foreign_file());
+    }
+
+    /// Takes `disk` below its reserve, and waits until its node `name` has flushed the store and truncated the log.
+    async fn release_log(&self, name: &str, disk: &SmallFileSystem) {
+        // An outdated reserve would not cover the flush.
+        wait_until("the reserve is constant", async || {
+            let reserve_bytes = self.cluster.read_status(name).await.disk.reserve_bytes;
+            sleep(Duration::from_secs(1)).await;
+            let status = self.cluster.read_status(name).await;
+            status.disk.reserve_bytes.abs_diff(reserve_bytes) < 2 << 20
+                && status.replicas.iter().all(|replica| replica.applied_index == replica.last_entry.1)
+        })
+        .await;
+        wait_until("the log is truncated", async || {
+            disk.write_foreign_file((self.cluster.read_status(name).await.disk.reserve_bytes >> 20) - 8);
+            self.cluster.read_metric(name, "kuroshio_replica_log_bytes").await < 100_000.0
+        })
+        .await;
     }
 
     /// Returns the index of the leader's replica whose log grows with the commits of the database `name`.
@@ -93,10 +108,10 @@ impl Fixture {
 
     /// Leaves the follower `free_mib`, after it has flushed its store and released its log.
     async fn fill_disk(&self, free_mib: u64) {
-        let reserve_mib = self.cluster.read_status(&self.follower).await.disk.reserve_bytes >> 20;
-        self.disk.write_foreign_file(reserve_mib - 16);
-        sleep(Duration::from_secs(3)).await;
+        self.wait_for_catch_up().await;
+        self.release_log(&self.follower, &self.disk).await;
         self.disk.write_foreign_file(free_mib);
+        assert!(self.disk.measure_free_mib() + 8 >= free_mib, "the reserve is below free_mib {free_mib}");
         let client = self.cluster.connect_gateway(&self.leader, Duration::from_secs(1)).await;
         wait_until("the shard refuses growth", async || {
             let bundle = BundleBuilder::new().set_value(key!["probe"], Value::Int(0));
@@ -191,11 +206,11 @@ async fn uncommitted_entries_do_not_fill_the_disk_of_a_voter() {
 #[tokio::test]
 async fn snapshot_does_not_fill_the_disk_of_a_voter() {
     let mut fixture = Fixture::start(&[]).await;
-    let source_disks = fixture.mount_source_disks().await;
+    let [other_disk, leader_disk] = fixture.mount_source_disks().await;
     write_bundles(&fixture.database, 0..60).await;
     fixture.fill_disk(60).await;
     fixture.cluster.signal_node(&fixture.follower, Signal::STOP);
-    fixture.truncate_logs(source_disks.each_ref()).await;
+    fixture.truncate_logs([(&fixture.other, &other_disk), (&fixture.leader, &leader_disk)]).await;
     fixture.cluster.signal_node(&fixture.follower, Signal::CONT);
     // The snapshot fits only once the space of the voter's old copy has returned.
     fixture.wait_for_log_line(&fixture.follower, "installed a snapshot").await;
@@ -205,13 +220,13 @@ async fn snapshot_does_not_fill_the_disk_of_a_voter() {
 #[tokio::test]
 async fn abandoned_snapshot_does_not_flush_without_space() {
     let mut fixture = Fixture::start(&["--set=memory_mib = 4096"]).await;
-    let source_disks = fixture.mount_source_disks().await;
+    let [other_disk, leader_disk] = fixture.mount_source_disks().await;
     // The memtables and the tail of the history hold these rows.
     fixture.fill_neighbor(&fixture.create_neighbor(false).await, 30).await;
     fixture.wait_for_catch_up().await;
     fixture.cluster.signal_node(&fixture.follower, Signal::STOP);
     fixture.disk.write_foreign_file(6);
-    fixture.truncate_logs(source_disks.each_ref()).await;
+    fixture.truncate_logs([(&fixture.other, &other_disk), (&fixture.leader, &leader_disk)]).await;
     fixture.cluster.signal_node(&fixture.follower, Signal::CONT);
     fixture.wait_for_log_line(&fixture.follower, "abandoning a snapshot").await;
     sleep(Duration::from_secs(2)).await;
@@ -223,9 +238,9 @@ async fn abandoned_snapshot_does_not_flush_without_space() {
 async fn removals_succeed_after_a_catch_up_below_the_reserve() {
     let fixture @ Fixture { cluster, database, follower, .. } = &Fixture::start(&[]).await;
     write_bundles(database, 0..60).await;
-    fixture.fill_disk(100).await;
+    fixture.fill_disk(70).await;
     cluster.signal_node(follower, Signal::STOP);
-    write_bundles(database, 60..72).await;
+    write_bundles(database, 60..70).await;
     cluster.signal_node(follower, Signal::CONT);
     fixture.wait_for_catch_up().await;
     sleep(Duration::from_secs(2)).await;
@@ -273,7 +288,7 @@ async fn deleted_database_leaves_a_full_disk_that_is_the_source_of_a_snapshot() 
     write_bundles(&fixture.database, 0..50).await;
     fixture.cluster.kill_node(&fixture.other).await;
     std::fs::remove_dir_all(fixture.cluster.get_data_directory(&fixture.other)).unwrap();
-    fixture.truncate_logs([&leader_disk, &fixture.disk]).await;
+    fixture.truncate_logs([(&fixture.leader, &leader_disk), (&fixture.follower, &fixture.disk)]).await;
     fixture.cluster.restart_node(&fixture.other);
     fixture.wait_for_log_line(&fixture.other, "installing a snapshot").await;
     fixture.fill_disk(40).await;
