@@ -140,7 +140,7 @@ async fn move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers() {
     assert_eq!(send("GET", "game", Json::Null).await.1["leader"], "us-east-1");
     assert_eq!(send("POST", "game/read", json!({"keys": [["lock"]]})).await.1["entries"], json!([null]));
     // The id is new to this database.
-    assert_eq!(send("POST", "game/commit", bundle).await.1["sequence"], 4);
+    assert_eq!(send("POST", "game/commit?incarnation=1", bundle).await.1["sequence"], 4);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -143,8 +143,9 @@ async fn interrupted_restore_serves_no_client_and_is_fenced_by_the_next() {
         "checks": [{"key": ["$load", load_id.unwrap().to_string()], "versionstamp": null}],
         "mutations": [{"op": "delete", "key": ["item", 1]}],
     });
-    let (status_code, _) =
-        cluster.send_request(node_name, "POST", "/v1/databases/copy/commit", Some(delayed_bundle)).await;
+    let (status_code, _) = cluster
+        .send_request(node_name, "POST", "/v1/databases/copy/commit?incarnation=1", Some(delayed_bundle))
+        .await;
     assert_eq!(status_code, 503);
     assert_equal_states(
         &read_state(&open_database(&cluster, "copy").await).await,
