@@ -128,6 +128,7 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("moving_to", json!(description.moving_to)),
         ("move_count", json!(description.move_count)),
         ("revision", json!(description.revision)),
+        ("incarnation", json!(description.incarnation)),
         ("leader", json!(description.leader)),
         ("replicas", json!(description.replicas)),
         ("sequence", json!(description.sequence)),
