@@ -135,7 +135,9 @@ impl Scenario {
     async fn write_value(&self, name: &str, value: &str) {
         let mutations = json!([{"op": "set", "key": ["key"], "value": {"string": value}}]);
         let body = json!({"request_id": value, "mutations": mutations});
-        let reply = self.call_api("POST", &format!("databases/{name}/commit"), Some(body)).await;
+        let (_, current) = self.call_api("GET", &format!("databases/{name}/incarnation"), None).await;
+        let path = format!("databases/{name}/commit?incarnation={}", current["incarnation"]);
+        let reply = self.call_api("POST", &path, Some(body)).await;
         assert_eq!(reply.0, 200, "{name}: {reply:?}");
     }
 
