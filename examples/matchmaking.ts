@@ -1,9 +1,16 @@
 /**
- * Matchmaking with cancel: 1 round trip each to join, cancel, form a match and end it. A ticket is either cancelled
- * or matched, never both. A match stays under `["match", matchId]` until it ends, so a crash loses no player.
+ * Matchmaking with cancel: 1 round trip each to join, cancel, claim players, confirm their match and end it. A ticket is
+ * either cancelled or matched, never both. If a matcher crashes before it confirms, the next claim gets its players.
  */
 
-import { BundleBuilder, requireCommitted, type Database, type Key } from "@kuroshio/client";
+import {
+  BundleBuilder,
+  requireCommitted,
+  type Database,
+  type Entry,
+  type Key,
+  type MutationResult,
+} from "@kuroshio/client";
 
 export interface Ticket {
   player: string;
@@ -30,18 +37,24 @@ export async function cancelTicket(game: Database, { player, queueKey }: Ticket)
   return true;
 }
 
-/**
- * Returns the players who waited longest, or `null` if too few wait. Take a new `matchId` from `generateRequestId` for
- * each attempt: a call with the same id repeats the first result, even `null`.
- */
-export async function formMatch(game: Database, matchId: string, playerCount: number): Promise<string[] | null> {
-  const bundle = new BundleBuilder().popEntries(["queue"], playerCount, { into: ["match", matchId] });
-  const outcome = await game.commit(bundle, matchId);
+/** Leases the players who waited longest, as while a game server starts. Returns `null` if too few wait. */
+export async function claimPlayers(game: Database, playerCount: number, leaseMs: number): Promise<Entry[] | null> {
+  const outcome = await game.commit(new BundleBuilder().claimEntries(["queue"], playerCount, { leaseMs }));
   if (outcome.status === "not_committed" && outcome.reason === "too_few_entries") return null;
-  return requireCommitted(outcome).results[0].entries.map((entry) => entry.value as string);
+  return requireCommitted(outcome).results[0].entries;
 }
 
-/** Lets the players queue again. `players` is the result of `formMatch`. A second call changes nothing. */
+/** Stores the match under `["match", matchId]`. Returns its players, or `null` if another matcher has claimed one. */
+export async function confirmMatch(game: Database, matchId: string, entries: Entry[]): Promise<string[] | null> {
+  const bundle = new BundleBuilder<MutationResult[]>();
+  entries.forEach((entry, index) => bundle.acknowledgeEntry(entry).setValue(["match", matchId, index], entry.value));
+  const outcome = await game.commit(bundle);
+  if (outcome.status === "not_committed" && outcome.reason === "check_failed") return null;
+  requireCommitted(outcome);
+  return entries.map(({ value }) => value as string);
+}
+
+/** Lets the players queue again. `players` is the result of `confirmMatch`. A second call changes nothing. */
 export async function endMatch(game: Database, matchId: string, players: string[]): Promise<void> {
   // Without the check, an incomplete list would remove other players from the match and leave them busy forever.
   const bundle = new BundleBuilder()

@@ -3,12 +3,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { BundleBuilder, generateRequestId, requireCommitted, type MutationResult } from "@kuroshio/client";
+import { BundleBuilder, generateRequestId, requireCommitted, type Entry, type MutationResult } from "@kuroshio/client";
 
 import { collectItems, createRange, useCluster, waitUntil } from "../sdk/typescript/test/harness.js";
 import { SettingsCache } from "./cache-invalidation.js";
 import { listNeighbors, listTopPlayers, submitScore } from "./leaderboard.js";
-import { cancelTicket, endMatch, formMatch, joinQueue } from "./matchmaking.js";
+import { cancelTicket, claimPlayers, confirmMatch, endMatch, joinQueue } from "./matchmaking.js";
 import { buyEquipment } from "./player-document.js";
 import { buyItem } from "./purchase.js";
 import { takePermit } from "./rate-limiter.js";
@@ -105,11 +105,16 @@ test("matchmaking with cancel", async () => {
   const [annTicket, bobTicket] = [(await joinAs("ann"))!, (await joinAs("bob"))!];
   assert.equal(await joinAs("ann"), null);
   assert.equal(await expectTrips(1, () => cancelTicket(game, bobTicket)), true);
-  assert.equal(await expectTrips(1, () => formMatch(game, generateRequestId(), 2)), null);
+  assert.equal(await expectTrips(1, () => claimPlayers(game, 2, HOUR_MS)), null);
   await joinAs("bob");
   assert.equal(await cancelTicket(game, bobTicket), false);
   const matchId = generateRequestId();
-  assert.deepEqual(await expectTrips(1, () => formMatch(game, matchId, 2)), ["ann", "bob"]);
+  const abandonedEntries = (await expectTrips(1, () => claimPlayers(game, 2, 1)))!;
+  let entries: Entry[] | null;
+  await waitUntil("the lease ends", async () => (entries = await claimPlayers(game, 2, HOUR_MS)) !== null);
+  assert.equal(await claimPlayers(game, 1, HOUR_MS), null);
+  assert.equal(await confirmMatch(game, "late", abandonedEntries), null);
+  assert.deepEqual(await expectTrips(1, () => confirmMatch(game, matchId, entries!)), ["ann", "bob"]);
   assert.equal(await cancelTicket(game, annTicket), false);
   await assert.rejects(endMatch(game, matchId, ["bob"]), /check_failed/);
   await expectTrips(1, () => endMatch(game, matchId, ["ann", "bob"]));
@@ -120,7 +125,12 @@ test("matchmaking with cancel", async () => {
   const players = createRange(40).map((index) => `player-${index}`);
   const tickets = await Promise.all(players.map((player) => joinQueue(connectLossy(), player)));
   const [matches, cancelled] = await Promise.all([
-    Promise.all(createRange(8).map(() => formMatch(connectLossy(), generateRequestId(), 4))),
+    Promise.all(
+      createRange(8).map(async () => {
+        const claimedEntries = await claimPlayers(connectLossy(), 4, HOUR_MS);
+        return claimedEntries && (await confirmMatch(connectLossy(), generateRequestId(), claimedEntries));
+      }),
+    ),
     Promise.all(
       tickets
         .slice(0, 20)

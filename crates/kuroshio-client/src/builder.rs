@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyPart, KeyRange, Member, Mutation,
+    Bounds, Bundle, Check, CounterOperation, Entry, Expiry, Key, KeyPart, KeyRange, Member, Mutation,
     PatchOperation, RangeToken, ScoreMode, Value, Versionstamp,
 };
 
@@ -18,9 +18,12 @@ impl From<BundleBuilder> for Bundle {
     }
 }
 
-/// Rounds `ttl` up to milliseconds.
+fn round_up_to_ms(duration: Duration) -> u64 {
+    duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
+}
+
 pub(crate) fn convert_to_expiry(ttl: Duration) -> Expiry {
-    Expiry::AfterMs(ttl.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX))
+    Expiry::AfterMs(round_up_to_ms(ttl))
 }
 
 impl BundleBuilder {
@@ -124,6 +127,21 @@ impl BundleBuilder {
     /// Removes `member` from the ranked set under `prefix`, if it is there.
     pub fn remove_score(self, prefix: Key, member: impl Into<KeyPart>) -> Self {
         self.append_mutation(Mutation::RemoveScore { prefix, member: Member::new(member) })
+    }
+
+    /// Leases `count` entries of the queue under `prefix`, which are the result. Fewer reject the bundle.
+    pub fn claim_entries(self, prefix: Key, count: u32, lease: Duration) -> Self {
+        self.append_mutation(Mutation::Claim {
+            prefix,
+            count,
+            min_count: count,
+            lease_ms: round_up_to_ms(lease),
+        })
+    }
+
+    /// Removes a claimed `entry`. Its check fails if another claim has taken the entry.
+    pub fn acknowledge_entry(self, entry: &Entry) -> Self {
+        self.check_versionstamp(entry.key.clone(), entry.versionstamp).delete_key(entry.key.clone())
     }
 
     /// Removes the first `count` entries under `prefix`, which are the result. Fewer reject the bundle.

@@ -120,6 +120,9 @@ impl From<Mutation> for v1::Mutation {
             Mutation::RemoveScore { prefix, member } => {
                 Kind::RemoveScore(v1::ScoreRemoval { prefix: prefix.0, member: encode_member(&member) })
             }
+            Mutation::Claim { prefix, count, min_count, lease_ms } => {
+                Kind::Claim(v1::Claim { prefix: prefix.0, count, min_count: Some(min_count), lease_ms })
+            }
             Mutation::Pop { prefix, count, min_count, into } => Kind::Pop(v1::Pop {
                 prefix: prefix.0,
                 count,
@@ -167,6 +170,9 @@ impl TryFrom<v1::Mutation> for Mutation {
             },
             Kind::RemoveScore(v1::ScoreRemoval { prefix, member }) => {
                 Self::RemoveScore { prefix: Key(prefix), member: Key(member).try_into()? }
+            }
+            Kind::Claim(v1::Claim { prefix, count, min_count, lease_ms }) => {
+                Self::Claim { prefix: Key(prefix), count, min_count: min_count.unwrap_or(count), lease_ms }
             }
             Kind::Pop(pop) => Self::Pop {
                 prefix: Key(pop.prefix),

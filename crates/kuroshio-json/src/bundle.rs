@@ -2,12 +2,12 @@
 
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT, MAX_PATCH_OPERATION_COUNT};
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Mutation, ReadRequest, RequestId,
+    Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, ReadRequest, RequestId,
 };
 
 use crate::read::parse_opaque;
 use crate::reader::parse_list;
-use crate::{Element, FromJson};
+use crate::{Element, FromJson, Object};
 
 /// The body of a commit. Parsing leaves `Bundle::validate_limits` to the caller.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -110,6 +110,7 @@ impl FromJson for Mutation {
                 "member",
                 "score",
                 "mode",
+                "lease_ms",
             ])?;
             Err(error)
         })?;
@@ -172,19 +173,27 @@ impl FromJson for Mutation {
                     member: object.parse_required("member")?,
                 })
             }
+"claim" => {
+object.check_field_names(&["op", "prefix", "count", "min_count", "lease_ms"])?;
+let (prefix, count, min_count) = parse_queue_fields(&object)?;
+Ok(Self::Claim { prefix, count, min_count, lease_ms: object.parse_required("lease_ms")? })
+}
             "pop" => {
                 object.check_field_names(&["op", "prefix", "count", "min_count", "into"])?;
-                let count = object.parse_required("count")?;
-                Ok(Self::Pop {
-                    prefix: object.parse_required("prefix")?,
-                    count,
-                    min_count: object.parse_optional("min_count")?.unwrap_or(count),
+                let (prefix, count, min_count) = parse_queue_fields(&object)?;
+Ok(Self::Pop { prefix, count, min_count,
                     into: object.parse_optional("into")?,
                 })
             }
             _ => Err(operation_name.describe_mismatch(
-                "set, delete, delete_range, add, min, max, push, pop, patch, set_score or remove_score",
+                "set, delete, delete_range, add, min, max, push, pop, claim, patch, set_score or remove_score",
             )),
         }
     }
+}
+
+/// Returns `prefix`, `count` and `min_count`.
+fn parse_queue_fields(object: &Object) -> Result<(Key, u32, u32), InvalidRequest> {
+    let count = object.parse_required("count")?;
+    Ok((object.parse_required("prefix")?, count, object.parse_optional("min_count")?.unwrap_or(count)))
 }

@@ -207,7 +207,12 @@ fn add_operation(total_bytes: usize, payload_bytes: usize) -> usize {
 /// Estimates the memory that `read` occupies until it is answered.
 pub(crate) fn estimate_read_cost_bytes(read: &ReadRequest) -> usize {
     let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
-    read.keys.iter().map(|key| key.len()).chain(range_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
+    read.keys
+        .iter()
+        .map(|key| key.len())
+        .chain(range_sizes)
+        .chain(read.ranks.iter().map(|read| read.get_size_bytes()))
+        .fold(REQUEST_OVERHEAD_BYTES, add_operation)
 }
 
 /// Estimates the memory that `operation` occupies until it is answered and applied.

@@ -4,6 +4,7 @@
 //! If it needs a row that is not in memory it names what is [`Missing`], and is repeated after the fetch. A range
 //! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
+mod claim;
 mod patch;
 mod ranked_set;
 
@@ -16,6 +17,7 @@ use kuroshio_proto::{
     Rejection, RejectionReason, ScoreMode, Value, Versionstamp,
 };
 
+use self::claim::Leases;
 use self::ranked_set::visit_score_accesses;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::ranked_set::Position;
@@ -185,6 +187,10 @@ impl Work {
                     visit_score_accesses(prefix, member, None, &mut visitor)
                 }
                 Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
+                Mutation::Claim { prefix, count, .. } => {
+                    visitor(access_range(Leases::new(prefix).build_range(0, u64::MAX), *count, true));
+                    visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
+                }
                 Mutation::Pop { prefix, count, .. } => {
                     visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
                 }
@@ -410,10 +416,18 @@ impl<S: RowSource> Transaction<'_, S> {
             Mutation::RemoveScore { prefix, member } => self
                 .collect_missing(|transaction| transaction.remove_score(prefix, member))
                 .map(|()| MutationResult::Empty),
+            Mutation::Claim { prefix, count, min_count, lease_ms } => {
+                let deadline_ms = self.time.compute_deadline_ms(Expiry::AfterMs(*lease_ms));
+                self.claim_entries(prefix, *count as usize, *min_count as usize, deadline_ms)
+                    .map(MutationResult::Entries)
+            }
             Mutation::Pop { prefix, count, min_count, into } => {
-                let rows = self.pop_rows(prefix, *count as usize, *min_count as usize)?;
+                let rows =
+                    self.pop_rows(&KeyRange::from_prefix(prefix), *count as usize, *min_count as usize)?;
                 if let Some(into) = into {
-                    self.move_rows(&rows, prefix, into)?;
+                    let move_row =
+                        |(key, row): &(Key, Row)| (into.append_bytes(&key[prefix.len()..]), row.clone());
+                    self.insert_moved_rows(&Vec::from_iter(rows.iter().map(move_row)))?;
                 }
                 let entries = rows.iter().filter_map(|(key, row)| row.to_entry(key)).collect();
                 Ok(MutationResult::Entries(entries))
@@ -436,8 +450,13 @@ impl<S: RowSource> Transaction<'_, S> {
         }
     }
 
-    fn pop_rows(&mut self, prefix: &Key, count: usize, min_count: usize) -> Result<Vec<(Key, Row)>, Abort> {
-        let (rows, listed_range) = self.list_live_rows(&KeyRange::from_prefix(prefix), count, true)?;
+    fn pop_rows(
+        &mut self,
+        range: &KeyRange,
+        count: usize,
+        min_count: usize,
+    ) -> Result<Vec<(Key, Row)>, Abort> {
+        let (rows, listed_range) = self.list_live_rows(range, count, true)?;
         if rows.len() < min_count && self.missing.is_empty() {
             return Err(RejectionReason::TooFewEntries.into());
         }
@@ -470,13 +489,12 @@ impl<S: RowSource> Transaction<'_, S> {
         Ok(())
     }
 
-    /// All `rows` are already removed, so one may take the former key of another.
-    fn move_rows(&mut self, rows: &[(Key, Row)], prefix: &Key, into: &Key) -> Result<(), Abort> {
-        let keys: Vec<Key> = rows.iter().map(|(key, _)| into.append_bytes(&key[prefix.len()..])).collect();
-        if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
+    /// Writes `rows` under their new keys. All are already removed, so one may take the former key of another.
+    fn insert_moved_rows(&mut self, rows: &[(Key, Row)]) -> Result<(), Abort> {
+        if rows.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES) {
             return Err(RejectionReason::ResultTooLarge.into());
         }
-        for (key, (_, row)) in keys.iter().zip(rows) {
+        for (key, row) in rows {
             if self.get_stored_row(key).is_err() {
                 self.missing.keys.push((key.clone(), false));
                 self.writes.insert_row(key, None);

@@ -74,7 +74,8 @@ pub(crate) struct BatchTime {
     pub clock_ms: u64,
     /// How far `commit_ms` is ahead of every time that may be correct.
     lead_ms: u64,
-    confirmed_ms: u64,
+    /// A time that the clocks of a quorum have reached. It is at most `commit_ms`.
+    pub confirmed_ms: u64,
     /// It exceeds `commit_ms` only if the clocks that answered disagree, and are too few to tell which is wrong.
     ttl_start_ms: u64,
 }

@@ -46,13 +46,14 @@ impl Bundle {
         })
     }
 
-    /// Iterates over the expiries of the mutations.
+    /// Iterates over the expiries of the mutations, and of their leases.
     pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
         self.mutations.iter().filter_map(|mutation| match mutation {
             Mutation::Set { expiry, .. }
             | Mutation::Counter { expiry, .. }
             | Mutation::Push { expiry, .. }
             | Mutation::SetVersionstamped { expiry, .. } => *expiry,
+            Mutation::Claim { lease_ms, .. } => Some(Expiry::AfterMs(*lease_ms)),
             Mutation::Delete { .. }
             | Mutation::DeleteRange { .. }
             | Mutation::Pop { .. }
@@ -230,5 +231,17 @@ pub enum Mutation {
         prefix: Key,
         /// The member.
         member: Member,
+    },
+    /// Leases and returns entries of the queue under `prefix`: first those whose lease has ended, then its first ones. They
+    /// move to new keys outside `prefix`, and keep their expiry. A versionstamp check and a deletion acknowledge one.
+    Claim {
+        /// The queue's prefix.
+        prefix: Key,
+        /// The maximum number of entries.
+        count: u32,
+        /// Fewer entries than this reject the bundle.
+        min_count: u32,
+        /// The time for which no other claim takes them. It starts like a time to live.
+        lease_ms: u64,
     },
 }

@@ -99,6 +99,16 @@ impl Mutation {
             Self::RemoveScore { prefix, member } => {
                 Footprint::for_score(prefix.len() + member.as_key().len(), Consumes)
             }
+            Self::Claim { prefix, count, .. } => {
+                let count = *count as usize;
+                Footprint {
+                    request_bytes: prefix.len(),
+                    max_result_bytes: compute_max_entry_list_bytes(count) + count * CLAIM_KEY_BYTES,
+                    max_growth_bytes: count * CLAIM_KEY_BYTES,
+                    max_feed_bytes: count * MAX_KEY_BYTES,
+                    effect: Relocates,
+                }
+            }
             Self::Pop { prefix, count, into, .. } => {
                 let (count, into_bytes) = (*count as usize, into.as_ref().map_or(0, |into| into.len()));
                 Footprint {

@@ -21,8 +21,10 @@ pub const MAX_BUNDLE_BYTES: usize = 1024 * 1024;
 pub const MAX_REQUEST_ID_BYTES: usize = 128;
 /// A time to live: 100 years.
 pub const MAX_TTL_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
-/// The entries that one `pop` removes.
+/// The entries that one `pop` or `claim` takes.
 pub const MAX_POP_COUNT: u32 = 1000;
+/// The size that a claim adds to a key: the part `"$claim"` and two numbers.
+pub const CLAIM_KEY_BYTES: usize = 26;
 /// The live keys that the range checks, range deletions and pops of one bundle visit in total, and the
 /// cap of a counting read.
 pub const MAX_RANGE_KEY_COUNT: u32 = 10_000;

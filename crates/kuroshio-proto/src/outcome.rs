@@ -51,7 +51,7 @@ pub enum MutationResult {
     Value(Value),
     /// The key that a push created.
     Key(Key),
-    /// The entries that a pop removed, as they were before the removal.
+    /// The entries that a pop removed, as they were before the removal, or those that a claim leased.
     Entries(Vec<Entry>),
     /// The resulting score of a member.
     Score(i64),

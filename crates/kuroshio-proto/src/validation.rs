@@ -112,13 +112,25 @@ fn validate_mutation(mutation: &Mutation) -> SizeResult {
         Mutation::SetScore { prefix, member, .. } | Mutation::RemoveScore { prefix, member } => {
             validate_member(prefix, member)
         }
+        Mutation::Claim { prefix, count, min_count, lease_ms } => {
+            validate_counts(*count, *min_count)?;
+            validate_integer("lease_ms", *lease_ms, 1, MAX_TTL_MS)?;
+            if prefix.is_empty() {
+                return Err(InvalidRequest::new("prefix has 0 parts, expected at least 1"));
+            }
+            validate_prefix("prefix", prefix, PUSH_SUFFIX_BYTES + CLAIM_KEY_BYTES)
+        }
         Mutation::Pop { prefix, count, min_count, into } => {
-            validate_integer("count", *count, 1, MAX_POP_COUNT)?;
-            validate_integer("min_count", *min_count, 0, *count)?;
+            validate_counts(*count, *min_count)?;
             let into_bytes = into.as_ref().map_or(Ok(0), |into| validate_prefix("into", into, 0))?;
             Ok(validate_prefix("prefix", prefix, 0)? + into_bytes)
         }
     }
+}
+
+fn validate_counts(count: u32, min_count: u32) -> Result<(), InvalidRequest> {
+    validate_integer("count", count, 1, MAX_POP_COUNT)?;
+    validate_integer("min_count", min_count, 0, count)
 }
 
 fn validate_write(value: &Value, expiry: &Option<Expiry>) -> SizeResult {

@@ -582,3 +582,18 @@ async fn ranked_set_answers_each_form_of_query() {
         assert!(reply["message"].as_str().unwrap().contains(expected), "{reply} lacks {expected}");
     }
 }
+
+#[tokio::test]
+async fn claimed_entry_is_stored_where_no_pop_takes_it() {
+    let client = ValidatingClient::start_with_database().await;
+    let mutations = json!([
+        {"op": "set", "key": ["jobs", "eu", 7], "value": {"int": 1}, "ttl_ms": 3_600_000},
+        {"op": "claim", "prefix": ["jobs", "eu"], "count": 2, "min_count": 1, "lease_ms": 3_600_000},
+        {"op": "pop", "prefix": ["jobs"], "count": 1, "min_count": 0},
+    ]);
+    let results = client.commit_bundle(json!([]), mutations).await["results"].take();
+    let entry = &results[1]["entries"][0];
+    assert_eq!(entry["key"], json!(["$claim", 2, "jobs", "eu", entry["expires_at_ms"], 7]));
+    assert_eq!(results[2]["entries"], json!([]));
+    assert_eq!(client.read_entries(json!({"keys": [entry["key"]]})).await["entries"][0], *entry);
+}

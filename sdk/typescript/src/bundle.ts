@@ -11,6 +11,7 @@ import {
   createIntegerParser,
   describeMismatch,
   parseBoolean,
+  parseFields,
   parseOptions,
   parsePositive,
   parseSigned,
@@ -36,6 +37,11 @@ export interface PopOptions {
   minCount?: number;
   /** Moves the entries under this prefix. A target key that exists rejects the bundle with `key_exists`. */
   into?: Key;
+}
+
+export interface ClaimOptions extends Pick<PopOptions, "minCount"> {
+  /** The time for which no other claim takes the entries. */
+  leaseMs: number;
 }
 
 type NoResult = Record<string, never>;
@@ -191,6 +197,26 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     const { minCount, into } = parseOptions(options, { minCount: createIntegerParser(0n, maxCount), into: encodeKey });
     const counts = { count: maxCount.toString(), min_count: minCount?.toString() };
     return this.#appendMutation(JSON.stringify({ op: "pop", prefix: encodeKey("prefix", prefix), ...counts, into }));
+  }
+
+  /**
+   * Leases `count` entries of the queue under `prefix`: first those whose lease has ended, then its first ones. The result
+   * is those entries, under new keys outside `prefix`.
+   */
+  claimEntries(prefix: Key, count: number, options: ClaimOptions): BundleBuilder<[...Results, { entries: Entry[] }]> {
+    checkArgumentCount("claimEntries", arguments.length, 3);
+    const maxCount = parsePositive("count", count);
+    const optionalFields = { minCount: createIntegerParser(0n, maxCount) };
+    const { leaseMs, minCount } = parseFields("options", options, { leaseMs: parsePositive }, optionalFields);
+    const fields = `"count":"${maxCount}","lease_ms":"${leaseMs}"${formatIntegerField("min_count", minCount)}`;
+    return this.#appendMutation(`{"op":"claim","prefix":${formatWireKey("prefix", prefix)},${fields}}`);
+  }
+
+  /** Removes a claimed `entry`. Its check fails if another claim has taken the entry. */
+  acknowledgeEntry(entry: Pick<Entry, "key" | "versionstamp">): BundleBuilder<[...Results, NoResult]> {
+    checkArgumentCount("acknowledgeEntry", arguments.length, 1);
+    const versionstamp = parseString("entry.versionstamp", entry?.versionstamp);
+    return this.checkVersionstamp(entry.key, versionstamp).deleteKey(entry.key);
   }
 
   /** Changes the `json` value of `key`, and keeps its TTL. A missing key or path, a failed test or a bound rejects. */

@@ -10,7 +10,7 @@ export type {
   TokenDefinition,
   TokenRecord,
 } from "./admin.js";
-export { BundleBuilder, type AddOptions, type PopOptions, type TtlOptions } from "./bundle.js";
+export { BundleBuilder, type AddOptions, type ClaimOptions, type PopOptions, type TtlOptions } from "./bundle.js";
 export { Client } from "./client.js";
 export type { ClientConfig } from "./config.js";
 export type { ChangesOptions, Database, ListOptions } from "./database.js";

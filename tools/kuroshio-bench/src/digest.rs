@@ -8,7 +8,7 @@ use kuroshio_proto::{Change, Entry, Outcome, RankResult, ReadResponse, codec};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::keys::BOARD_PREFIX;
+use crate::keys::{BOARD_PREFIX, CLAIM_PREFIX};
 
 fn compute_digest(value: &impl Serialize) -> u32 {
     thread_local! {
@@ -76,11 +76,9 @@ pub fn digest_page(page: &ScanAnswer<'_>) -> u32 {
 }
 
 /// Returns the sum of the digests of `changes`, so that the verifier can add an optional change to it. It omits the
-/// rows of the ranked set, which the model does not have.
+/// rows of the ranked set and of claimed entries, which the model does not have.
 pub fn digest_changes<'a>(changes: impl IntoIterator<Item = &'a Change>) -> u32 {
-    changes
-        .into_iter()
-        .filter(|change| !change.key.starts_with(&BOARD_PREFIX))
-        .map(compute_digest)
-        .fold(0, u32::wrapping_add)
+    let is_modeled =
+        |change: &&Change| !change.key.starts_with(&BOARD_PREFIX) && !change.key.starts_with(&CLAIM_PREFIX);
+    changes.into_iter().filter(is_modeled).map(compute_digest).fold(0, u32::wrapping_add)
 }

@@ -13,6 +13,11 @@ pub const MAX_ENCODED_KEY_BYTES: usize = 32;
 /// The prefix of the ranked set.
 pub static BOARD_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["b"]);
 
+/// The start of the keys of claimed entries, which have no codes.
+pub static CLAIM_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["$claim", 1, "q"]);
+/// The lease of every claim. It outlasts any run.
+pub const LEASE_MS: u64 = 1_000_000_000;
+
 /// The three key spaces, in key order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum KeySpace {

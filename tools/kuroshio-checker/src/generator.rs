@@ -19,6 +19,9 @@ use kuroshio_proto::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::lifetimes::list_outcome_entries;
+use crate::model::claim::parse_lease_key;
+
 const RECENT_ITEM_COUNT: usize = 16;
 const OLD_REQUEST_COUNT: usize = 256;
 const QUEUE_COUNT: u32 = 3;
@@ -55,6 +58,7 @@ pub struct Generator {
     old_requests: Vec<(RequestId, Bundle)>,
     recent_stock_requests: VecDeque<(RequestId, Bundle)>,
     recent_entries: VecDeque<Entry>,
+    claimed_entries: VecDeque<Entry>,
     recent_tokens: VecDeque<RangeToken>,
 }
 
@@ -72,6 +76,7 @@ impl Generator {
             old_requests: Vec::new(),
             recent_stock_requests: VecDeque::new(),
             recent_entries: VecDeque::new(),
+            claimed_entries: VecDeque::new(),
             recent_tokens: VecDeque::new(),
         }
     }
@@ -116,6 +121,12 @@ impl Generator {
             self.last_sequence = self.last_sequence.max(outcome.get_sequence());
             if let Outcome::Committed(commit) = outcome {
                 self.last_term = commit.versionstamp.term;
+                for entry in list_outcome_entries(outcome)
+                    .into_iter()
+                    .filter(|entry| parse_lease_key(&entry.key).is_some())
+                {
+                    push_recent(&mut self.claimed_entries, entry.clone());
+                }
             }
             if let Outcome::NotCommitted(rejection) = outcome {
                 for entry in rejection.failed_checks.iter().filter_map(|check| check.entry.as_ref()) {
@@ -158,6 +169,12 @@ impl Generator {
     }
 
     fn generate_bundle(&mut self) -> Bundle {
+        if self.random.random_ratio(1, 30)
+            && let Some(Entry { key, versionstamp, .. }) = self.claimed_entries.pop_front()
+        {
+            let checks = vec![Check::Versionstamp { key: key.clone(), expected: Some(versionstamp) }];
+            return Bundle { checks, mutations: vec![Mutation::Delete { key }] };
+        }
         let check_count = [0, 0, 0, 1, 1, 2][self.random.random_range(0..6)];
         let mutation_count = [0, 1, 1, 1, 1, 2, 2, 2, 3, 5][self.random.random_range(0..10)];
         Bundle {
@@ -187,7 +204,7 @@ impl Generator {
 
     fn generate_mutation(&mut self) -> Mutation {
         let expiry = self.generate_expiry();
-        match self.random.random_range(0..49) {
+        match self.random.random_range(0..51) {
             0..7 => Mutation::Set { key: self.generate_key("value"), value: self.generate_value(), expiry },
             7..10 => Mutation::Delete { key: self.generate_key("value") },
             10 => Mutation::Delete { key: self.generate_key("counter") },
@@ -230,6 +247,14 @@ impl Generator {
             }
             40..44 => self.generate_document_mutation(),
             44..49 => self.generate_score_mutation(),
+            49..51 => {
+                let (prefix, count) = (self.generate_queue(), self.random.random_range(1..=3));
+                let min_count = self.random.random_range(0..=1);
+                match self.generate_ttl_ms() {
+                    Some(lease_ms) => Mutation::Claim { prefix, count, min_count, lease_ms },
+                    None => Mutation::Pop { prefix, count, min_count, into: None },
+                }
+            }
             _ => Mutation::Counter {
                 key: self.generate_key("counter"),
                 operation: self.generate_counter_operation(),
@@ -337,10 +362,14 @@ impl Generator {
         }
     }
 
-    fn generate_expiry(&mut self) -> Option<Expiry> {
+    fn generate_ttl_ms(&mut self) -> Option<u64> {
         let max_ttl_ms = self.options.max_ttl_ms?;
         // A log-uniform distribution makes keys expire before they are overwritten, at any request rate.
-        let ttl_ms = (self.random.random_range(1..=max_ttl_ms) >> self.random.random_range(0..8)).max(1);
+        Some((self.random.random_range(1..=max_ttl_ms) >> self.random.random_range(0..8)).max(1))
+    }
+
+    fn generate_expiry(&mut self) -> Option<Expiry> {
+        let ttl_ms = self.generate_ttl_ms()?;
         match self.random.random_range(0..20) {
             0..4 => Some(Expiry::AfterMs(ttl_ms)),
             4 => Some(Expiry::AtMs(self.unix_time_ms + ttl_ms)),

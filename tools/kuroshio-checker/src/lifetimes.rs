@@ -5,8 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_proto::{Bundle, Entry, Expiry, FeedEvent, MutationResult, Outcome, Response, Versionstamp};
+use kuroshio_proto::{
+    Bundle, Entry, Expiry, FeedEvent, Mutation, MutationResult, Outcome, Response, Versionstamp,
+};
 
+use crate::model::claim::parse_lease_key;
 use crate::model::{DeadlineTimes, Model, Writes};
 use crate::report::require;
 use crate::{ClockBounds, History, Violation};
@@ -25,7 +28,7 @@ pub(crate) struct Lifetimes {
     written_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
 }
 
-fn list_outcome_entries(outcome: &Outcome) -> Vec<&Entry> {
+pub(crate) fn list_outcome_entries(outcome: &Outcome) -> Vec<&Entry> {
     match outcome {
         Outcome::Committed(commit) => (commit.results.iter())
             .flat_map(|result| if let MutationResult::Entries(entries) = result { &entries[..] } else { &[] })
@@ -49,13 +52,15 @@ impl Lifetimes {
                 .collect(),
             _ => Vec::new(),
         });
-        let changes = events
-            .values()
-            .flat_map(|event| event.changes.iter().map(|change| (event.versionstamp, change.expires_at_ms)));
-        for (versionstamp, deadline_ms) in
-            changes.chain(entries.map(|entry| (entry.versionstamp, entry.expires_at_ms)))
+        let changes = events.values().flat_map(|event| {
+            event.changes.iter().map(|change| (event.versionstamp, &change.key, change.expires_at_ms))
+        });
+        for (versionstamp, key, expires_at_ms) in
+            changes.chain(entries.map(|entry| (entry.versionstamp, &entry.key, entry.expires_at_ms)))
         {
-            if let Some(deadline_ms) = deadline_ms {
+            for deadline_ms in
+                expires_at_ms.into_iter().chain(parse_lease_key(key).map(|(deadline_ms, _)| deadline_ms))
+            {
                 written_deadlines_ms.entry(versionstamp.sequence).or_default().insert(deadline_ms);
             }
         }
@@ -91,6 +96,16 @@ impl Lifetimes {
                 }
                 Expiry::AtMs(_) => {}
             }
+        }
+        // A lease may outlast the commit time, because it ends by the confirmed time.
+        if bundle.mutations.iter().any(|mutation| matches!(mutation, Mutation::Claim { .. })) {
+            let deadlines_ms =
+                model.entries.keys().filter_map(parse_lease_key).map(|(deadline_ms, _)| deadline_ms);
+            confirmed_times_ms.extend(
+                deadlines_ms
+                    .filter(|deadline_ms| deferrable_range_ms.contains(deadline_ms))
+                    .map(|deadline_ms| deadline_ms - 1),
+            );
         }
         let mut evaluations = Vec::new();
         for ttl_start_ms in ttl_starts_ms {

@@ -37,6 +37,7 @@ impl Attempt<'_> {
                 | Mutation::RemoveScore { prefix, .. }
                 | Mutation::SetVersionstamped { prefix, .. }
                 | Mutation::Pop { into: Some(prefix), .. } => key.starts_with(prefix),
+                Mutation::Claim { .. } => true,
                 _ => false,
             })
         };

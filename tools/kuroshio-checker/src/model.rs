@@ -3,6 +3,7 @@
 //! The map holds what a consumer of the feed would hold, so an expired key stays in it until the feed removes
 //! it. Checks, mutations and reads see only the keys that are live at the commit time.
 
+pub(crate) mod claim;
 mod patch;
 mod ranked_set;
 
@@ -240,6 +241,29 @@ impl Transaction<'_> {
         self.writes.extend(entries.iter().map(|entry| (entry.key.clone(), None)));
     }
 
+    /// Removes and returns the first `count` of `entries`.
+    fn take_entries(
+        &mut self,
+        mut entries: Vec<Entry>,
+        count: u32,
+        min_count: u32,
+    ) -> Result<Vec<Entry>, RejectionReason> {
+        entries.truncate(count as usize);
+        if entries.len() < min_count as usize {
+            return Err(RejectionReason::TooFewEntries);
+        }
+        self.remove_entries(&entries);
+        Ok(entries)
+    }
+
+    fn insert_moved_entry(&mut self, key: &Key, entry: &Entry) -> Result<(), RejectionReason> {
+        if self.get_entry(key).is_some() {
+            return Err(RejectionReason::KeyExists);
+        }
+        self.write_entry(key, &entry.value, entry.expires_at_ms);
+        Ok(())
+    }
+
     fn apply_mutation(&mut self, index: u32, mutation: &Mutation) -> Result<MutationResult, RejectionReason> {
         match mutation {
             Mutation::Set { key, value, expiry } => {
@@ -289,20 +313,17 @@ impl Transaction<'_> {
                 return self.set_score(index, prefix, member, *score, *mode).map(MutationResult::Score);
             }
             Mutation::RemoveScore { prefix, member } => self.remove_score(prefix, member),
+            Mutation::Claim { prefix, count, min_count, lease_ms } => {
+                return self
+                    .claim_entries(prefix, *count, *min_count, *lease_ms)
+                    .map(MutationResult::Entries);
+            }
             Mutation::Pop { prefix, count, min_count, into } => {
-                let mut entries = self.list_entries(&KeyRange::from_prefix(prefix));
-                entries.truncate(*count as usize);
-                if entries.len() < *min_count as usize {
-                    return Err(RejectionReason::TooFewEntries);
-                }
-                self.remove_entries(&entries);
+                let entries =
+                    self.take_entries(self.list_entries(&KeyRange::from_prefix(prefix)), *count, *min_count)?;
                 if let Some(into) = into {
                     for entry in &entries {
-                        let key = into.append_bytes(&entry.key[prefix.len()..]);
-                        if self.get_entry(&key).is_some() {
-                            return Err(RejectionReason::KeyExists);
-                        }
-                        self.write_entry(&key, &entry.value, entry.expires_at_ms);
+                        self.insert_moved_entry(&into.append_bytes(&entry.key[prefix.len()..]), entry)?;
                     }
                 }
                 return Ok(MutationResult::Entries(entries));

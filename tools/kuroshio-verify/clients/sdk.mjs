@@ -84,6 +84,7 @@ function appendMutation(target, mutation) {
   else if (op === "patch") target.patchDocument(key, mutation.patch);
   else if (op === "set_score") target.setScore(prefix, mutation.member, mutation.score, { mode: mutation.mode });
   else if (op === "remove_score") target.removeScore(prefix, mutation.member);
+  else if (op === "claim") target.claimEntries(prefix, count, { ...options, leaseMs: mutation.lease_ms });
   else target.popEntries(prefix, count, options);
 }
 

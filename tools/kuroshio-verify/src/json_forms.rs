@@ -138,6 +138,12 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
             let (prefix, member) = (convert_to_json(prefix), convert_to_json(member));
             (json!({"op": "remove_score", "prefix": prefix, "member": member}), None)
         }
+        Mutation::Claim { prefix, count, min_count, lease_ms } => {
+            let mut object =
+                json!({"op": "claim", "count": count, "min_count": min_count, "lease_ms": lease_ms});
+            object["prefix"] = convert_to_json(prefix);
+            (object, None)
+        }
         Mutation::SetVersionstamped { .. } => return None,
     };
     match expiry {

@@ -1,9 +1,11 @@
 //! The operations that make a game action one round trip, through the Rust SDK and the program.
 
+use std::time::{Duration, Instant};
+
 use kuroshio_client::*;
 use serde_json::json;
 
-use crate::common::expect_commit;
+use crate::common::{expect_commit, wait_until};
 use crate::program::*;
 
 #[tokio::test]
@@ -64,4 +66,30 @@ async fn restored_database_continues_its_ranked_set_and_its_patched_document() {
         2
     );
     expect_exit_code(&run_command(&cluster, r#"ranks copy ["board"] "ann""#).await, 5);
+}
+
+#[tokio::test]
+async fn lease_survives_a_failover_and_then_passes_to_the_next_claim() {
+    const LEASE: Duration = Duration::from_secs(2);
+    let cluster = start_cluster().await;
+    let game = cluster.create_database("game", REGION).await;
+    expect_commit(game.commit(BundleBuilder::new().push_value(key!["jobs"], "first")).await);
+    let claim_entry =
+        async || match game.commit(BundleBuilder::new().claim_entries(key!["jobs"], 1, LEASE)).await {
+            CommitOutcome::Committed(Commit { mut results, .. }) => match results.remove(0) {
+                MutationResult::Entries(mut entries) => entries.pop(),
+                result => panic!("result is {result:?}, expected entries"),
+            },
+            _ => None,
+        };
+    let start_time = Instant::now();
+    let abandoned_entry = claim_entry().await.unwrap();
+    cluster.kill_node(&cluster.find_leader("game").await).await;
+    let entry = wait_until("the lease ends", claim_entry).await;
+    // Deadlines are whole milliseconds.
+    assert!(start_time.elapsed() + Duration::from_millis(1) >= LEASE);
+    assert_eq!(entry.value, abandoned_entry.value);
+    let outcome = game.commit(BundleBuilder::new().acknowledge_entry(&abandoned_entry)).await;
+    assert!(matches!(outcome, CommitOutcome::NotCommitted(_)), "{outcome:?}");
+    expect_commit(game.commit(BundleBuilder::new().acknowledge_entry(&entry)).await);
 }

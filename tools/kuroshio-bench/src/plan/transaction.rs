@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{DatabaseIndex, RandomStream, TenantPlan, derive_random};
-use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace};
+use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace, LEASE_MS};
 use crate::workload::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
 
 /// One attempt of one transaction: a generator (12 bits), a phase (8 bits), the generator's transaction
@@ -300,6 +300,12 @@ impl Transaction<'_> {
                     member: Member::new(self.get_key(slot).get_index()),
                     score: self.operands[index],
                     mode,
+                },
+                MutationStep::Claim { count } => Mutation::Claim {
+                    prefix: get_queue_prefix(),
+                    count,
+                    min_count: count,
+                    lease_ms: LEASE_MS,
                 },
                 MutationStep::Push => {
                     Mutation::Push { prefix: get_queue_prefix(), value: derive_value(), expiry: None }

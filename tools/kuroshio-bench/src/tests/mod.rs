@@ -109,6 +109,11 @@ fn verifies_every_operation() {
 }
 
 #[test]
+fn verifies_game_actions() {
+    assert_verified(&run_with_fault(Fault::None, include_str!("game_actions.toml")));
+}
+
+#[test]
 fn resolves_unknown_outcomes() {
     let report = run_with_fault(Fault::Timeouts, EVERY_OPERATION);
     assert_verified(&report);

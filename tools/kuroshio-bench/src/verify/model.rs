@@ -9,11 +9,11 @@ use foldhash::HashMap;
 use kuroshio_proto::limits::MAX_RESULT_BYTES;
 use kuroshio_proto::{
     Change, Commit, Entry, FailedCheck, MutationResult, Outcome, Rejection, RejectionReason, ScoreMode,
-    Value, Versionstamp,
+    Value, Versionstamp, key,
 };
 
 use super::board::{Board, Position};
-use crate::keys::{KeyCode, KeySpace};
+use crate::keys::{CLAIM_PREFIX, KeyCode, KeySpace, LEASE_MS};
 use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
 use crate::workload::{CheckStep, CounterFunction, MutationStep};
 
@@ -310,6 +310,15 @@ impl<'plan> Model<'plan> {
                     ScoreMode::Add => old.checked_add(operand),
                 });
                 self.write_score(member, score.ok_or(RejectionReason::Overflow)?, index, stamp)
+            }
+            MutationStep::Claim { count } => {
+                let mut entries = self.pop_entries(count as usize, stamp.time_ms, result_bytes)?;
+                let prefix = CLAIM_PREFIX.append_bytes(&key![(stamp.time_ms + LEASE_MS) as f64]);
+                for entry in &mut entries {
+                    entry.key = prefix.append_bytes(&entry.key[KeySpace::Queue.get_prefix().len()..]);
+                    entry.versionstamp = Versionstamp { sequence: stamp.sequence.into(), term: stamp.term };
+                }
+                MutationResult::Entries(entries)
             }
             MutationStep::Push => {
                 let key = KeyCode::from_push(stamp.sequence, stamp.term, index);

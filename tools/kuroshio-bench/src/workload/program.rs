@@ -61,6 +61,7 @@ pub enum MutationStep {
     Score { slot: Slot, mode: ScoreMode, operands: RangeInclusive<i64> },
     Push,
     Pop { count: u32 },
+    Claim { count: u32 },
 }
 
 /// The read and the bundle of a transaction type.
@@ -160,7 +161,7 @@ impl Program {
             ReadStep::Get(_) => None,
         });
         let pop_counts = self.mutations.iter().filter_map(|step| match step {
-            MutationStep::Pop { count } => Some(*count),
+            MutationStep::Pop { count } | MutationStep::Claim { count } => Some(*count),
             _ => None,
         });
         let scan_count = scan_limits.clone().count();
@@ -270,6 +271,9 @@ impl Parser {
                 mode: serde_json::from_value(mode.into())?,
                 operands: parse_operands(operands)?,
             },
+            ["claim", "q", count] => {
+                MutationStep::Claim { count: parse_count("the count", count, limits::MAX_POP_COUNT)? }
+            }
             ["push", "q"] => MutationStep::Push,
             ["pop", "q", count] => {
                 MutationStep::Pop { count: parse_count("the count", count, limits::MAX_POP_COUNT)? }
@@ -277,7 +281,7 @@ impl Parser {
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
                  `set v0 [ttl=MS]`, `delete KEY`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
-                 `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q` or `pop q N`"
+                 `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q` or `pop|claim q N`"
             ),
         })
     }

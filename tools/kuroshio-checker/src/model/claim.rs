@@ -1,0 +1,42 @@
+//! The specified meaning of a claim.
+
+use kuroshio_proto::{Entry, Key, KeyPart, KeyRange, RejectionReason, key};
+
+use super::Transaction;
+
+/// Returns the end of the lease and the following parts, if `key` is that of a claimed entry.
+pub(crate) fn parse_lease_key(key: &Key) -> Option<(u64, Key)> {
+    let parts = Key::copy_from_slice(key.strip_prefix(b"\x02$claim\x00")?).decode_parts().ok()?;
+    let (KeyPart::Number(part_count), parts) = parts.split_first()? else { return None };
+    let (KeyPart::Number(deadline_ms), suffix) = parts.get(*part_count as usize..)?.split_first()? else {
+        return None;
+    };
+    Some((*deadline_ms as u64, Key::from_parts(suffix)))
+}
+
+impl Transaction<'_> {
+    pub(super) fn claim_entries(
+        &mut self,
+        prefix: &Key,
+        count: u32,
+        min_count: u32,
+        lease_ms: u64,
+    ) -> Result<Vec<Entry>, RejectionReason> {
+        let part_count = prefix.decode_parts().expect("the prefix is a tuple").len() as u32;
+        let leases = key!["$claim", part_count].append_bytes(prefix);
+        let mut entries = self.list_entries(&KeyRange::from_prefix(&leases));
+        entries.retain(|entry| {
+            parse_lease_key(&entry.key).is_some_and(|(deadline_ms, _)| deadline_ms <= self.times.confirmed_ms)
+        });
+        entries.extend(self.list_entries(&KeyRange::from_prefix(prefix)));
+        let lease_prefix = leases.append_bytes(&key![(self.times.ttl_start_ms + lease_ms) as f64]);
+        let mut entries = self.take_entries(entries, count, min_count)?;
+        for entry in &mut entries {
+            let suffix = parse_lease_key(&entry.key).map(|(_, suffix)| suffix);
+            entry.key = lease_prefix.append_bytes(suffix.as_deref().unwrap_or(&entry.key[prefix.len()..]));
+            entry.versionstamp = self.versionstamp;
+            self.insert_moved_entry(&entry.key, entry)?;
+        }
+        Ok(entries)
+    }
+}
