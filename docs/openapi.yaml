@@ -606,21 +606,20 @@ components:
       oneOf: [{type: integer}, {type: string, pattern: "^-?[0-9]+$"}]
     TtlMs: {type: integer, minimum: 1, maximum: 3153600000000}
 
-    Key:
-      type: array
-      items:
-        oneOf:
-          - type: string
-          - type: boolean
-          - {type: number, minimum: -9007199254740991, maximum: 9007199254740991}
-          - type: object
-            additionalProperties: false
-            minProperties: 1
-            maxProperties: 1
-            properties:
-              bigint: {type: string, pattern: "^-?[0-9]+$"}
-              bytes: {$ref: "#/components/schemas/Base64"}
-              number: {type: string, description: A float that a bare number cannot denote.}
+    Key: {type: array, items: {$ref: "#/components/schemas/KeyPart"}}
+    KeyPart:
+      oneOf:
+        - type: string
+        - type: boolean
+        - {type: number, minimum: -9007199254740991, maximum: 9007199254740991}
+        - type: object
+          additionalProperties: false
+          minProperties: 1
+          maxProperties: 1
+          properties:
+            bigint: {type: string, pattern: "^-?[0-9]+$"}
+            bytes: {$ref: "#/components/schemas/Base64"}
+            number: {type: string, description: A float that a bare number cannot denote.}
 
     Value:
       type: object
@@ -751,6 +750,28 @@ components:
             op: {const: patch}
             key: {$ref: "#/components/schemas/Key"}
             patch: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/PatchOperation"}}
+        - additionalProperties: false
+          required: [op, prefix, member, score]
+          properties:
+            op: {const: set_score}
+            prefix: {$ref: "#/components/schemas/Key"}
+            member: {$ref: "#/components/schemas/KeyPart"}
+            score: {$ref: "#/components/schemas/Int64"}
+            mode: {enum: [set, max, min, add], default: set}
+        - additionalProperties: false
+          required: [op, prefix, member]
+          properties:
+            op: {const: remove_score}
+            prefix: {$ref: "#/components/schemas/Key"}
+            member: {$ref: "#/components/schemas/KeyPart"}
+        - additionalProperties: false
+          required: [op, prefix, count, lease_ms]
+          properties:
+            op: {const: claim}
+            prefix: {$ref: "#/components/schemas/Key"}
+            count: {type: integer, minimum: 1, maximum: 1000}
+            min_count: {type: integer, minimum: 0, description: The default is count.}
+            lease_ms: {$ref: "#/components/schemas/TtlMs"}
 
     JsonPointer: {type: string, pattern: "^(/([^/~]|~[01])*)*$"}
     Decimal: {type: [number, string], description: "A JSON number, or its text."}
@@ -798,6 +819,7 @@ components:
             properties:
               value: {$ref: "#/components/schemas/Value"}
               key: {$ref: "#/components/schemas/Key"}
+              score: {$ref: "#/components/schemas/Int64"}
               entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
 
     Rejected:
@@ -863,7 +885,42 @@ components:
               reverse: {type: boolean, default: false}
               cursor: {type: [string, "null"]}
               count: {type: boolean, default: false}
+        ranks:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            oneOf:
+              - additionalProperties: false
+                required: [prefix, member]
+                properties:
+                  prefix: {$ref: "#/components/schemas/Key"}
+                  member: {$ref: "#/components/schemas/KeyPart"}
+                  around: {type: integer, minimum: 0, maximum: 1000}
+              - additionalProperties: false
+                required: [prefix, start_rank, limit]
+                properties:
+                  prefix: {$ref: "#/components/schemas/Key"}
+                  start_rank: {type: integer, minimum: 1}
+                  limit: {type: integer, minimum: 1, maximum: 10000}
         consistency: {enum: [strong, eventual], default: strong}
+
+    RankResult:
+      type: [object, "null"]
+      additionalProperties: false
+      properties:
+        score: {$ref: "#/components/schemas/Int64"}
+        rank: {type: integer}
+        members:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [member, score, rank]
+            properties:
+              member: {$ref: "#/components/schemas/KeyPart"}
+              score: {$ref: "#/components/schemas/Int64"}
+              rank: {type: integer}
 
     ReadReply:
       type: object
@@ -874,6 +931,7 @@ components:
         sequence: {$ref: "#/components/schemas/Int64"}
         time_ms: {type: integer}
         entries: {type: array, items: {$ref: "#/components/schemas/OptionalEntry"}}
+        ranks: {type: array, items: {$ref: "#/components/schemas/RankResult"}}
         ranges:
           type: array
           items:
