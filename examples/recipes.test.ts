@@ -15,6 +15,7 @@ import { takePermit } from "./rate-limiter.js";
 import { addPoints, deleteSeason, endSeason } from "./season-reset.js";
 import { acquireLock, releaseLock, renewLock, saveProfile } from "./session-lock.js";
 import { tradeItems } from "./trade.js";
+import { deliverTransfers, startTransfer } from "./transfer.js";
 
 const HOUR_MS = 3_600_000;
 const cluster = await useCluster(["--regions=1"]);
@@ -85,6 +86,48 @@ test("trade", async () => {
   assert.equal((await game.getEntry(["item", `rival-${results.indexOf(true)}`, "sword"]))?.value, "sword");
   const items = (await collectItems(game.listEntries({ prefix: ["item"] }))).map(({ value }) => value as string);
   assert.deepEqual(items.sort(), ["bow", ...createRange(10).map((index) => `gem-${index}`), "sword"]);
+});
+
+test("transfer between databases", async () => {
+  const [{ game, expectTrips, network, connectLossy }, { game: target }] = [await createGame(), await createGame()];
+  await game.commit(new BundleBuilder().setValue(["gold", "ann"], 100n));
+  await target.commit(new BundleBuilder().setValue(["gold", "closed"], "no counter"));
+  const client = cluster.connectClient({ fetch: network.fetch });
+  const transfer = { id: "first", sender: "ann", targetDatabase: target.name, recipient: "bob", amount: 10 };
+  assert.equal(await startTransfer(game, { ...transfer, id: "large", amount: 101 }), false);
+  assert.equal(await expectTrips(1, () => startTransfer(game, transfer)), true);
+  assert.equal(await expectTrips(3, () => deliverTransfers(client, game.name)), 1);
+
+  /** Resolves once a deliverer has stopped for ever, without the reply to its commit number `commitCount`. */
+  const crashDelivery = (commitCount: number) =>
+    new Promise<void>((reportCrash, reject) => {
+      const crashingFetch = async (url: string, init: RequestInit) => {
+        const response = await fetch(url, init);
+        if (!new URL(url).pathname.endsWith("/commit") || !response.ok || --commitCount > 0) return response;
+        await response.text();
+        reportCrash();
+        return Response.json(
+          { status: "unknown", retryable: false, reason: "unauthenticated", message: "" },
+          { status: 401 },
+        );
+      };
+      deliverTransfers(cluster.connectClient({ fetch: crashingFetch }), game.name, 1).then(
+        () => reject(new Error("no crash")),
+        reject,
+      );
+    });
+  for (const recipient of ["bob", "closed"]) {
+    for (const commitCount of [1, 2, 3]) {
+      await startTransfer(connectLossy(), { ...transfer, id: `${recipient}-${commitCount}`, recipient });
+      await crashDelivery(commitCount);
+      await waitUntil("only the balance remains", async () => {
+        await Promise.all(createRange(3).map(() => deliverTransfers(client, game.name)));
+        return (await collectItems(game.listEntries({ prefix: [] }))).length === 1;
+      });
+    }
+  }
+  assert.equal((await game.getEntry(["gold", "ann"]))?.value, 60n);
+  assert.equal((await target.getEntry(["gold", "bob"]))?.value, 40n);
 });
 
 test("rate limiter", async () => {

@@ -1,0 +1,42 @@
+/**
+ * Exactly-once transfer between two databases: 1 round trip to withdraw, and 3 in the background to deliver. The withdrawal
+ * and its outbox entry commit together. The deposit has a permanent request id, so any number of crashed or concurrent
+ * deliveries see one outcome, and only one of them can acknowledge the entry.
+ */
+
+import { BundleBuilder, requireCommitted, type Client, type Database, type Entry } from "@kuroshio/client";
+
+export type Transfer = { id: string; sender: string; targetDatabase: string; recipient: string; amount: number };
+
+/** Returns false if the sender has too little gold. A call with the same `id` repeats the first result. */
+export async function startTransfer(source: Database, transfer: Transfer): Promise<boolean> {
+  if (!(transfer.amount > 0)) throw new RangeError(`amount is ${transfer.amount}, expected more than 0`);
+  const bundle = new BundleBuilder()
+    .addToCounter(["gold", transfer.sender], -transfer.amount, { min: 0 })
+    .pushValue(["outbox"], { json: transfer });
+  const outcome = await source.commit(bundle, `withdrawal/${transfer.id}`);
+  if (outcome.status === "not_committed" && outcome.reason === "out_of_bounds") return false;
+  requireCommitted(outcome);
+  return true;
+}
+
+async function deliverEntry(client: Client, source: Database, entry: Entry): Promise<void> {
+  const { id, sender, targetDatabase, recipient, amount } = (entry.value as { json: Transfer }).json;
+  const deposit = new BundleBuilder().addToCounter(["gold", recipient], amount);
+  const outcome = await client.getDatabase(targetDatabase).commit(deposit, `deposit/${source.name}/${id}`);
+  const acknowledgment = new BundleBuilder().acknowledgeEntry(entry);
+  // A rejection is final, so it is refunded. An unknown outcome throws, and the next claim repeats the deposit.
+  if (outcome.status === "not_committed") acknowledgment.addToCounter(["gold", sender], amount);
+  else requireCommitted(outcome);
+  const result = await source.commit(acknowledgment);
+  if (result.status !== "not_committed" || result.reason !== "check_failed") requireCommitted(result);
+}
+
+/** Delivers up to 100 transfers, and returns their number. Call it after `startTransfer`, and periodically. */
+export async function deliverTransfers(client: Client, sourceName: string, leaseMs = 30_000): Promise<number> {
+  const source = client.getDatabase(sourceName);
+  const claim = new BundleBuilder().claimEntries(["outbox"], 100, { leaseMs, minCount: 0 });
+  const { entries } = requireCommitted(await source.commit(claim)).results[0];
+  await Promise.all(entries.map((entry) => deliverEntry(client, source, entry)));
+  return entries.length;
+}
