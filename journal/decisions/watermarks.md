@@ -34,12 +34,9 @@ now also waits for the nodes that a later record adds, but only if a voter has a
   catalog needs `force-recovery`, and a survivor needs it again if it restarts before a second voter has joined.
 - Without the catalog, a restarted node is ready about 3 s later. Without the control shard too, it is not ready.
 - A node writes one small file up to 100 times per second, and syncs another once per second. The effect on throughput was not measured.
-- Restoring the data directories of a majority on purpose needs `--accept-data-loss`, or the deletion of the watermarks.
+- Restoring the data directories of a majority on purpose needs `--accept-data-loss`.
 
-## What has no fix
-
-If every copy of the evidence is gone, the state equals that of a correct earlier run. That takes an image of the whole machine of the catalog's sole voter,
-or the loss of both directories on both of two voters. And no rule can return commits that are only on an absent disk: the override can only refuse.
+Images of whole machines needed [further evidence](remote-watermarks.md).
 
 ## The simulator
 

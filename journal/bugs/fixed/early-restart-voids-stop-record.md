@@ -2,5 +2,5 @@
 
 - **Found by** model-run tests. The shards waited for an absent node despite the records.
 - **Cause.** `Recover` raised the term of the draining process.
-- **Fix.** Stop records [no longer exist](unconsumed-stop-records-fork.md). The wait is [a known
-  issue](../open/kb23-restart-beside-lost-node.md).
+- **Fix.** Stop records [no longer exist](unconsumed-stop-records-fork.md). The wait is [a stated
+  limit](../../decisions/restart-limits.md).

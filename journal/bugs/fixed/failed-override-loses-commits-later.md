@@ -4,4 +4,5 @@
 - **Cause.** The acceptance stayed in the incomplete round, which the start of another node then completed.
 - **Fix.** It expires after 7 s unless the command repeats it, and a failing command waits for that time.
 - **Test.** `acceptance_of_data_loss_expires_unless_it_takes_effect`.
-- **Limit.** A replica that has completed its round keeps its waiver of the watermarks, even if no leader is elected.
+- **Second fix.** A replica whose round was complete kept the override, even if no leader was elected. It now requires the missing commits again after those 7 s, and repeats
+  its recovery: `acceptance_of_data_loss_expires_without_a_leader`, `override_that_elects_no_leader_restores_the_restart_rule`.

@@ -18,7 +18,7 @@ A repeated installation of the same node keeps the disk id of its content, also 
 
 Setting foreign content aside was rejected: the mistake may be the installation, on a machine that the other cluster still needs.
 
-[One case needs other evidence](../open/upgrade-adopts-foreign-replicas.md): an earlier version wrote both the content and the identity, the node ids are equal, and the copy of the catalog is gone.
+[One case needs other evidence](upgrade-adopts-foreign-replicas.md): an earlier version wrote both the content and the identity, the node ids are equal, and the copy of the catalog is gone.
 
 **Tests.** `installation_over_another_cluster_is_refused`, and those of `data_directory`.
 

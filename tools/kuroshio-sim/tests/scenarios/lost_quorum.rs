@@ -148,25 +148,6 @@ fn override_expires_unless_it_takes_effect() {
     assert_resumed(scenario, &[]);
 }
 
-/// The round of A is complete, but the other voters get their override only after that of A has expired.
-#[test]
-fn acceptance_of_data_loss_expires_without_a_leader() {
-    let mut scenario = Scenario::start(|_| {});
-    let images = [A, B, C].map(|node| (node, scenario.simulation.take_disk_image(node)));
-    scenario.commit_increments(5);
-    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
-    simulation.run_for(2 * SECOND);
-    images
-        .into_iter()
-        .for_each(|(node, image)| simulation.roll_back_disk(node, image, RollbackScope::DataDisk));
-    simulation.end_faults();
-    simulation.run_for(SECOND);
-    for node in [A, B, C] {
-        simulation.accept_data_loss(shard, node, Vec::new());
-        assert_no_leader(simulation, shard);
-    }
-}
-
 /// B completes its round without any answer. Its vote would later elect C, which lacks the commits too.
 #[test]
 fn override_that_elects_no_leader_restores_the_restart_rule() {

@@ -178,9 +178,10 @@ fn two_voters_with_an_empty_and_an_old_disk_wait_if_either_has_its_watermarks() 
     }
 }
 
-/// `force-recovery` sends the override to the other voters only while all report the missing commits.
+/// `force-recovery` sends the override to the other voters only while all report the missing commits. Here each gets it only after
+/// that of the previous one has expired.
 #[test]
-fn voter_reports_missing_commits_while_only_it_has_accepted_their_loss() {
+fn acceptance_of_data_loss_expires_without_a_leader() {
     let mut scenario = Scenario::start(|_| {});
     let images = [A, B, C].map(|node| (node, scenario.simulation.take_disk_image(node)));
     scenario.commit_increments(5);
@@ -191,9 +192,15 @@ fn voter_reports_missing_commits_while_only_it_has_accepted_their_loss() {
         .for_each(|(node, image)| simulation.roll_back_disk(node, image, RollbackScope::DataDisk));
     start_nodes(simulation, &[A, B, C]);
     simulation.run_for(SECOND);
-    simulation.accept_data_loss(shard, A, Vec::new());
-    assert_no_leader(simulation, shard);
-    assert_eq!([A, B, C].map(|node| scenario.get_status(node).lacks_commits), [true; 3]);
+    for node in [A, B, C] {
+        simulation.accept_data_loss(shard, node, Vec::new());
+        simulation.run_for(2 * SECOND);
+        assert_eq!(
+            [A, B, C].map(|node| simulation.get_status(shard, node).unwrap().lacks_commits),
+            [true; 3]
+        );
+        assert_no_leader(simulation, shard);
+    }
 }
 
 /// No running node has any evidence of the last 5 commits.
