@@ -234,6 +234,8 @@ async fn check_databases(client: &ValidatingClient) {
 async fn check_request_ids(client: &ValidatingClient) {
     let (commit_path, cancel_path) = (format!("{GAME}/commit"), format!("{GAME}/cancel"));
     let build_bundle = |request_id: &str, amount: i64| json!({"request_id": request_id, "mutations": [{"op": "add", "key": ["gold", 42], "amount": amount}]});
+    let current = client.expect_reply("GET", &format!("{GAME}/incarnation"), Json::Null, 200).await;
+    assert_eq!(current, json!({"incarnation": 0}));
     let lookup_path = format!("{GAME}/requests/quest%2F17%20%C3%A9");
     assert_eq!(client.expect_reply("GET", &lookup_path, Json::Null, 404).await["reason"], "not_seen");
     let outcome = client.expect_reply("POST", &commit_path, build_bundle("quest/17 é", 150), 200).await;
