@@ -202,6 +202,20 @@ test("the feed keeps 64-bit sequence numbers, filters by prefix, and ends on abo
   await assert.rejects(database.watchChanges({ after: 0 }).next(), expectedError);
 });
 
+test("reads, pages and events have the same positions, which another database refuses", async () => {
+  const [{ database }, { database: foreignDatabase }] = [
+    await cluster.createDatabase(),
+    await cluster.createDatabase(),
+  ];
+  for (const target of [database, foreignDatabase]) await target.commit(new BundleBuilder().setValue(["a"], 1n));
+  const { position } = await database.read({});
+  const page = await database.getChanges({ after: 0 });
+  assert.deepEqual([page.position, page.events[0]!.position], [position, position]);
+  await database.commit(new BundleBuilder().setValue(["a"], 2n));
+  assert.equal((await database.watchChanges({ after: position }).next()).value?.sequence, 2n);
+  await assert.rejects(foreignDatabase.watchChanges({ after: position }).next(), { reason: "feed_trimmed" });
+});
+
 test("feed iterators share polls, and each gets its own changes", async () => {
   const { otherDatabase } = await cluster.createDatabase();
   const client = cluster.connectClient();
