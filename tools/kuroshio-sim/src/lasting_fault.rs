@@ -6,7 +6,7 @@ use std::time::Duration;
 use kuroshio_checker::Summary;
 use kuroshio_proto::{
     Bundle, DatabaseId, DatabaseSettings, Mutation, NodeId, Operation, Outcome, RequestId, Response, Route,
-    Value, key,
+    ShardId, Value, key,
 };
 use kuroshio_storage::{FileSystem, LogOptions};
 use rand::Rng;
@@ -37,14 +37,7 @@ pub(crate) fn simulate_lasting_fault(random: &mut Random) -> (Simulation, Summar
         config.add_shard(founders.into())
     });
     let mut simulation = Simulation::new(config, random.random());
-    let [busy_client, quiet_client] = [0, 1].map(|index| {
-        let route =
-            Route { shard: shards[index], database: DatabaseId(DatabaseId::FIRST_TENANT.0 + index as u64) };
-        let client = DatabaseClient::new(&simulation, route, DatabaseSettings::default());
-        simulation.block_on(client.clone().create_database());
-        client
-    });
-    simulation.wait_until_settled();
+    let [busy_client, quiet_client] = create_databases(&mut simulation, shards);
 
     simulation.environment.coverage.record_fault(kind);
     match kind {
@@ -87,6 +80,19 @@ pub(crate) fn simulate_lasting_fault(random: &mut Random) -> (Simulation, Summar
     history.merge_counts(&quiet_client.check_history(&mut simulation));
     simulation.wait_until_settled();
     (simulation, history)
+}
+
+/// Creates one database on each of `shards`, and waits until they are settled.
+pub(crate) fn create_databases(simulation: &mut Simulation, shards: [ShardId; 2]) -> [DatabaseClient; 2] {
+    let clients = [0, 1].map(|index| {
+        let route =
+            Route { shard: shards[index], database: DatabaseId(DatabaseId::FIRST_TENANT.0 + index as u64) };
+        let client = DatabaseClient::new(simulation, route, DatabaseSettings::default());
+        simulation.block_on(client.clone().create_database());
+        client
+    });
+    simulation.wait_until_settled();
+    clients
 }
 
 fn build_config() -> SimulationConfig {

@@ -26,12 +26,14 @@ const LONG_RETENTION_MS: u64 = 24 * 3_600_000;
 
 /// One seed in this many runs a cluster with controllers, which takes several times as long as another.
 const MANAGED_SEED_INTERVAL: u64 = 32;
-/// One seed in this many has a single fault, which lasts, and another has a single partial cut.
+/// One seed in this many has a single fault, which lasts.
 const LASTING_FAULT_SEED_INTERVAL: u64 = 64;
 /// One seed in this many takes every machine back to an image.
 const LOST_HISTORY_SEED_INTERVAL: u64 = 32;
 /// One seed in this many writes more than its disks hold.
 const SMALL_DISK_SEED_INTERVAL: u64 = 32;
+/// One seed in this many has a single partial cut, which lasts.
+const LASTING_CUT_SEED_INTERVAL: u64 = 32;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
 /// With it, a node of one core commits about 500 bundles per second.
@@ -67,7 +69,7 @@ fn simulate_seed(seed: u64) -> RunReport {
         let (simulation, history) = simulate_lasting_fault(&mut random);
         return build_report(simulation, history);
     }
-    if seed % LASTING_FAULT_SEED_INTERVAL == 34 {
+    if seed % LASTING_CUT_SEED_INTERVAL == 18 {
         let (simulation, history) = simulate_lasting_cut(&mut random);
         return build_report(simulation, history);
     }
