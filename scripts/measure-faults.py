@@ -11,6 +11,7 @@ import os
 import signal
 import statistics
 import time
+import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -109,7 +110,8 @@ def list_region_nodes(cluster: DevCluster, member: Json) -> list[Json]:
 
 def find_hot_database(cluster: DevCluster) -> str:
     first_name = cluster.send_request("GET", "/v1/databases?limit=1")["databases"][0]["name"]
-    return f"{first_name.rsplit('-', 2)[0]}-{HOT_TENANT}-0"
+    tenant_names = [tenant["name"] for tenant in tomllib.loads(WORKLOAD_PATH.read_text())["tenant"]]
+    return f"{first_name.rsplit('-', 2)[0]}-{tenant_names.index(HOT_TENANT)}-0"
 
 
 def choose_targets(cluster: DevCluster, database: str, duration_s: int) -> Targets:
