@@ -45,6 +45,8 @@ pub struct ShardReport {
     pub status: ReplicaStatus,
     /// Its counters.
     pub metrics: ReplicaMetrics,
+    /// Whether this or an earlier report since its opening shows it as ready.
+    pub was_ready: bool,
 }
 
 /// The address of one opened replica. A shard that is closed and opened again has a new handle.
@@ -95,8 +97,9 @@ impl ShardHandle {
     }
 
     pub(crate) fn publish_report(&self, replica: &Replica) {
-        let report = Arc::new(ShardReport { status: replica.get_status(), metrics: replica.get_metrics() });
-        *self.report.lock() = Some(report);
+        let (status, metrics) = (replica.get_status(), replica.get_metrics());
+        let was_ready = status.is_ready || self.get_report().is_some_and(|report| report.was_ready);
+        *self.report.lock() = Some(Arc::new(ShardReport { status, metrics, was_ready }));
     }
 
     pub(crate) fn get_report(&self) -> Option<Arc<ShardReport>> {

@@ -37,6 +37,7 @@ impl ReplicaReport {
                 status.members.iter().copied().filter(|node| !status.voters.contains(node)),
             )),
             is_ready: status.is_ready,
+            awaits_other_regions: false,
             waiting_for: list_names(&status.waiting_for),
             lacks_commits: status.lacks_commits,
             missing_evidence: status.missing_evidence,
@@ -107,6 +108,7 @@ impl Node {
             id: self.id.to_string(),
             zone: topology.nodes.get(&self.id).map(|node| node.spec.zone.clone()).unwrap_or_default(),
             version: env!("CARGO_PKG_VERSION").into(),
+            is_serving: self.is_serving(&replicas, &problems),
             problems,
             warnings,
             time_ms: now.wall_ms,
@@ -205,7 +207,13 @@ impl Node {
         reports
             .iter()
             .map(|(&shard, report)| {
-                ReplicaReport::new(topology, shard, &report.status, self.assess_voters(shard, &report.status))
+                let status = &report.status;
+                let spans_regions =
+                    status.members.iter().any(|member| member.get_region() != self.id.get_region());
+                ReplicaReport {
+                    awaits_other_regions: spans_regions && report.was_ready && !status.is_ready,
+                    ..ReplicaReport::new(topology, shard, status, self.assess_voters(shard, status))
+                }
             })
             .collect()
     }
@@ -244,6 +252,15 @@ impl Node {
         (replicas, problems)
     }
 
+    /// Returns whether the node should get clients, given the result of [`Self::inspect_replicas`]. In a cut-off region, every node
+    /// may have a replica that awaits the others, and a load balancer would have no gateway for the region's own databases.
+    fn is_serving(&self, replicas: &[ReplicaReport], problems: &[String]) -> bool {
+        problems.is_empty()
+            || (replicas.iter().filter(|replica| replica.awaits_other_regions).count() == problems.len()
+                && replicas.iter().any(|replica| replica.is_ready)
+                && self.core.has_opened_all_shards())
+    }
+
     fn list_link_reports(&self, topology: &Topology) -> Vec<LinkReport> {
         let links = self.get_transport().list_links().into_iter().filter(|(_, link)| link.is_warm);
         let reports = links.map(|(peer, link)| LinkReport {
@@ -276,8 +293,8 @@ impl Node {
 impl NodeInspector for Node {
     fn get_readiness(&self) -> Result<(), String> {
         let topology = self.get_catalog().get_topology();
-        let (_, problems) = self.inspect_replicas(&topology);
-        if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
+        let (replicas, problems) = self.inspect_replicas(&topology);
+        if self.is_serving(&replicas, &problems) { Ok(()) } else { Err(problems.join("; ")) }
     }
 
     fn is_cut_off(&self) -> bool {

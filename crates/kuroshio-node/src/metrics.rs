@@ -180,12 +180,13 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "catalog_sequence" "The sequence number of the node's copy of the catalog" = catalog.get_replicated_sequence().unwrap_or(0);
     });
     let topology = node.get_catalog().get_topology();
-    let detours = node.list_detour_reports(&topology).into_iter();
-    let detours = Vec::from_iter(
-        detours.map(|detour| (vec![("home_region", detour.region), ("relay", detour.relay)], 1u8)),
-    );
-    register_metrics!(registry, &detours, |is_used| {
-        add_gauge "router_detour_is_used" "1 for each detour that has returned a result in the last 5 s" = *is_used;
+    let detours = node.list_detour_reports(&topology);
+    let detour_counts = Vec::from_iter(topology.regions.values().map(|region| {
+        let detour_count = detours.iter().filter(|detour| detour.region == region.name).count();
+        (vec![("home_region", region.name.clone())], detour_count)
+    }));
+    register_metrics!(registry, &detour_counts, |detour_count| {
+        add_gauge "router_detours" "The detours that have returned a result in the last 5 s" = *detour_count;
     });
     let links =
         node.get_transport().list_links().into_iter().filter(|(_, link)| link.is_warm || link.is_connected);

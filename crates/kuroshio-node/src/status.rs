@@ -28,7 +28,9 @@ pub struct NodeStatus {
     pub zone: String,
     /// The version of its program.
     pub version: String,
-    /// The reasons for which the node is not ready. It is empty on a ready node.
+    /// Whether `/readyz` succeeds, so that the node should get clients.
+    pub is_serving: bool,
+    /// The reasons for which the node is not ready. It may serve in spite of them.
     pub problems: Vec<String>,
     /// The conditions that need an operator although the node is ready.
     pub warnings: Vec<String>,
@@ -98,6 +100,8 @@ pub struct ReplicaReport {
     pub learners: Vec<String>,
     /// Whether the replica has caught up with a leader, and is a voter unless its promotion waits for another node.
     pub is_ready: bool,
+    /// Whether it is no longer ready, in a shard that has members in other regions. A cut between regions causes that.
+    pub awaits_other_regions: bool,
     /// The names of the nodes whose answer the restart rule still requires.
     pub waiting_for: Vec<String>,
     /// Whether its log ends before an entry that is known to be committed, as on an old or empty disk.

@@ -42,8 +42,13 @@ pub struct StatusArguments {
 fn build_row(node: &NodeAnswer) -> Vec<String> {
     let mut row = vec![node.name.clone(), node.region.clone()];
     let Some(status) = &node.status else { return [row, vec!["unreachable".into()]].concat() };
+    let state = match (status.problems.is_empty(), status.is_serving) {
+        (true, _) => "ready",
+        (false, true) => "serving",
+        (false, false) => "not ready",
+    };
     row.extend([
-        if status.problems.is_empty() { "ready" } else { "not ready" }.into(),
+        state.into(),
         status.replicas.iter().filter(|replica| replica.role == "leader").count().to_string(),
         status.replicas.len().to_string(),
         format!("{:.0}", status.latencies.iter().fold(0.0, |sum, latency| sum + latency.commits_per_s)),

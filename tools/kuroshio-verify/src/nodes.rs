@@ -151,26 +151,40 @@ impl NodeControl {
 
     /// Waits until the node's copy of the catalog lists every current node.
     pub(crate) async fn refresh_topology(&self, index: usize) -> Result<()> {
-        self.send_request(index, self.http.get(format!("{}/v1/cluster", self.file.nodes[index].url))).await
+        self.send_request(index, self.http.get(format!("{}/v1/cluster", self.file.nodes[index].url)))
+            .await
+            .map(drop)
     }
 
     /// Replaces the node's injected faults with `faults`, the body of `PUT /v1/node/faults`.
     pub(crate) async fn put_faults(&self, index: usize, faults: &Json) -> Result<()> {
         let request = self.http.put(format!("{}/v1/node/faults", self.file.nodes[index].url)).json(faults);
-        self.send_request(index, request).await
+        self.send_request(index, request).await.map(drop)
     }
 
-    /// Fails with the node's own explanation if it is not ready.
+    /// Fails with the node's own explanation if any of its replicas is not ready, which `/readyz` may tolerate.
     pub(crate) async fn check_readiness(&self, index: usize) -> Result<()> {
-        self.send_request(index, self.http.get(format!("{}/readyz", self.file.nodes[index].url))).await
+        let request = self.http.get(format!("{}/v1/node/status", self.file.nodes[index].url));
+        let status: Json = self.send_request(index, request).await?.json().await?;
+        let problems = &status["problems"];
+        ensure!(
+            problems.as_array().is_some_and(Vec::is_empty),
+            "node {} has the problems {problems}",
+            self.get_name(index)
+        );
+        Ok(())
     }
 
-    async fn send_request(&self, index: usize, request: reqwest::RequestBuilder) -> Result<()> {
+    async fn send_request(
+        &self,
+        index: usize,
+        request: reqwest::RequestBuilder,
+    ) -> Result<reqwest::Response> {
         let name = self.get_name(index);
         let response = request.bearer_auth(&self.file.admin_token).send().await;
         let response = response.with_context(|| format!("node {name} does not answer"))?;
         let status = response.status();
         ensure!(status.is_success(), "node {name} answers {status}: {}", response.text().await?.trim_end());
-        Ok(())
+        Ok(response)
     }
 }

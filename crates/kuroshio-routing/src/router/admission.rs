@@ -11,7 +11,7 @@ use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::CallerMemory;
 use crate::attempts::Attempts;
 use crate::message::{Header, Relay, RelayReport};
-use crate::path_table::RelayScope;
+use crate::path_table::{PathRequest, RelayScope};
 
 impl<C> Router<C> {
     /// Accepts a request of a local `caller`, which gets exactly one [`RouterOutput::Result`].
@@ -90,7 +90,17 @@ impl<C> Router<C> {
             Ok(charge) => charge,
             Err(share) => {
                 self.metrics.refused_count += 1;
-                let refusal = self.encode_memory_refusal(&request, share);
+                let path_request = PathRequest {
+                    request: &request,
+                    attempts: &Attempts::default(),
+                    scope,
+                    arrival_us: now_us,
+                    token: self.next_token,
+                    needs_leader: false,
+                };
+                let state = self.shards.entry(request.route.shard).or_default();
+                let has_hop = self.paths.choose_hop(now_us, state, &path_request).is_some();
+                let refusal = self.encode_memory_refusal(&request, has_hop, share);
                 return self.deliver_result(
                     now_us,
                     origin,
@@ -145,19 +155,14 @@ impl<C> Router<C> {
         }
     }
 
-    fn encode_memory_refusal(&self, request: &ShardRequest, share: FullShare) -> Bytes {
-        let shard = request.route.shard;
-        let lacks_leader = self
-            .shards
-            .get(&shard)
-            .is_some_and(|state| state.is_direct(self.node, shard) && state.leader.is_none());
+    fn encode_memory_refusal(&self, request: &ShardRequest, has_hop: bool, share: FullShare) -> Bytes {
         let database_bytes = self.memory.get_database_bytes(request);
         let (node, node_bytes, max_bytes) =
             (self.node, self.memory.get_node_bytes(), self.config.max_pending_bytes);
         let (reason, shortage, cause) = match share {
             FullShare::Database => (
                 // A gateway must not take the backlog of a failover for an overload of the database.
-                if lacks_leader { UnknownReason::Unavailable } else { UnknownReason::Overloaded },
+                if has_hop { UnknownReason::Overloaded } else { UnknownReason::Unavailable },
                 Shortage::Queue,
                 format!(
                     "the database's {database_bytes} are its whole share of max_pending_bytes {max_bytes}"

@@ -214,9 +214,15 @@ impl TestCluster {
         response.is_ok_and(|response| response.status().is_success())
     }
 
+    /// Also waits for the replicas that `/readyz` does not require.
     pub async fn wait_until_ready(&self) {
         for ClusterNode { name, .. } in &self.file.nodes {
-            wait_until(&format!("{name} is ready"), async || self.is_node_ready(name).await).await;
+            wait_until(&format!("{name} is ready"), async || {
+                self.is_node_ready(name).await
+                    && self.send_request(name, "GET", "/v1/node/status", None).await.1["problems"][0]
+                        .is_null()
+            })
+            .await;
         }
     }
 

@@ -59,7 +59,7 @@ async fn check_cut_between_two_regions(survive: Survive) {
         cluster.read_once(&gateways[0], DATABASE_NAME).await;
         let output = run_program(&["status", "--cluster", cluster.get_cluster_path().to_str().unwrap()]);
         String::from_utf8_lossy(&output.stdout).contains(&expected)
-            && cluster.fetch_samples(&gateways[0]).await.contains("kuroshio_router_detour_is_used{")
+            && cluster.read_metric(&gateways[0], "kuroshio_router_detours").await > 0.0
     })
     .await;
     for regions in [[0, 1], [1, 0]] {
@@ -123,4 +123,37 @@ async fn gateway_leaves_an_ingress_that_sends_late() {
         let description = format!("the use of {ingress} is {is_expected}");
         wait_until(&description, async || is_ingress_used().await == is_expected).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_of_a_cut_off_region_stay_in_their_load_balancer_unless_they_are_isolated() {
+    let cluster = TestCluster::start(&["--regions=3", "--rtt-ms=20"]).await;
+    cluster.create_database(DATABASE_NAME, &cluster.file.regions[2]).await;
+    let (inside, outside) =
+        (cluster.list_region_names(2), [0, 1].map(|index| cluster.list_region_names(index)).concat());
+    for name in &inside {
+        cluster.read_once(name, DATABASE_NAME).await;
+    }
+    for (senders, receivers) in [(&inside, &outside), (&outside, &inside)] {
+        for sender in senders {
+            cluster
+                .inject_faults(sender, Faults { blocked_peers: receivers.clone(), ..Faults::default() })
+                .await;
+        }
+    }
+    for name in &inside {
+        wait_until(&format!("{name} serves without the other regions"), async || {
+            !cluster.read_status(name).await.problems.is_empty() && cluster.is_node_ready(name).await
+        })
+        .await;
+        cluster.read_once(name, DATABASE_NAME).await;
+    }
+    assert!(
+        !run_program(&["status", "--cluster", cluster.get_cluster_path().to_str().unwrap()]).status.success()
+    );
+
+    cluster
+        .inject_faults(&inside[0], Faults { blocked_peers: cluster.list_node_names(), ..Faults::default() })
+        .await;
+    wait_until("the isolated node fails /readyz", async || !cluster.is_node_ready(&inside[0]).await).await;
 }
