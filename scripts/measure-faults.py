@@ -181,7 +181,8 @@ def main() -> int:
     print_table(p99s_ms, start_seconds, arguments.fault_s)
     print(
         f"\n{report['completed_per_s']:.0f}/s, {report['violation_count']} violations,",
-        f"{report['unknown_count']} unknown, steal {read_steal_s() - initial_steal_s:.1f} s",
+        f"{report['unknown_count']} unknown ({report['shed_count']} shed, {report['error_counts']}),",
+        f"steal {read_steal_s() - initial_steal_s:.1f} s",
     )
     if arguments.plot:
         plot_timeline(arguments.plot, p99s_ms, start_seconds, arguments.fault_s)

@@ -60,7 +60,7 @@ async fn metrics_match_the_commits_the_alert_rules_and_the_documentation() {
         assert!(RUNBOOK_TEXT.contains(&heading), "{rule}");
     }
     let overload_symptom =
-        RUNBOOK_TEXT.lines().find(|line| line.contains("| [Overload](overload.md) |")).unwrap();
+        RUNBOOK_TEXT.lines().find(|line| line.contains("| [Overload](../internals/overload.md) |")).unwrap();
     assert!(find_metric_names(overload_symptom).is_subset(&find_metric_names(ALERTS_TEXT)));
     let remove_suffix = |name: &str| {
         let suffixes = ["_bucket", "_sum", "_count"].into_iter();
