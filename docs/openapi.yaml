@@ -292,7 +292,7 @@ paths:
   /v1/tokens/confirm:
     post:
       operationId: confirmTokens
-      summary: Verifies that every node has all earlier rotations and revocations. It changes no token.
+      summary: Verifies that every shard has all earlier rotations and revocations. It changes no token.
       responses:
         "200": {$ref: "#/components/responses/Confirmation"}
         "202": {$ref: "#/components/responses/Confirmation"}
@@ -330,7 +330,7 @@ paths:
               type: [object, "null"]
               additionalProperties: false
               properties:
-                issued_at_ms: {type: integer, minimum: 0, description: A token with another issued_at_ms is a conflict.}
+                issued_at_ms: {type: integer, minimum: 0, description: A token with another issued_at_ms is a conflict. Only the first rotation may omit it.}
       responses:
         "200": {$ref: "#/components/responses/IssuedToken"}
         "202": {$ref: "#/components/responses/IssuedToken"}

@@ -2,8 +2,8 @@
 //!
 //! A token is checked against the node's copy of the catalog. A creation or rotation may not have reached that
 //! copy, so a well-formed token that fails there is checked again by a rate-limited strong read. If it is valid,
-//! the request waits for the copy. A revocation takes effect at once on the node that performs it, and on the others
-//! when the feed delivers it. The caller learns which nodes have not confirmed that.
+//! the request waits for the copy. The copy may also lack a revocation, so a request then passes either the fences of a
+//! leader ([`crate::token_fences`]) or this node's lease ([`crate::token_lease`]).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,19 +11,45 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
-use kuroshio_proto::{Bundle, Check, Mutation, RequestError, Unknown, UnknownReason, Versionstamp};
+use kuroshio_proto::{
+    Authentication, Bundle, Check, FenceSubject, RequestError, SecretId, Unknown, UnknownReason,
+    build_invalid_token_error,
+};
 
 use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
-use crate::{Catalog, ClusterSpec, Credential, Grant, IssuedToken, TokenDefinition, TokenRecord};
+use crate::token_fences::build_fence_mutations;
+use crate::{Catalog, ClusterSpec, Credential, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
 
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(crate) fn build_invalid_token_error() -> Unknown {
-    Unknown::new(UnknownReason::Unauthenticated, "the bearer token is not valid")
+/// The admin tokens of the specification that the node has loaded last.
+pub(crate) struct AdminTokens {
+    valid_hashes: [Option<TokenHash>; 2],
+    pub(crate) retired_secrets: Vec<SecretId>,
+}
+
+impl AdminTokens {
+    pub(crate) fn from_spec(spec: &ClusterSpec) -> Self {
+        Self {
+            valid_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash],
+            retired_secrets: spec.retired_admin_token_hashes.iter().map(TokenHash::get_secret_id).collect(),
+        }
+    }
+}
+
+/// The result of [`Catalog::record_revocation`].
+#[derive(PartialEq, Eq)]
+pub(crate) enum Revocation {
+    /// No token has the id, or its revocation is confirmed.
+    NotFound,
+    /// An earlier call has recorded it.
+    Unconfirmed,
+    /// This call has recorded it, with a fence for the secret.
+    Recorded(SecretId),
 }
 
 impl Catalog {
@@ -35,24 +61,32 @@ impl Catalog {
 
     /// Like [`Self::authenticate_token`]. The error is retryable if this node cannot rule out that the token is invalid.
     pub fn authenticate_credential(&self, credential: &Credential) -> Result<Grant, Unknown> {
-        if self.admin_token_hashes.read().contains(&Some(credential.hash)) {
-            return Ok(Grant::ClusterAdmin);
+        let secret = credential.hash.get_secret_id();
+        if self.cache.is_secret_fenced(secret) {
+            return Err(build_invalid_token_error());
+        }
+        if self.admin_tokens.read().valid_hashes.contains(&Some(credential.hash)) {
+            let is_retired = self.cache.is_admin_token_retired(secret);
+            return if is_retired { Err(build_invalid_token_error()) } else { Ok(Grant::ClusterAdmin) };
         }
         self.require_membership()?;
-        // The flag is set after the copy has been updated, so it is read first.
-        let has_verified_tokens = self.has_verified_tokens.load(Ordering::Acquire);
         let record = credential.token_id.and_then(|id| self.cache.get_token(id));
         let record =
             record.filter(|record| record.hash == credential.hash).ok_or_else(build_invalid_token_error)?;
-        let message = if !has_verified_tokens {
-            "this node has not verified its tokens with the catalog or the control shard since its start"
-        } else if self.is_binding_undecided(&record) {
-            "the token is from before the upgrade, and the catalog has not migrated it yet"
-        } else {
-            let grant = Grant::Scoped(record);
-            return self.require_unexpired_grant(&grant).map(|()| grant);
-        };
-        Err(Unknown::new(UnknownReason::Unavailable, message))
+        if self.is_binding_undecided(&record) {
+            let message = "the token is from before the upgrade, and the catalog has not migrated it yet";
+            return Err(Unknown::new(UnknownReason::Unavailable, message));
+        }
+        let grant = Grant::Scoped(record);
+        self.require_unexpired_grant(&grant).map(|()| grant)
+    }
+
+    /// Returns what the requests of `credential` carry. It is valid if [`Self::authenticate_credential`] succeeds afterwards.
+    pub fn build_authentication(&self, credential: &Credential) -> Authentication {
+        Authentication {
+            secret: credential.hash.get_secret_id(),
+            sequence: self.cache.get_sequence().unwrap_or(0),
+        }
     }
 
     /// Refuses if this node's time has reached the `expires_at_ms` of `grant`. Without one, it reads no clock.
@@ -112,14 +146,6 @@ impl Catalog {
         }
     }
 
-    /// Makes the tokens of the copy usable after a start. The copy may come from an old disk or an earlier release.
-    pub(crate) async fn verify_tokens(&self) {
-        self.wait_for_version(0).await;
-        self.wait_for_confirmed_copy().await;
-        self.has_verified_tokens.store(true, Ordering::Release);
-        self.migrate_tokens().await;
-    }
-
     /// Checks `token` against this node's copy, and then against the catalog itself. The error is retryable if
     /// the catalog could not be asked, or if the copy does not reach a valid token in time.
     pub async fn resolve_token(&self, token: &str) -> Result<Grant, Unknown> {
@@ -129,8 +155,10 @@ impl Catalog {
             result => return result,
         }
         let id = parse_token_id(token).ok_or_else(build_invalid_token_error)?;
-        // The refusal of a secret that the copy has is final, also without the catalog.
-        if self.cache.get_token(id).is_some_and(|record| record.hash == credential.hash) {
+        // The refusal of a secret that is fenced or in the copy is final, also without the catalog.
+        if self.cache.is_secret_fenced(credential.hash.get_secret_id())
+            || self.cache.get_token(id).is_some_and(|record| record.hash == credential.hash)
+        {
             return self.authenticate_credential(&credential);
         }
         let stored = self.token_reader.read_record(Table::Token.build_key(id)).await?;
@@ -179,7 +207,7 @@ impl Catalog {
 
     /// Accepts the admin tokens of `spec` in place of the current ones, on this node.
     pub fn set_admin_tokens(&self, spec: &ClusterSpec) {
-        *self.admin_token_hashes.write() = [Some(spec.admin_token_hash), spec.standby_admin_token_hash];
+        *self.admin_tokens.write() = AdminTokens::from_spec(spec);
         self.cache.advance_token_revision();
     }
 
@@ -206,7 +234,7 @@ impl Catalog {
                 return Ok(issued);
             }
             if requested_id.is_some() {
-                return Err(build_conflict(format!("id is {id}, expected an id that no token has")));
+                return Err(build_conflict(format!("id is {id}, expected an id that no token has had")));
             }
         }
         Err(build_contention_error().into())
@@ -230,8 +258,8 @@ impl Catalog {
         Ok(self.read_token(id).await?.map(|stored| stored.record))
     }
 
-    /// Replaces the token with the given id by one with the same id and permissions. Returns it with the names of the
-    /// nodes that may still accept an earlier secret, or `None` if there is no such token.
+    /// Replaces the token with the given id by one with the same id and permissions. Returns it with the result of
+    /// [`Self::confirm_fences`], or `None` if there is no such token.
     /// Every rotation raises `issued_at_ms`, so at most one copy of a request with `expected_issued_at_ms` applies.
     /// Only a token's first rotation may omit it.
     pub async fn rotate_token(
@@ -257,9 +285,9 @@ impl Catalog {
                 return Err(build_conflict(format!("token {id} has expired; create a new token")));
             }
             let issued = self.generate_token(id, current.record.definition.clone(), Some(issued_at_ms));
-            if self.swap_token(id, Some(current.versionstamp), Record::Token(issued.record.clone())).await? {
+            if self.swap_token(id, Some(&current), Record::Token(issued.record.clone())).await? {
                 // An error would lose the only copy of the new secret.
-                let unconfirmed_nodes = self.confirm_replication().await.unwrap_or_else(|_| {
+                let unconfirmed_nodes = self.confirm_fences().await.unwrap_or_else(|_| {
                     self.get_topology().nodes.values().map(|node| node.spec.name.clone()).collect()
                 });
                 return Ok(Some((issued, unconfirmed_nodes)));
@@ -268,26 +296,39 @@ impl Catalog {
         Err(build_contention_error().into())
     }
 
-    /// Revokes the token with the given id, and returns the names of the nodes that may still accept it. The id is
-    /// known until a call finds no such node; after that the result is `None`.
+    /// Revokes the token with the given id, and returns the result of [`Self::confirm_fences`]. The id is known until that
+    /// is empty; afterwards the result is `None`. Without the catalog, it still fences the reachable shards.
     pub async fn revoke_token(&self, id: &str) -> Result<Option<Vec<String>>, RequestError> {
+        match self.record_revocation(id).await {
+            Ok(Revocation::NotFound) => return Ok(None),
+            Ok(_) => {}
+            Err(error) => {
+                let hash = self.cache.find_token_hash(id).ok_or(error)?;
+                return Ok(Some(self.fence_without_catalog(hash.get_secret_id()).await?));
+            }
+        }
+        let unconfirmed_nodes = self.confirm_fences().await?;
+        let mutations = vec![Record::RetiredToken(id.into()).build_mutation()];
+        if unconfirmed_nodes.is_empty()
+            && let Err(error) = self.client.commit_bundle(Bundle { checks: Vec::new(), mutations }).await
+        {
+            tracing::warn!(%error, id, "cannot record the confirmation of a revocation");
+        }
+        Ok(Some(unconfirmed_nodes))
+    }
+
+    /// Replaces the token with the given id by its tombstone.
+    pub(crate) async fn record_revocation(&self, id: &str) -> Result<Revocation, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
-            let Some(current) = self.read_token_record(id).await? else { return Ok(None) };
-            let tombstone = Record::RevokedToken(id.into());
-            let key = tombstone.build_key();
-            // The id may belong to a new token once a concurrent call has removed the tombstone.
-            let checks = vec![Check::Equals { key: key.clone(), expected: tombstone.encode_value() }];
-            if current.record == tombstone
-                || self.swap_token(id, Some(current.versionstamp), tombstone).await?
-            {
-                let unconfirmed_nodes = self.confirm_replication().await?;
-                let removal = Bundle { checks, mutations: vec![Mutation::Delete { key }] };
-                if unconfirmed_nodes.is_empty()
-                    && let Err(error) = self.client.commit_bundle(removal).await
-                {
-                    tracing::warn!(%error, id, "cannot remove the tombstone of a revoked token");
+            let current = match self.read_token_record(id).await? {
+                Some(Stored { record: Record::Token(record), versionstamp }) => {
+                    Stored { record, versionstamp }
                 }
-                return Ok(Some(unconfirmed_nodes));
+                Some(Stored { record: Record::RevokedToken(_), .. }) => return Ok(Revocation::Unconfirmed),
+                _ => return Ok(Revocation::NotFound),
+            };
+            if self.swap_token(id, Some(&current), Record::RevokedToken(id.into())).await? {
+                return Ok(Revocation::Recorded(current.record.hash.get_secret_id()));
             }
         }
         Err(build_contention_error().into())
@@ -318,16 +359,19 @@ impl Catalog {
         Ok(self.client.read_records(&[Table::Token.build_key(id)]).await?.remove(0))
     }
 
-    /// Writes the `record` of a token if it has the `expected` versionstamp, and returns whether it did.
+    /// Replaces the `current` token by `record` and fences its secret, unless it has changed. Returns whether it did.
     async fn swap_token(
         &self,
         id: &str,
-        expected: Option<Versionstamp>,
+        current: Option<&Stored<Arc<TokenRecord>>>,
         record: Record,
     ) -> Result<bool, Unknown> {
-        let (key, mutation) = (record.build_key(), record.build_mutation());
+        let expected = current.map(|current| current.versionstamp);
+        let secret = current.map(|current| current.record.hash.get_secret_id());
+        let mut mutations = build_fence_mutations(secret.map(FenceSubject::InvalidSecret));
+        mutations.push(record.build_mutation());
         let bundle =
-            Bundle { checks: vec![Check::Versionstamp { key, expected }], mutations: vec![mutation] };
+            Bundle { checks: vec![Check::Versionstamp { key: record.build_key(), expected }], mutations };
         let Some(commit) = self.client.commit_bundle(bundle).await? else { return Ok(false) };
         self.cache.suspend_token(id, commit.versionstamp.sequence);
         Ok(true)

@@ -3,9 +3,8 @@
 //! An `admin` token that deletes and creates a name is bound to the new database ([`crate::token_binding`]). A node can
 //! learn of that database, from its shard or from a strong read, before its copy has the new binding.
 
-use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{RequestError, Unknown, UnknownReason, build_invalid_token_error};
 
-use crate::authentication::build_invalid_token_error;
 use crate::record::Table;
 use crate::{Access, Catalog, DatabaseScope, Grant, Incarnation, TokenRecord};
 

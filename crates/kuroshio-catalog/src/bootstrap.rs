@@ -12,6 +12,7 @@ use kuroshio_proto::{
 
 use crate::catalog_client::{CATALOG_ROUTE, CatalogClient, build_catalog_error};
 use crate::record::{Record, Table};
+use crate::token_fences::build_log_start;
 use crate::topology::list_founding_records;
 use crate::{Catalog, ClusterSpec};
 
@@ -61,7 +62,8 @@ async fn bootstrap_catalog(client: &CatalogClient, spec: &ClusterSpec) -> Result
         let progress = if step + 1 == step_count { COMPLETE } else { step + 1 };
         let checks = vec![Check::Counter { key: key.clone(), at_least: Some(step), at_most: Some(step) }];
         let advance = Mutation::Set { key, value: Value::Int(progress), expiry: None };
-        let mutations = records.iter().map(Record::build_mutation).chain([advance]).collect();
+        let mutations =
+            records.iter().map(Record::build_mutation).chain([advance, build_log_start(0)]).collect();
         // The counter is at least `step` here, so a failed check means that another node performed the step.
         client.commit_bundle(Bundle { checks, mutations }).await?;
     }

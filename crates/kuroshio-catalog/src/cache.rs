@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dashmap::DashMap;
 use futures::channel::mpsc;
-use kuroshio_proto::{DatabaseId, Key};
+use kuroshio_proto::{DatabaseId, FenceSet, FenceSubject, Key, SecretId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
@@ -46,6 +46,8 @@ struct CacheState {
     records: BTreeMap<Key, Record>,
     /// The tokens that are known to change after `sequence`, each with the number of that change.
     suspended_tokens: BTreeMap<Key, u64>,
+    /// The fences that this node has sent to shards or received from them, which may be ahead of `records`.
+    fences: FenceSet,
     /// The revisions of the database records that are pending at `sequence`.
     pending_revisions: BTreeMap<String, u64>,
     /// The database records with an unfinished move at `sequence`.
@@ -70,6 +72,7 @@ impl CatalogCache {
                 sequence: None,
                 records: BTreeMap::new(),
                 suspended_tokens: BTreeMap::new(),
+                fences: FenceSet::default(),
                 pending_revisions: BTreeMap::new(),
                 moving_databases: BTreeMap::new(),
                 topology: Arc::new(founding_topology),
@@ -237,6 +240,29 @@ impl CatalogCache {
         }
     }
 
+    pub(crate) fn is_admin_token_retired(&self, secret: SecretId) -> bool {
+        self.state.read().records.contains_key(&Record::RetiredAdminToken(secret).build_key())
+    }
+
+    pub(crate) fn is_secret_fenced(&self, secret: SecretId) -> bool {
+        self.inspect_fences(|fences| fences.contains_subject(FenceSubject::InvalidSecret(secret)))
+    }
+
+    pub(crate) fn inspect_fences<T>(&self, inspect: impl FnOnce(&FenceSet) -> T) -> T {
+        inspect(&self.state.read().fences)
+    }
+
+    pub(crate) fn merge_fences(&self, fences: &FenceSet) {
+        let mut state = self.state.write();
+        if state.fences.merge_fences(fences) {
+            self.advance_token_revision();
+            let is_new_removal = |(subject, _)| matches!(subject, FenceSubject::RemovedNode(node) if !state.topology.removed_nodes.contains(&node));
+            if fences.iter_fences().any(is_new_removal) {
+                self.notify_topology_subscribers();
+            }
+        }
+    }
+
     pub(crate) fn advance_token_revision(&self) {
         self.token_revision.fetch_add(1, Ordering::Release);
     }
@@ -315,9 +341,12 @@ impl CatalogCache {
                     key
                 }
             };
-            has_token_change |= Table::Token.get_range().contains_key(&key);
+            // The removal of a node is a fence too, so it can raise the floor above the authentication of a stream.
+            has_token_change |=
+                [Table::Token, Table::Node].iter().any(|table| table.get_range().contains_key(&key));
             has_topology_change |= is_topology_key(&key);
         }
+        has_token_change |= state.sequence.unwrap_or(0) < state.fences.get_floor();
         let is_first_update = state.sequence.replace(update.sequence).is_none();
         state.suspended_tokens.retain(|_, sequence| *sequence > update.sequence);
 

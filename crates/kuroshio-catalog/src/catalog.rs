@@ -20,10 +20,10 @@ use kuroshio_proto::{
 use kuroshio_routing::ClusterClient;
 use parking_lot::RwLock;
 
+use crate::authentication::AdminTokens;
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_catalog_error};
 use crate::change_finisher::FinishAttempts;
-use crate::change_permit::PermitTable;
 use crate::coalesced_reader::CoalescedReader;
 use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
@@ -35,9 +35,10 @@ use crate::record::{Record, Table};
 use crate::replication::{Contacts, EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
 use crate::shard_comparison::{MissingDatabases, Presence};
 use crate::succession::SuccessionLog;
+use crate::token_lease::TokenLease;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    Grant, Incarnation, MAX_DATABASE_NAME_BYTES, TokenHash, Topology, validate_database_name,
+    Grant, Incarnation, MAX_DATABASE_NAME_BYTES, Topology, validate_database_name,
 };
 
 /// The databases in one page of [`Catalog::list_databases`].
@@ -54,7 +55,7 @@ const REPLICATION_POLL_COUNT: usize = 500;
 pub struct Catalog {
     pub(crate) node: NodeId,
     pub(crate) spec: Arc<ClusterSpec>,
-    pub(crate) admin_token_hashes: RwLock<[Option<TokenHash>; 2]>,
+    pub(crate) admin_tokens: RwLock<AdminTokens>,
     pub(crate) client: CatalogClient,
     pub(crate) cache: Arc<CatalogCache>,
     /// Separate from `database_reader`, so that invalid tokens cannot displace lookups of databases.
@@ -70,14 +71,12 @@ pub struct Catalog {
     pub(crate) announced_contacts: RwLock<Contacts>,
     pub(crate) confirmations: ConfirmationQueue,
     pub(crate) read_leases: ReadLeases,
-    pub(crate) change_permits: PermitTable,
-    /// Whether the copy is known to have every revocation that was confirmed before the start of this process.
-    pub(crate) has_verified_tokens: AtomicBool,
+    pub(crate) token_lease: TokenLease,
     /// Whether this node was removed from the cluster.
     pub(crate) is_removed: AtomicBool,
-    /// Whether another process runs as this node, and confirms revocations in its name.
+    /// Whether another process runs as this node, and confirms deletions in its name.
     pub(crate) is_replaced: AtomicBool,
-    /// Whether the catalog lacks this node, so that no revocation waits for it.
+    /// Whether the catalog lacks this node, so that no deletion waits for it.
     pub(crate) is_unlisted: AtomicBool,
 }
 
@@ -126,7 +125,7 @@ impl Catalog {
             missing_databases: MissingDatabases::default(),
             event_log: EventLog::new(cache.get_sequence()),
             lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
-            admin_token_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash].into(),
+            admin_tokens: AdminTokens::from_spec(&spec).into(),
             spec,
             client,
             cache,
@@ -136,8 +135,7 @@ impl Catalog {
             announced_contacts: RwLock::default(),
             confirmations: ConfirmationQueue::new(),
             read_leases: ReadLeases::default(),
-            change_permits: PermitTable::default(),
-            has_verified_tokens: AtomicBool::new(false),
+            token_lease: TokenLease::default(),
             is_removed: AtomicBool::new(false),
             is_replaced: AtomicBool::new(false),
             is_unlisted: AtomicBool::new(false),
@@ -149,7 +147,7 @@ impl Catalog {
     pub async fn run_replication(&self) {
         future::join5(
             self.run_bootstrap(),
-            future::join(self.watch_own_record(), self.verify_tokens()),
+            future::join(self.watch_own_record(), self.migrate_tokens()),
             self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
             self.run_move_reconciliation(),

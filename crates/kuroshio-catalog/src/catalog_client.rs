@@ -12,15 +12,16 @@ use futures::channel::mpsc;
 use futures::future::{self, Either};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_KEY_COUNT};
 use kuroshio_proto::{
-    Bounds, Bundle, Check, Commit, CounterOperation, DatabaseId, Entry, Key, KeyRange, Mutation,
-    MutationResult, Operation, OperationResult, Outcome, RangeRead, ReadRequest, RejectionReason,
-    RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason, Value,
-    Versionstamp,
+    Bounds, Bundle, Check, Commit, CounterOperation, DatabaseId, Entry, FencedRoute, Key, KeyRange, Mutation,
+    MutationResult, Operation, OperationResult, Outcome, RangeRead, ReadRequest, ReadResponse,
+    RejectionReason, RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    Value, Versionstamp,
 };
 use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::change_scope::get_current_authentication;
 use crate::cluster_clock::ClusterClock;
 use crate::record::Record;
 
@@ -134,6 +135,12 @@ impl CatalogClient {
     /// Returns a random number in `0..bound`.
     pub fn generate_random_below(&self, bound: u64) -> u64 {
         u64::from_le_bytes(self.generate_random_bytes()) % bound
+    }
+
+    /// Returns up to `count` random elements of `values`.
+    pub(crate) fn sample_values<T>(&self, mut values: Vec<T>, count: usize) -> impl Iterator<Item = T> {
+        (0..count.min(values.len()))
+            .map(move |_| values.swap_remove(self.generate_random_below(values.len() as u64) as usize))
     }
 
     /// Returns the time until the wall clock plus `lead_ms` is a multiple of `interval_ms`, but at least a quarter of
@@ -262,13 +269,17 @@ impl CatalogClient {
     /// Reads up to `limit` entries of `range` with strong consistency.
     pub(crate) async fn read_page(&self, range: KeyRange, limit: u32) -> Result<Page, Unknown> {
         let ranges = vec![RangeRead { range, limit, reverse: false, count_only: false }];
-        let operation = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
-        let result = self.call_requests(&[ShardRequest::new(CATALOG_ROUTE, &operation)]).await.remove(0);
-        let Response::Read(mut response) = result.map_err(build_catalog_error)? else {
-            return Err(build_response_type_error());
-        };
+        let mut response = self.read_catalog(ReadRequest { ranges, ..ReadRequest::default() }).await?;
         let range = response.ranges.pop().ok_or_else(build_response_type_error)?;
         Ok(Page { sequence: response.sequence, entries: range.entries, remainder: range.remainder })
+    }
+
+    pub(crate) async fn read_catalog(&self, request: ReadRequest) -> Result<ReadResponse, Unknown> {
+        let request = ShardRequest::new(CATALOG_ROUTE, &Operation::Read(request));
+        match self.call_requests(&[request]).await.remove(0).map_err(build_catalog_error)? {
+            Response::Read(response) => Ok(response),
+            _ => Err(build_response_type_error()),
+        }
     }
 
     /// Returns a commit of `bundle` under a new request id.
@@ -282,10 +293,9 @@ impl CatalogClient {
     /// Commits independent bundles. A result is `Ok(None)` if a check or the bound of a counter failed.
     async fn commit_bundles(&self, mut bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
         bundles.iter_mut().for_each(|bundle| bundle.mutations.extend(self.build_digest_mutations()));
-        let requests: Vec<_> = bundles
-            .into_iter()
-            .map(|bundle| ShardRequest::new(CATALOG_ROUTE, &self.build_commit(bundle)))
-            .collect();
+        let route = FencedRoute { authentication: get_current_authentication(), ..CATALOG_ROUTE.into() };
+        let requests: Vec<_> =
+            bundles.into_iter().map(|bundle| ShardRequest::new(route, &self.build_commit(bundle))).collect();
         let results = self.call_requests(&requests).await.into_iter();
         results
             .map(|result| match result.map_err(build_catalog_error)? {

@@ -1,17 +1,14 @@
-//! Proof that every node's copy of the catalog durably includes all changes up to some moment.
+//! Proof that every node's copy of the catalog durably includes all changes up to some moment. It lets a deletion
+//! return before the read leases have expired.
 //!
 //! 1. The requester writes `Record::ConfirmationRequest` to the catalog, whose feed carries it to every node.
-//! 2. A node that has stored it writes its copy's sequence number to its region's reports database. It first
-//!    waits for the changes that invalid secrets have in flight, and reports that it does.
+//! 2. A node that has stored it writes its copy's sequence number to its region's reports database.
 //! 3. The requester reads the reports database of each region until every node has reached the request's number.
-//! 4. For a revocation, it then waits for the writes that the shards have received. A request whose gateway has timed
-//!    out or restarted may still be in a log.
 //!
 //! So the catalog's leader performs one commit and one read, a control shard one commit per node of its region, and
-//! the requester addresses one shard per region before step 4.
+//! the requester addresses one shard per region.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::time::Duration;
 
 use futures::channel::mpsc;
@@ -22,16 +19,13 @@ use kuroshio_proto::{
     RequestError, Response, Unknown, UnknownReason, Value,
 };
 
+use crate::Catalog;
 use crate::catalog_client::{build_response_type_error, get_counter_result};
 use crate::record::Record;
 use crate::regional::RegionalDatabase;
-use crate::shard_probe::wait_for_earlier_writes;
-use crate::{Catalog, ShardState};
 
 /// Covers a node's change from a silent parent to another.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
-/// The further time for a node that waits for changes in flight. It covers the timeout of a commit.
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const REGIONAL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A state of the catalog that includes a confirmation request.
@@ -63,11 +57,6 @@ fn build_time_key(node: NodeId) -> Key {
     Key::from_parts(&["time".into(), KeyPart::Bytes(node.0.to_be_bytes().into())])
 }
 
-/// The key under which `node` reports a stored copy that it cannot confirm yet.
-fn build_deferral_key(node: NodeId) -> Key {
-    Key::from_parts(&["deferral".into(), KeyPart::Bytes(node.0.to_be_bytes().into())])
-}
-
 impl Catalog {
     /// Reports the progress of the copy of `node` to its region. It never returns. `run_placement` includes it.
     pub async fn run_confirmation(&self, node: NodeId) {
@@ -94,12 +83,6 @@ impl Catalog {
         if !self.cache.list_undelivered_sequences().is_empty() {
             self.verify_history().await?;
         }
-        if self.has_revoked_permits() {
-            self.raise_regional_counters([(build_deferral_key(node), sequence)]).await?;
-            return Err(
-                Unknown::new(UnknownReason::Unavailable, "an invalid secret has a change in flight").into()
-            );
-        }
         self.raise_regional_counters([
             (build_confirmation_key(node), sequence),
             (build_time_key(node), time_ms),
@@ -107,39 +90,11 @@ impl Catalog {
         .await
     }
 
-    /// Waits until the copy has every change that this node has confirmed, also in an earlier process.
-    pub(crate) async fn wait_for_confirmed_copy(&self) {
-        let from_catalog = self.retry_until_success(async || self.wait_for_latest_request().await.is_ok());
-        let from_region = self.retry_until_success(async || self.wait_for_own_confirmation().await.is_ok());
-        future::select(pin!(from_catalog), pin!(from_region)).await;
-    }
-
-    async fn retry_until_success<F: Future<Output = bool>>(&self, run_attempt: impl Fn() -> F) {
-        let mut attempt_index = 0;
-        while !run_attempt().await {
-            self.client.sleep_backoff(attempt_index).await;
-            attempt_index += 1;
-        }
-    }
-
     /// Waits until the copy includes the latest confirmation request in the catalog.
     pub(crate) async fn wait_for_latest_request(&self) -> Result<(), Unknown> {
         let read = self.database_reader.read_record(Record::ConfirmationRequest.build_key());
         let (request, _) = future::try_join(read, self.verify_history()).await?;
         self.wait_for_copy(request.map_or(0, |request| request.versionstamp.sequence)).await
-    }
-
-    async fn wait_for_own_confirmation(&self) -> Result<(), RequestError> {
-        let (region, topology) = (self.node.get_region(), self.get_topology());
-        let keys = ([self.node].iter().chain(topology.nodes.keys()))
-            .filter(|node| node.get_region() == region)
-            .map(|&node| build_confirmation_key(node))
-            .take(MAX_READ_KEY_COUNT)
-            .collect();
-        let sequences = self.read_regional_counters(region, keys).await?;
-        // A new node has confirmed nothing, and its first copy may come from the old disk of a peer.
-        let sequence = if sequences[0] > 0 { sequences[0] } else { sequences.into_iter().fold(0, u64::max) };
-        Ok(self.wait_for_copy(sequence).await?)
     }
 
     /// Returns the counter under each of `keys` in the reports database of `region`, or 0 for an absent one.
@@ -184,28 +139,6 @@ impl Catalog {
         client.cluster.call_operation(route, &commit, REGIONAL_TIMEOUT).await.map(drop)
     }
 
-    /// Waits until every node has stored all changes to the catalog that precede this call, and no write of a secret
-    /// that they invalidate can commit. Returns the names of the nodes that have not confirmed that in time.
-    pub async fn confirm_replication(&self) -> Result<Vec<String>, Unknown> {
-        let unconfirmed_nodes = self.collect_confirmations(self.request_confirmation().await?).await?;
-        Ok(if unconfirmed_nodes.is_empty() { self.confirm_shards().await } else { unconfirmed_nodes })
-    }
-
-    /// Performs step 4, and returns the names of the members of the shards that have not finished in time.
-    async fn confirm_shards(&self) -> Vec<String> {
-        let topology = self.get_topology();
-        let shards: Vec<_> = (topology.shards.values())
-            .filter(|shard| matches!(shard.state, ShardState::Stable | ShardState::Changing))
-            .collect();
-        let waits = shards.iter().map(|shard| wait_for_earlier_writes(&self.client, shard.id));
-        let finished_flags = future::join_all(waits).await;
-        let unconfirmed_nodes: BTreeSet<_> = (shards.iter().zip(finished_flags))
-            .filter(|(_, is_finished)| !is_finished)
-            .flat_map(|(shard, _)| &shard.members)
-            .collect();
-        unconfirmed_nodes.into_iter().map(|&node| topology.get_node_name(node)).collect()
-    }
-
     /// Performs step 1, and returns the position of the request.
     pub(crate) async fn request_confirmation(&self) -> Result<CopyPosition, Unknown> {
         let mutations = vec![self.client.build_time_mutation(), Record::ConfirmationRequest.build_mutation()];
@@ -230,41 +163,32 @@ impl Catalog {
         Ok(unconfirmed_nodes.map(|node| topology.get_node_name(node)).collect())
     }
 
-    /// Returns those `nodes` of `region` that have not reported `position` by `deadline_us`, or `PERMIT_TIMEOUT`
-    /// later if they have deferred it.
+    /// Returns those `nodes` of `region` that have not reported `position` by `deadline_us`.
     async fn poll_region(
         &self,
         region: RegionId,
-        nodes: BTreeSet<NodeId>,
+        mut nodes: BTreeSet<NodeId>,
         position: CopyPosition,
         deadline_us: u64,
     ) -> BTreeSet<NodeId> {
-        let mut deadlines_us: BTreeMap<_, _> = nodes.into_iter().map(|node| (node, deadline_us)).collect();
         for attempt_index in 0.. {
-            for chunk in Vec::from_iter(deadlines_us.keys().copied()).chunks(MAX_READ_KEY_COUNT / 3) {
+            for chunk in Vec::from_iter(nodes.iter().copied()).chunks(MAX_READ_KEY_COUNT / 2) {
                 let keys = chunk
                     .iter()
-                    .flat_map(|&node| {
-                        [build_confirmation_key(node), build_time_key(node), build_deferral_key(node)]
-                    })
+                    .flat_map(|&node| [build_confirmation_key(node), build_time_key(node)])
                     .collect();
-                let Ok(sequences) = self.read_regional_counters(region, keys).await else { break };
-                for (&node, &[confirmed_sequence, confirmed_time_ms, deferred_sequence]) in
-                    chunk.iter().zip(sequences.as_chunks().0)
-                {
-                    if confirmed_sequence >= position.sequence && confirmed_time_ms >= position.time_ms {
-                        deadlines_us.remove(&node);
-                    } else if deferred_sequence >= position.sequence {
-                        deadlines_us.insert(node, deadline_us + PERMIT_TIMEOUT.as_micros() as u64);
+                let Ok(counters) = self.read_regional_counters(region, keys).await else { break };
+                for (node, &[sequence, time_ms]) in chunk.iter().zip(counters.as_chunks().0) {
+                    if sequence >= position.sequence && time_ms >= position.time_ms {
+                        nodes.remove(node);
                     }
                 }
             }
-            let now_us = self.client.cluster.read_clock().monotonic_us;
-            if deadlines_us.values().all(|&deadline_us| now_us >= deadline_us) {
+            if nodes.is_empty() || self.client.cluster.read_clock().monotonic_us >= deadline_us {
                 break;
             }
             self.client.sleep_backoff(attempt_index).await;
         }
-        deadlines_us.into_keys().collect()
+        nodes
     }
 }

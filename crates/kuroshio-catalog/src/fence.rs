@@ -7,11 +7,12 @@
 
 use std::collections::BTreeSet;
 
-use kuroshio_proto::{Bundle, Check, RegionId, Unknown};
+use kuroshio_proto::{Bundle, Check, FenceSubject, RegionId, Unknown};
 
-use crate::Topology;
 use crate::catalog_client::CatalogClient;
 use crate::record::Record;
+use crate::token_fences::build_fence_mutations;
+use crate::{ShardRecord, Topology};
 
 fn get_version(topology: &Topology, scope: Option<RegionId>) -> u64 {
     scope.map_or(topology.membership_version, |region| {
@@ -51,18 +52,34 @@ fn build_fenced_bundle(topology: &Topology, author: Author, records: &[Record]) 
     let checks = checked_scopes.map(|scope| build_check(topology, scope)).collect();
     let fences: Vec<_> =
         scopes.into_iter().map(|scope| Record::Fence(scope, get_version(topology, scope) + 1)).collect();
-    Bundle { checks, mutations: records.iter().chain(&fences).map(Record::build_mutation).collect() }
+    let mut mutations: Vec<_> = records.iter().chain(&fences).map(Record::build_mutation).collect();
+    mutations.extend(build_fence_mutations(records.iter().filter_map(|record| match record {
+        &Record::RemovedNode(node) => Some(FenceSubject::RemovedNode(node)),
+        _ => None,
+    })));
+    Bundle { checks, mutations }
 }
 
 /// Writes `records`, which `author` has planned from `topology`. Returns the sequence number of the write, or
-/// `None` if `topology` is outdated.
+/// `None` if `topology` is outdated, or a token fence has overtaken the founding of a shard.
 pub async fn commit_fenced_records(
     client: &CatalogClient,
     topology: &Topology,
     author: Author,
     records: &[Record],
 ) -> Result<Option<u64>, Unknown> {
-    let commit = client.commit_bundle(build_fenced_bundle(topology, author, records)).await?;
+    let mut bundle = build_fenced_bundle(topology, author, records);
+    let new_shards: Vec<_> = (records.iter())
+        .filter_map(|record| if let Record::Shard(shard) = record { Some(shard) } else { None })
+        .filter(|shard| {
+            shard.is_founded() && !topology.shards.get(&shard.id).is_some_and(ShardRecord::is_founded)
+        })
+        .map(|shard| shard.id)
+        .collect();
+    if !new_shards.is_empty() {
+        bundle.checks.push(client.fence_new_shards(&new_shards).await?);
+    }
+    let commit = client.commit_bundle(bundle).await?;
     Ok(commit.map(|commit| commit.versionstamp.sequence))
 }
 

@@ -89,6 +89,7 @@ impl ClusterSpec {
             shards,
             admin_token_hash,
             standby_admin_token_hash: None,
+            retired_admin_token_hashes: Vec::new(),
             shards_per_node,
             later_topology: None,
         })

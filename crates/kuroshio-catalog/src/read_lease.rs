@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use dashmap::DashMap;
 use foldhash::fast::RandomState;
-use futures::future;
+use futures::{TryFutureExt, future};
 use kuroshio_proto::DELETION_MARGIN;
 use kuroshio_proto::{DatabaseId, Now, RequestError, Unknown};
 use parking_lot::RwLock;
@@ -21,8 +21,8 @@ use parking_lot::RwLock;
 use crate::{AuthorizedDatabase, Catalog};
 
 /// Covers a failover of the catalog, and a lookup through a silent parent.
-const LEASE_DURATION: Duration = Duration::from_secs(5);
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(5);
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The start times of a node's leases.
 #[derive(Default)]
@@ -32,8 +32,17 @@ pub(crate) struct ReadLeases {
 }
 
 impl Catalog {
-    /// Renews the lease that covers all databases. It never returns.
+    /// Renews the lease that covers all databases, and the token lease. It never returns.
     pub async fn run_lease_renewal(&self) {
+        future::join3(
+            self.run_read_lease_renewal(),
+            self.run_token_lease_renewal(),
+            self.run_fence_reconciliation(),
+        )
+        .await;
+    }
+
+    async fn run_read_lease_renewal(&self) {
         // The first attempt may precede the catalog's election.
         let mut interval = RENEWAL_INTERVAL / 32;
         loop {
@@ -53,15 +62,20 @@ impl Catalog {
         Ok(())
     }
 
-    fn is_lease_valid(&self, start: Now) -> bool {
+    pub(crate) fn is_lease_valid(&self, start: Now) -> bool {
         let now = self.client.cluster.read_clock();
         // The wall clock can step back, and the monotonic clock stops while the machine is suspended.
         Duration::from_micros(now.monotonic_us.saturating_sub(start.monotonic_us)) < LEASE_DURATION
             && Duration::from_millis(now.wall_ms.saturating_sub(start.wall_ms)) < LEASE_DURATION
     }
 
-    /// Returns whether no deletion of `database` can have returned, so that any replica may answer a read of it.
+    /// Returns whether no deletion of `database` can have returned, and no revocation of the caller's token, so that any
+    /// replica may answer a read of it.
     pub fn has_read_lease(&self, database: &AuthorizedDatabase) -> bool {
+        self.has_database_lease(database) && self.has_token_lease(database.route.authentication)
+    }
+
+    fn has_database_lease(&self, database: &AuthorizedDatabase) -> bool {
         let ReadLeases { node, databases } = &self.read_leases;
         let has_lease = node.read().is_some_and(|start| self.is_lease_valid(start))
             || databases.get(&database.route.route.database).is_some_and(|start| self.is_lease_valid(*start));
@@ -76,6 +90,24 @@ impl Catalog {
         timeout: Duration,
     ) -> Result<(), RequestError> {
         if !self.has_read_lease(database) {
+            let token_lease =
+                self.acquire_token_lease(database.route.authentication, Some(database.route.route.shard));
+            // Boxed, so that the future of an idle stream stays small.
+            Box::pin(future::try_join(
+                token_lease.err_into(),
+                self.acquire_database_lease(database, timeout),
+            ))
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn acquire_database_lease(
+        &self,
+        database: &AuthorizedDatabase,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        if !self.has_database_lease(database) {
             let start = self.client.cluster.read_clock();
             self.confirm_existence(database, timeout).await?;
             self.read_leases.databases.insert(database.route.route.database, start);

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use kuroshio_proto::{
-    DatabaseId, Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, ShardId, Unknown, UnknownReason, Value,
-    codec,
+    DatabaseId, Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, SecretId, ShardId, Unknown,
+    UnknownReason, Value, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub(crate) enum Table {
     Region = b'r',
     Shard = b's',
     Token = b't',
+    /// The log of token fences, which holds no [`Record`].
+    TokenFence = b'u',
 }
 
 impl Table {
@@ -78,7 +80,7 @@ pub enum Record {
     RemovedNode(NodeId),
     /// The version of a region's placement, or of the membership.
     Fence(Option<RegionId>, u64),
-    /// Replaces the token with this id until every node has confirmed its revocation.
+    /// Replaces the token with this id until every shard has confirmed its revocation.
     RevokedToken(String),
     /// Each write of it makes every node report the sequence number of its stored copy.
     ConfirmationRequest,
@@ -93,6 +95,10 @@ pub enum Record {
     Deletion(DatabaseId, Incarnation, u64),
     /// A counter to which each bundle adds the database names that it inserts. It omits those of earlier releases.
     InsertedNameCount(u64),
+    /// Replaces `RevokedToken` for ever, so that a delayed creation cannot issue the id again.
+    RetiredToken(String),
+    /// An admin token that no node accepts, whatever its specification says.
+    RetiredAdminToken(SecretId),
 }
 
 impl Record {
@@ -102,7 +108,8 @@ impl Record {
             Self::Database(database) => Table::Database.build_key(&database.name),
             Self::Deletion(id, ..) => Table::Deletion.build_key(id.0.to_be_bytes()),
             Self::Token(token) => Table::Token.build_key(&token.id),
-            Self::RevokedToken(id) => Table::Token.build_key(id),
+            Self::RevokedToken(id) | Self::RetiredToken(id) => Table::Token.build_key(id),
+            Self::RetiredAdminToken(secret) => Table::Token.build_key(secret.0.to_be_bytes()),
             Self::ConfirmationRequest => Table::Confirmation.build_key([]),
             Self::Digest(_) => Table::Confirmation.build_key("digest"),
             Self::DigestIncrement(_) => Table::Confirmation.build_key("increment"),
@@ -126,6 +133,9 @@ impl Record {
 
     /// Like [`Self::decode_value`], and also decodes the counters that nodes copy.
     pub(crate) fn decode_entry(key: &Key, value: &Value) -> Result<Option<Self>, Unknown> {
+        if Table::TokenFence.get_range().contains_key(key) {
+            return Ok(None);
+        }
         let &Value::Int(counter) = value else { return Self::decode_value(value) };
         let records = [Self::Digest, Self::MaxTime, Self::InsertedNameCount]
             .map(|build_record| build_record(counter as u64));

@@ -16,8 +16,8 @@ use crate::{
     get_control_shard,
 };
 
-/// The records of one write. They fit in one bundle, and the next write plans the others.
-const MAX_RECORD_COUNT: usize = 512;
+/// The records of one write. They fit in one bundle with the fences of their nodes, and the next write plans the others.
+const MAX_RECORD_COUNT: usize = 400;
 /// The probes, of 1 s each, that every node of a destroyed region must miss.
 const PROBE_COUNT: usize = 3;
 

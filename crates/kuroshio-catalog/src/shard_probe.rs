@@ -1,4 +1,4 @@
-//! Probes of shards: the choice of those that receive new and moved databases, and the wait for earlier writes.
+//! Probes of shards: the choice of those that receive new and moved databases.
 //!
 //! The topology lists a shard that has lost its quorum like any other, and a record that names it could not be
 //! confirmed. So a shard must pass a read barrier just before it is chosen.
@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kuroshio_proto::{
-    DatabaseId, Operation, RequestError, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    DatabaseId, Operation, RequestError, Route, ShardId, ShardRequest, Unknown, UnknownReason,
 };
 
 use crate::catalog_client::CatalogClient;
@@ -14,8 +14,6 @@ use crate::catalog_client::CatalogClient;
 /// Covers a failover and a new link between regions.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ROUND_COUNT: u32 = 5;
-/// Covers `PROBE_TIMEOUT`, and the latency of a commit to an overloaded database.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// Returns at least one of `shards` that has a quorum. It tries `count` of them from the round-robin `position`, and
 /// later ones only if none of those answers.
@@ -53,23 +51,4 @@ pub(crate) async fn probe_shards(
         }
     }
     available_shards
-}
-
-/// Returns whether `shard` proves in time that no write which it received before this call can still commit.
-pub(crate) async fn wait_for_earlier_writes(client: &CatalogClient, shard: ShardId) -> bool {
-    let (cluster, route) = (&client.cluster, Route { shard, database: DatabaseId::CATALOG });
-    let deadline_us = cluster.read_clock().monotonic_us + WRITE_TIMEOUT.as_micros() as u64;
-    let (mut first_progress, mut attempt_index) = (None, 0);
-    while let Some(remaining_us @ 1..) = deadline_us.checked_sub(cluster.read_clock().monotonic_us) {
-        let timeout = Duration::from_micros(remaining_us);
-        if let Ok(Response::Writes(progress)) =
-            cluster.call_operation(route, &Operation::DescribeWrites, timeout).await
-            && progress.has_passed(*first_progress.get_or_insert(progress))
-        {
-            return true;
-        }
-        client.sleep_backoff(attempt_index).await;
-        attempt_index += 1;
-    }
-    false
 }

@@ -89,6 +89,9 @@ pub struct ClusterSpec {
     pub admin_token_hash: TokenHash,
     /// The hash of the next or the previous admin token, which is also valid during a rotation.
     pub standby_admin_token_hash: Option<TokenHash>,
+    /// The hashes of the earlier admin tokens. A confirmation fences them, so that no earlier specification revives one.
+    #[serde(default)]
+    pub retired_admin_token_hashes: Vec<TokenHash>,
     /// The number of zone-survivable shards that a region has for each of its nodes.
     pub shards_per_node: usize,
     /// For a node that joins later, the topology at that time. It lists the node, and leads it to the catalog

@@ -7,9 +7,8 @@
 
 use std::sync::Arc;
 
-use kuroshio_proto::{RegionId, RequestError, Unknown, Versionstamp};
+use kuroshio_proto::{RegionId, RequestError, Unknown, Versionstamp, build_invalid_token_error};
 
-use crate::authentication::build_invalid_token_error;
 use crate::catalog_client::Stored;
 use crate::database::PlannedChange;
 use crate::lifecycle::{ChangePlanner, MAX_ROUND_COUNT, build_contention_error};

@@ -2,6 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
+use kuroshio_proto::SecretId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
@@ -14,6 +15,11 @@ impl TokenHash {
     /// Hashes `token`.
     pub fn from_token(token: &str) -> Self {
         Self(Sha256::digest(token).into())
+    }
+
+    /// Returns the id under which shards fence the token.
+    pub fn get_secret_id(&self) -> SecretId {
+        SecretId(u64::from_be_bytes(*self.0.first_chunk().expect("the hash has 32 bytes")))
     }
 }
 

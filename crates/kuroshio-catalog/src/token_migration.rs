@@ -1,8 +1,9 @@
-//! Corrects the bindings that earlier releases have stored.
+//! Corrects the tokens that earlier releases have stored.
 //!
 //! - A token from before incarnations names a database by its name alone, and a revision of that time does not show
 //!   whether the name was deleted and created again. The token keeps the name only if it cannot precede such a deletion.
 //! - A deletion that failed could leave `may_recreate` set. It is cleared if the database still exists.
+//! - No fences were recorded, so the shards get a floor in their place.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -64,13 +65,14 @@ impl Catalog {
 
     /// Returns once all tokens are migrated, or at once if this node has no replica of the catalog.
     pub(crate) async fn migrate_tokens(&self) {
+        self.wait_for_version(0).await;
         let topology = self.get_topology();
         if !topology.shards.get(&ShardId::CATALOG).is_some_and(|shard| shard.members.contains(&self.node)) {
             return;
         }
         for attempt_index in 0.. {
             match self.run_migration_round().await {
-                Ok(0) => return,
+                Ok(0) => return self.distribute_floor().await,
                 Ok(_) => {}
                 Err(error) => tracing::debug!(%error, "cannot migrate the tokens"),
             }

@@ -190,6 +190,8 @@ impl Topology {
             Record::Database(_)
             | Record::Token(_)
             | Record::RevokedToken(_)
+            | Record::RetiredToken(_)
+            | Record::RetiredAdminToken(_)
             | Record::ConfirmationRequest
             | Record::Digest(_)
             | Record::DigestIncrement(_)
@@ -233,6 +235,11 @@ impl Topology {
     /// Iterates over the shards whose home is `region`, in id order.
     pub fn iter_region_shards(&self, region: RegionId) -> impl Iterator<Item = &ShardRecord> {
         self.shards.range(ShardId::new(region, 0)..=ShardId::new(region, u16::MAX)).map(|(_, shard)| shard)
+    }
+
+    /// Iterates over the shards that may hold databases.
+    pub(crate) fn iter_founded_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.values().filter(|shard| shard.is_founded()).map(|shard| shard.id)
     }
 
     /// Returns the founders of `shard`, or none if this topology lacks it.

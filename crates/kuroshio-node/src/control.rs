@@ -19,9 +19,9 @@ impl Node {
     /// Tells the transport and the core about the nodes and shards.
     pub(crate) fn apply_topology(&self) {
         let (view, transport) = (TopologyView::from_catalog(self.get_catalog()), self.get_transport());
-        // The watermarks add the removals that the copy of the catalog on an old or empty disk lacks.
-        let removed_nodes =
-            self.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes);
+        // The fences and the watermarks add the removals that the copy of the catalog on an old or empty disk lacks.
+        let removed_nodes = &view.topology.removed_nodes | &self.get_catalog().list_fenced_nodes();
+        let removed_nodes = self.core.get_watermark_table().record_removed_nodes(&removed_nodes);
         if removed_nodes.contains(&self.id) {
             self.get_catalog().record_own_removal();
         }

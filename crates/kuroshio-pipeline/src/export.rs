@@ -7,7 +7,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
-use kuroshio_proto::{MoveChunk, MoveCursor};
+use kuroshio_proto::{FenceSet, MoveChunk, MoveCursor};
 use kuroshio_storage::{Direction, MAX_HISTORY_KEY_BYTES, ReadError, StorageError};
 
 use crate::applier::visit_writes;
@@ -37,6 +37,7 @@ pub(crate) struct ChunkRead {
     /// The committed, unapplied batches from `start` on.
     pub unapplied_batches: Vec<LoggedBatch>,
     pub committed: Descriptor,
+    pub fences: FenceSet,
 }
 
 impl ChunkRead {
@@ -50,6 +51,7 @@ impl ChunkRead {
             is_deletion: false,
             writes: Bytes::new(),
             descriptor: Bytes::new(),
+            fences: if self.committed.header.is_sealed() { self.fences.clone() } else { FenceSet::default() },
         };
         match &self.start {
             MoveCursor::Snapshot(key) => chunk.end = self.read_page(key, view, &mut writes)?,

@@ -8,13 +8,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::commit_read::{CommitRead, PendingRead, combine_results, extract_outcome};
+use crate::database::token_fences::ShardFences;
 use crate::format::descriptor::Header;
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
-    RequestId, ShardReply, Shortage, StateEvidence, Unknown, UnknownReason, WriteProgress, codec,
+    Authentication, ChangesRequest, DatabaseId, FencedRoute, Forwarding, NodeId, OperationResult,
+    OrderedSlab, ReadRequest, ReplyAddress, RequestId, ShardReply, Shortage, StateEvidence, Unknown,
+    UnknownReason, codec,
 };
 
 /// The right to send one reply.
@@ -55,6 +57,11 @@ pub(crate) enum QueryKind {
     Describe {
         start_time_ms: u64,
     },
+    /// A `MergeFences` whose fences, if it has any, are merged.
+    Fences {
+        known_checksum: u64,
+        has_fences: bool,
+    },
     /// A reply that is already decided, and needs only the barrier.
     Decided(Bytes),
     /// The same for a step of a move, which is never forwarded.
@@ -65,6 +72,7 @@ struct WaiterState {
     arrival_number: u64,
     address: ReplyAddress,
     max_revision: u64,
+    authentication: Option<Authentication>,
     deadline_us: u64,
     is_write: bool,
     commit_read: Option<Box<CommitRead>>,
@@ -72,6 +80,7 @@ struct WaiterState {
 
 #[derive(Default)]
 pub(crate) struct Gate {
+    pub token_fences: ShardFences,
     waiters: OrderedSlab<WaiterState>,
     arrival_count: u64,
     replies: Vec<(ReplyAddress, ShardReply)>,
@@ -83,12 +92,13 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub fn register_waiter(&mut self, address: ReplyAddress, max_revision: u64, deadline_us: u64) -> Waiter {
+    pub fn register_waiter(&mut self, address: ReplyAddress, route: FencedRoute, deadline_us: u64) -> Waiter {
         self.arrival_count += 1;
         Waiter(self.waiters.insert(WaiterState {
             arrival_number: self.arrival_count,
             address,
-            max_revision,
+            max_revision: route.max_revision.unwrap_or(u64::MAX),
+            authentication: route.authentication,
             deadline_us,
             is_write: false,
             commit_read: None,
@@ -100,12 +110,21 @@ impl Gate {
         self.waiters[waiter.0].is_write = true;
     }
 
-    /// Returns the progress of the epoch of `term`. It scans all waiters.
-    pub fn measure_write_progress(&self, term: u64) -> WriteProgress {
-        let writes = self.waiters.iter_values().filter(|waiter| waiter.is_write);
-        let answered_number =
-            writes.map(|waiter| waiter.arrival_number - 1).fold(self.arrival_count, u64::min);
-        WriteProgress { term, received_number: self.arrival_count, answered_number }
+    /// Refuses if a token fence applies to `waiter`.
+    pub fn check_token(&self, waiter: &Waiter) -> Result<(), Unknown> {
+        self.check_waiter_token(&self.waiters[waiter.0])
+    }
+
+    fn check_waiter_token(&self, waiter: &WaiterState) -> Result<(), Unknown> {
+        let fences = self.token_fences.get_fences();
+        waiter
+            .authentication
+            .map_or(Ok(()), |authentication| fences.check_request(authentication, waiter.address.node))
+    }
+
+    /// Returns whether a token fence applies to an unanswered write. It scans all waiters.
+    pub fn has_fenced_writes(&self) -> bool {
+        self.waiters.iter_values().any(|waiter| waiter.is_write && self.check_waiter_token(waiter).is_err())
     }
 
     /// Returns whether `waiter` addresses a later database than the active one of `header`, whose deletion this shard

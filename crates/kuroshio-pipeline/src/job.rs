@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{DatabaseId, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response};
+use kuroshio_proto::{
+    DatabaseId, FenceSet, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response,
+};
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
+use crate::database::token_fences::load_fences;
 use crate::export::ChunkRead;
 use crate::feed::FeedRead;
 use crate::fetch::{Fetch, build_prefetch};
@@ -23,7 +26,8 @@ use crate::writer::{EncodedEntry, EntryDraft};
 
 /// The input of a piece of work, and after [`Task::execute_task`] its result.
 pub(crate) enum Task {
-    LoadDescriptor(Descriptor),
+    /// With `Some`, it also loads the shard's token fences.
+    LoadDescriptor(Descriptor, Option<FenceSet>),
     LoadSlice(SliceLoad),
     FindRequests {
         ids: Vec<RequestId>,
@@ -86,7 +90,12 @@ impl Task {
     /// A task that was tried inline may be executed again after `ReadError::NotCached`.
     pub fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         match self {
-            Self::LoadDescriptor(descriptor) => *descriptor = Descriptor::load_record(view)?,
+            Self::LoadDescriptor(descriptor, fences) => {
+                *descriptor = Descriptor::load_record(view)?;
+                if let Some(fences) = fences {
+                    *fences = load_fences(view)?;
+                }
+            }
             Self::LoadSlice(load) => load.read_fingerprints(view)?,
             Self::FindRequests { ids, reservations, records, .. } => {
                 *records = find_records(view, ids, reservations)?

@@ -10,7 +10,10 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use kuroshio_budget::{DiskBudget, DiskCredit};
-use kuroshio_proto::{DatabaseId, MoveAssignment, Now, Operation, ReplyAddress, ShardId, ShardReply};
+use kuroshio_proto::{
+    DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now, Operation, ReplyAddress, Route, ShardId,
+    ShardReply,
+};
 use kuroshio_storage::{StateStore, StorageError};
 
 use crate::budget::BudgetShare;
@@ -133,7 +136,8 @@ impl Pipeline {
         database: DatabaseId,
         operation: Operation,
     ) {
-        self.handle_fenced_request(now, address, database, None, u32::MAX, operation);
+        let route = Route { shard: self.context.shard, database };
+        self.handle_fenced_request(now, address, route.into(), u32::MAX, operation);
     }
 
     /// Like [`Self::handle_request`]. Once the database's revision exceeds `max_revision`, the operation has no
@@ -142,16 +146,14 @@ impl Pipeline {
         &mut self,
         now: Now,
         address: ReplyAddress,
-        database: DatabaseId,
-        max_revision: Option<u64>,
+        route: FencedRoute,
         timeout_ms: u32,
         operation: Operation,
     ) {
         self.context.now = now;
         let deadline_us = now.monotonic_us + u64::from(timeout_ms) * 1000;
-        let waiter =
-            self.context.gate.register_waiter(address, max_revision.unwrap_or(u64::MAX), deadline_us);
-        let (database, context) = self.wake_database(database);
+        let waiter = self.context.gate.register_waiter(address, route, deadline_us);
+        let (database, context) = self.wake_database(route.route.database);
         database.handle_request(waiter, operation, context);
     }
 
@@ -311,6 +313,13 @@ impl Pipeline {
         }
     }
 
+    /// Returns the shard's token fences, or `None` before this epoch has loaded a database. After a read barrier they
+    /// include every fence that was confirmed before it, so its result can carry them to another reader.
+    pub fn get_token_fences(&self) -> Option<&FenceSet> {
+        let state = &self.context.gate.token_fences;
+        state.is_loaded().then(|| state.get_fences())
+    }
+
     /// Returns the replies that have passed the output gate.
     pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {
         self.context.gate.take_replies()
@@ -423,6 +432,9 @@ impl Pipeline {
     }
 
     fn run_timers(&mut self) {
+        if self.context.gate.token_fences.has_unwritten_fences() {
+            self.wake_database(DatabaseId::TOKEN_FENCES);
+        }
         if let Some(id) = self.context.disk.pop_ready_database() {
             self.wake_database(id);
         }

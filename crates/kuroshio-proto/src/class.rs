@@ -46,7 +46,7 @@ impl RequestClass {
             Operation::Read(_) | Operation::Lookup(_) => Self::Read,
             Operation::Changes(_) => Self::Feed,
             Operation::Describe
-            | Operation::DescribeWrites
+            | Operation::MergeFences { .. }
             | Operation::Configure { .. }
             | Operation::Delete { .. }
             | Operation::Shard(_)

@@ -81,6 +81,8 @@ impl ShardId {
 impl DatabaseId {
     /// The system database that holds the catalog.
     pub const CATALOG: Self = Self(0);
+    /// The system database in which each shard stores its [`crate::FenceSet`].
+    pub const TOKEN_FENCES: Self = Self(1);
     /// The first id of a tenant database. Lower ids belong to system databases.
     pub const FIRST_TENANT: Self = Self(1 << 17);
     /// The low bits of a tenant's id, which are consecutive. The others hold the time of its allocation in milliseconds.

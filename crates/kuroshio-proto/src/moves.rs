@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Route, ShardId};
+use crate::{FenceSet, Route, ShardId};
 
 /// A shard's relation to a database.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,8 @@ pub struct MoveChunk {
     pub writes: Bytes,
     /// The source's final descriptor if `end` is [`MoveCursor::End`], and otherwise empty.
     pub descriptor: Bytes,
+    /// The source's token fences if `is_sealed`, and otherwise empty.
+    pub fences: FenceSet,
 }
 
 /// One step of a move. The shard answers with a [`MoveStatus`] once the step is durable or no longer possible.

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authentication, Bundle, BundleHash, ChangesRequest, ChangesResponse, CommitReadResult, DatabaseId, Flow,
-    Forwarding, MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError,
-    RequestId, ShardId, codec,
+    Authentication, Bundle, BundleHash, ChangesRequest, ChangesResponse, CommitReadResult, DatabaseId,
+    FenceSet, Flow, Forwarding, MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse,
+    RequestClass, RequestError, RequestId, ShardId, codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -65,8 +65,14 @@ pub enum Operation {
         /// The encoded operation, which is not itself `Forwarded`.
         operation: Bytes,
     },
-    /// Returns the [`WriteProgress`] of the whole shard, after a read barrier.
-    DescribeWrites,
+    /// Adds to the fences of the shard, and returns them after a read barrier. The database is
+    /// [`DatabaseId::TOKEN_FENCES`]. After a success, no request that `fences` refuses takes effect on this shard.
+    MergeFences {
+        /// The added fences, which may be none.
+        fences: FenceSet,
+        /// See [`FenceSet::select_unknown_fences`].
+        known_checksum: u64,
+    },
 }
 
 impl Operation {
@@ -244,26 +250,8 @@ pub enum Response {
     },
     /// A gateway's own answer to a client's request for the current incarnation.
     Incarnation(u64),
-    /// Answers `DescribeWrites`.
-    Writes(WriteProgress),
-}
-
-/// The progress of a leader with the commits, cancellations, configurations and deletions that it has received.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteProgress {
-    /// The leader's term. Every entry of an earlier term is committed, or never will be.
-    pub term: u64,
-    /// The number of the latest request of this term.
-    pub received_number: u64,
-    /// No write up to this number is unanswered.
-    pub answered_number: u64,
-}
-
-impl WriteProgress {
-    /// Returns whether every write that the shard had received at `earlier` has ended.
-    pub fn has_passed(self, earlier: Self) -> bool {
-        (self.term, self.answered_number) >= (earlier.term, earlier.received_number)
-    }
+    /// Answers `MergeFences`.
+    Fences(FenceSet),
 }
 
 /// The result of an [`Operation`].

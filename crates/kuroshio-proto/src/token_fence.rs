@@ -85,6 +85,11 @@ impl FenceSet {
         self.sequences.iter().map(|(&subject, &sequence)| (subject, sequence))
     }
 
+    /// Returns whether the set lists `subject`.
+    pub fn contains_subject(&self, subject: FenceSubject) -> bool {
+        self.sequences.contains_key(&subject)
+    }
+
     fn iter_recorded_sequences(&self) -> impl Iterator<Item = u64> {
         self.sequences.values().copied().filter(|&sequence| sequence != UNRECORDED_SEQUENCE)
     }
@@ -116,7 +121,7 @@ impl FenceSet {
     #[inline]
     pub fn check_request(&self, authentication: Authentication, sender: NodeId) -> Result<(), Unknown> {
         let Authentication { secret, sequence } = authentication;
-        if self.sequences.contains_key(&FenceSubject::InvalidSecret(secret)) {
+        if self.contains_subject(FenceSubject::InvalidSecret(secret)) {
             return Err(build_invalid_token_error());
         }
         let message = if sequence < self.floor {
@@ -124,7 +129,7 @@ impl FenceSet {
                 "the gateway's copy of the catalog has sequence number {sequence}, expected at least {}",
                 self.floor
             )
-        } else if self.sequences.contains_key(&FenceSubject::RemovedNode(sender)) {
+        } else if self.contains_subject(FenceSubject::RemovedNode(sender)) {
             format!("node {sender} was removed from the cluster")
         } else {
             return Ok(());

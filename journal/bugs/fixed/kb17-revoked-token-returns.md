@@ -11,7 +11,7 @@ last reported to its control shard. The highest report of the region was rejecte
 
 **Cost.** A node that starts while neither shard has a quorum accepts only the admin token, also for metrics and the status.
 
-**Limit.** A region that is cut off during the revocation [keeps accepting the token](../open/revoked-token-in-isolated-region.md). The call answers 202 and names its nodes. They receive the same
+**Limit.** A region that is cut off during the revocation [keeps accepting the token](../fixed/revoked-token-in-isolated-region.md). The call answers 202 and names its nodes. They receive the same
 packets, none, whether the catalog's region has failed or has revoked a token. So a maximum age of the copy would stop all commits of healthy
 regions during an outage of the catalog.
 

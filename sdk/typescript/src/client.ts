@@ -256,7 +256,7 @@ export class Client {
     }
   }
 
-  /** Throws an error with `unconfirmedNodes` unless every node has all earlier revocations and rotations. */
+  /** Throws an error with `unconfirmedNodes` unless every shard has all earlier revocations and rotations. */
   async confirmTokens(): Promise<void> {
     checkArgumentCount("confirmTokens", arguments.length, 0);
     const request = { method: "POST", path: "/v1/tokens/confirm" } as const;

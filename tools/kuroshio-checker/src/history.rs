@@ -55,7 +55,7 @@ impl Call {
             | Response::Shard(_)
             | Response::Move(_)
             | Response::ResultTooLarge
-            | Response::Writes(_)
+            | Response::Fences(_)
             | Response::Incarnation(_)
             | Response::Superseded { .. } => None,
         }

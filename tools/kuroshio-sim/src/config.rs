@@ -98,6 +98,7 @@ impl SimulationConfig {
                 shards: Vec::new(),
                 admin_token_hash: TokenHash::from_token("simulation"),
                 standby_admin_token_hash: None,
+                retired_admin_token_hashes: Vec::new(),
             },
             runs_catalog: false,
             placement: None,

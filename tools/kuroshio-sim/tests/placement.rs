@@ -376,7 +376,7 @@ fn moves_from_a_retired_region_end_and_its_lost_databases_can_only_be_deleted() 
 
     simulation.block_on(async move {
         assert_eq!(catalog.describe_database("activated").await.unwrap().sequence, Some(1));
-        assert_eq!(catalog.confirm_replication().await, Ok(Vec::new()));
+        assert_eq!(catalog.confirm_fences().await, Ok(Vec::new()));
         let create_database =
             async |name, region| catalog.create_databases(vec![DatabaseDefinition::new(name, region)]).await;
         let error = create_database("new", "region-2").await.unwrap_err().to_string();

@@ -128,12 +128,7 @@ impl<'a> SourceSelector<'a> {
     fn sample_nodes(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let mut nodes: Vec<_> = nodes.collect();
         nodes.retain(|node| *node != self.catalog.node && !self.position.candidates.contains(node));
-        let draws = 0..SAMPLE_COUNT.min(nodes.len());
-        draws
-            .map(|_| {
-                nodes.swap_remove(self.catalog.client.generate_random_below(nodes.len() as u64) as usize)
-            })
-            .collect()
+        self.catalog.client.sample_values(nodes, SAMPLE_COUNT).collect()
     }
 
     /// Returns `None` if the node should wait for its candidates.

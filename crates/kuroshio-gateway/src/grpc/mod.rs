@@ -326,7 +326,7 @@ impl Kuroshio for GrpcApi {
     async fn list_tokens(&self, request: Request<v1::Empty>) -> CallResult<v1::ListTokensResponse> {
         self.handle_call(request, |session, _| async move {
             session.authorize_cluster_admin()?;
-            let records = self.0.authorize_result(&session, self.0.catalog.list_tokens().await)?;
+            let records = self.0.authorize_result(&session, self.0.catalog.list_tokens().await).await?;
             Ok(v1::ListTokensResponse {
                 tokens: records.iter().map(|record| admin::convert_token(record)).collect(),
             })
@@ -339,7 +339,8 @@ impl Kuroshio for GrpcApi {
             session.authorize_cluster_admin()?;
             let record = self
                 .0
-                .authorize_result(&session, self.0.catalog.describe_token(&parse_token_id(message)?).await)?;
+                .authorize_result(&session, self.0.catalog.describe_token(&parse_token_id(message)?).await)
+                .await?;
             Ok(v1::DescribeTokenResponse { record: record.as_deref().map(admin::convert_token) })
         })
         .await
@@ -372,7 +373,7 @@ impl Kuroshio for GrpcApi {
     async fn confirm_tokens(&self, request: Request<v1::Empty>) -> CallResult<v1::Confirmation> {
         self.handle_call(request, |session, _| async move {
             session.authorize_cluster_admin()?;
-            Ok(v1::Confirmation { unconfirmed_nodes: self.0.catalog.confirm_replication().await? })
+            Ok(v1::Confirmation { unconfirmed_nodes: self.0.catalog.confirm_fences().await? })
         })
         .await
     }

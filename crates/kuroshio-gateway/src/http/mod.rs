@@ -91,7 +91,12 @@ async fn run_admin_request(
     next: Next,
 ) -> HttpResult {
     let path = request.uri().path();
-    if request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status")) {
+    let is_monitoring =
+        request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status"));
+    // An operator must be able to inspect and recover a node that reaches no quorum.
+    let needs_lease =
+        !(is_monitoring || path.starts_with("/v1/node/")) || session.authorize_cluster_admin().is_err();
+    if is_monitoring {
         session.authorize_access("*", Access::Monitor)?;
     } else {
         session.authorize_cluster_admin()?;
@@ -100,12 +105,18 @@ async fn run_admin_request(
         require_empty_query(request.uri())?;
     }
     if request.method().is_safe() {
-        return Ok(service.authorize_result(&session, Ok(next.run(request).await))?);
+        let response = next.run(request).await;
+        service.verify_session(&session)?;
+        return Ok(if needs_lease {
+            service.authorize_result(&session, Ok(response)).await?
+        } else {
+            response
+        });
     }
     let (head, body) = request.into_parts();
     let (content, _reservation) = service.read_body(&session, body).await?;
     let change = async { Ok(next.run(Request::from_parts(head, content.into())).await) };
-    Ok(service.perform_change(&session, change).await?)
+    Ok(if needs_lease { service.perform_change(&session, change).await } else { change.await }?)
 }
 
 /// Answers unknown paths and methods of `router` in the JSON form of errors.

@@ -85,7 +85,7 @@ pub async fn create_token(State(service): State<Arc<Service>>, session: Session,
 
 pub async fn list_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let records = service.authorize_result(&session, service.catalog.list_tokens().await)?;
+    let records = service.authorize_result(&session, service.catalog.list_tokens().await).await?;
     Ok(reply_with_object(|object| {
         write_array(object.begin_field("tokens"), &records, |record, output| {
             write_object(output, |object| add_token_fields(object, record));
@@ -99,7 +99,7 @@ pub async fn describe_token(
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let record = service.authorize_result(&session, service.catalog.describe_token(&id).await)?;
+    let record = service.authorize_result(&session, service.catalog.describe_token(&id).await).await?;
     let record = record.ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_object(|object| add_token_fields(object, &record)))
 }
@@ -139,5 +139,5 @@ pub async fn revoke_token(
 
 pub async fn confirm_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
     session.authorize_cluster_admin()?;
-    Ok(reply_with_confirmation(service.catalog.confirm_replication().await?, |_| ()))
+    Ok(reply_with_confirmation(service.catalog.confirm_fences().await?, |_| ()))
 }

@@ -49,7 +49,7 @@ impl Service {
     ) -> Result<DatabaseDescription, RequestError> {
         session.authorize_access(name, Access::Read)?;
         let result = self.catalog.describe_database_as(&session.grant, name, allows_stale_record).await;
-        self.authorize_result(session, self.catalog.confirm_refusal(&session.grant, result).await)
+        self.authorize_result(session, self.catalog.confirm_refusal(&session.grant, result).await).await
     }
 
     /// Deletes the database `name`, unless it has another `revision`, which is required.
@@ -103,7 +103,7 @@ impl Service {
         let mut reservation = self.create_reservation(session);
         self.reserve_result(&mut reservation, limit * LISTED_DATABASE_BYTES).await?;
         let Grant::Scoped(token) = &session.grant else {
-            return self.authorize_result(session, self.catalog.list_databases(after, limit).await);
+            return self.authorize_result(session, self.catalog.list_databases(after, limit).await).await;
         };
         let after = after.unwrap_or_default();
         let scopes = token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read);
@@ -126,7 +126,7 @@ impl Service {
             }
         }
         let next_after = records.keys().next_back().filter(|_| has_more).cloned();
-        self.authorize_result(session, Ok((records.into_values().collect(), next_after)))
+        self.authorize_result(session, Ok((records.into_values().collect(), next_after))).await
     }
 
     /// Returns, by name, the databases of `names` whose incarnation `grant` reaches.

@@ -1,26 +1,26 @@
 //! The authentication of a request at the moment when it takes effect. Every protocol passes through here.
 //!
 //! A client can delay a request for any time after its head was authenticated. So a change is authenticated when it
-//! starts, and holds a [`ChangePermit`] until it has ended. A query is authenticated when its result is known.
+//! starts, and again by the fences of the leader that sequences it. A query is authenticated when its result is known, and
+//! needs the node's token lease unless a leader has checked it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_catalog::ChangePermit;
-use kuroshio_proto::{OperationResult, RequestError, codec};
+use kuroshio_catalog::{AuthorizedDatabase, DatabaseRecord, run_authenticated_change};
+use kuroshio_proto::{OperationResult, RequestError, Unknown, codec};
 use kuroshio_routing::{CallerMemory, Delivery, ResultSink, Submission};
 
 use super::exchange::MIN_REPLY_BYTES;
 use super::{Service, Session};
 
 /// The router holds it until it has delivered the last result, even if the client has disconnected.
-struct PermittedSink {
+struct ChangeSink {
     sink: Arc<dyn ResultSink>,
     caller_memory: CallerMemory,
-    _permit: ChangePermit,
 }
 
-impl ResultSink for PermittedSink {
+impl ResultSink for ChangeSink {
     fn deliver_results(&self, results: Vec<Delivery>) {
         self.sink.deliver_results(results);
     }
@@ -37,6 +37,17 @@ pub(super) fn deliver_error(sink: &dyn ResultSink, tags: impl Iterator<Item = u6
 }
 
 impl Service {
+    /// Binds the requests of `session` to the database of `record`, and subjects them to its leader's token fences.
+    pub(super) fn authorize_database(
+        &self,
+        session: &Session,
+        record: &DatabaseRecord,
+    ) -> Result<AuthorizedDatabase, Unknown> {
+        let mut database = self.catalog.authorize_database(&session.grant, record)?;
+        database.route.authentication = Some(session.authentication);
+        Ok(database)
+    }
+
     /// Like [`Self::submit_limited_requests`], for the calls of a batch.
     pub(super) fn submit_requests(
         &self,
@@ -58,12 +69,11 @@ impl Service {
         sink: Arc<dyn ResultSink>,
         caller_memory: CallerMemory,
     ) {
-        let _permit = self.catalog.acquire_change_permit(&session.credential);
         match self.verify_session(session) {
             Ok(()) => self.cluster.submit_requests(
                 submissions,
                 timeout,
-                Arc::new(PermittedSink { sink, caller_memory, _permit }),
+                Arc::new(ChangeSink { sink, caller_memory }),
             ),
             Err(error) => {
                 deliver_error(&*sink, submissions.iter().map(|submission| submission.tag), error.into())
@@ -77,7 +87,8 @@ impl Service {
         session: &Session,
         change: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
-        match self.catalog.run_change(&session.credential, change).await? {
+        self.verify_leased_session(session).await?;
+        match run_authenticated_change(session.authentication, change).await {
             Err(RequestError::Unknown(error)) => Err(error
                 .mark_possible_effect("the change may have begun, and one of its steps was refused")
                 .into()),
@@ -85,13 +96,21 @@ impl Service {
         }
     }
 
-    /// Returns the `result` of a query, unless the token has become invalid.
-    pub fn authorize_result<T>(
+    /// Returns the `result` of a query that no leader has checked, unless the token has become invalid.
+    pub async fn authorize_result<T>(
         &self,
         session: &Session,
         result: Result<T, RequestError>,
     ) -> Result<T, RequestError> {
-        self.verify_session(session)?;
+        match result {
+            Ok(_) => self.verify_leased_session(session).await?,
+            Err(_) => self.verify_session(session)?,
+        }
         result
+    }
+
+    async fn verify_leased_session(&self, session: &Session) -> Result<(), Unknown> {
+        self.catalog.acquire_token_lease(Some(session.authentication), None).await?;
+        self.verify_session(session)
     }
 }

@@ -333,7 +333,7 @@ impl<C: EncodedCall> Exchange<C> {
         if previous_database.is_none()
             && let Some(record) = catalog.get_cached_database(&database)
         {
-            match catalog.authorize_database(&self.session.grant, &record) {
+            match self.service.authorize_database(&self.session, &record) {
                 // The call is dispatched as unresolved, so that `resolve_database` confirms the refusal.
                 Err(refusal) if refusal.reason == UnknownReason::PermissionDenied => {}
                 result => *previous_database = Some((record, result?)),

@@ -145,7 +145,7 @@ impl Service {
     ) -> Result<AuthorizedDatabase, RequestError> {
         session.authorize_access(name, access)?;
         let record = self.catalog.resolve_database(name).await?;
-        let result = self.catalog.authorize_database(&session.grant, &record);
+        let result = self.authorize_database(session, &record);
         self.catalog.confirm_refusal(&session.grant, result.map_err(RequestError::from)).await
     }
 
@@ -182,7 +182,7 @@ impl Service {
     ) -> Result<AuthorizedDatabase, RequestError> {
         let database = self.resolve_database(session, name, Access::Read).await?;
         let result = self.catalog.acquire_read_lease(&database, self.request_timeout).await;
-        self.authorize_result(session, result.map(|()| database))
+        self.authorize_result(session, result.map(|()| database)).await
     }
 }
 

@@ -127,7 +127,9 @@ impl Service {
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
         attempts.has_surplus_connection = session.has_surplus_connection;
         let operation = build_read_operation(&self.catalog, database, request);
-        match self.authorize_result(session, self.run_query(&mut attempts, operation, reservation).await)? {
+        let result = self.run_query(&mut attempts, operation, reservation).await;
+        self.verify_session(session)?;
+        match result? {
             Response::Read(response) => Ok(response),
             _ => Err(describe_unexpected_response("a read result")),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
 use kuroshio_catalog::{Access, Credential, Grant};
-use kuroshio_proto::{Unknown, UnknownReason};
+use kuroshio_proto::{Authentication, Unknown, UnknownReason};
 
 use super::Service;
 use crate::connection::ConnectionSlot;
@@ -16,6 +16,7 @@ pub struct Session {
     token: Box<str>,
     pub(super) credential: Credential,
     pub(super) grant: Grant,
+    pub(super) authentication: Authentication,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,
     /// The monotonic time at which the gateway began to handle the request.
@@ -79,7 +80,9 @@ impl Service {
 
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {
         let (token_revision, credential) = (self.catalog.get_token_revision(), Credential::from_token(token));
+        let authentication = self.catalog.build_authentication(&credential);
         Ok(Session {
+            authentication,
             grant: self.catalog.authenticate_credential(&credential)?,
             credential,
             token: token.into(),

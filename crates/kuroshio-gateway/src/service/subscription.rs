@@ -98,7 +98,7 @@ impl Service {
             let database = self.resolve_feed(&session, name).await?;
             let page = self.fetch_page(&session, &database, request).await;
             self.verify_session(&session)?;
-            return page;
+            return self.release_page(&session, name, page).await;
         };
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
         let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
@@ -109,6 +109,21 @@ impl Service {
         let result =
             result.map_err(|_| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
         subscription.deliver_page(result.map(|(page, _)| page))
+    }
+
+    /// Returns the `result` of a fetch under a token lease, which may have expired during the wait for an event.
+    async fn release_page(
+        &self,
+        session: &Session,
+        name: &str,
+        result: Result<FeedPage, RequestError>,
+    ) -> Result<FeedPage, RequestError> {
+        let (page, authentication) = (result?, Some(session.authentication));
+        if !page.events.is_empty() && !self.catalog.has_token_lease(authentication) {
+            let shard = self.catalog.get_cached_database(name).map(|record| record.route.shard);
+            self.catalog.acquire_token_lease(authentication, shard).await?;
+        }
+        Ok(page)
     }
 
     /// Locates the database `name` under a read lease, because a page with events passes no read barrier.
@@ -196,6 +211,7 @@ impl Subscription {
 
     pub(super) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let result = self.read_page(deadline).await;
+        let result = self.service.release_page(&self.session, &self.name, result).await;
         self.deliver_page(result)
     }
 

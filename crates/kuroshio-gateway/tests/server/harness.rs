@@ -133,7 +133,12 @@ impl TestGateway {
     /// Makes `ADMIN_TOKEN` invalid.
     pub fn replace_admin_token(&self) {
         let admin_token_hash = TokenHash::from_token("replacement");
-        self.catalog.set_admin_tokens(&ClusterSpec { admin_token_hash, ..(*self.spec).clone() });
+        let retired_admin_token_hashes = vec![self.spec.admin_token_hash];
+        self.catalog.set_admin_tokens(&ClusterSpec {
+            admin_token_hash,
+            retired_admin_token_hashes,
+            ..(*self.spec).clone()
+        });
     }
 
     /// Sets a key of `game` to a string.

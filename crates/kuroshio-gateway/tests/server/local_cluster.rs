@@ -192,7 +192,9 @@ impl ClusterClient for LocalCluster {
                 state.caller_memories.push(sink.get_caller_memory());
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
             }
-            let is_unavailable = if database.is_system() {
+            let is_unavailable = if database == DatabaseId::TOKEN_FENCES {
+                state.is_catalog_unavailable && state.are_tenants_unavailable
+            } else if database.is_system() {
                 state.is_catalog_unavailable
             } else {
                 state.are_tenants_unavailable
@@ -229,8 +231,7 @@ impl ClusterClient for LocalCluster {
             pipeline.handle_fenced_request(
                 now,
                 ReplyAddress { node: NODE, token: state.next_token },
-                database,
-                request.max_revision,
+                request.get_fenced_route(),
                 request.timeout_ms,
                 operation,
             );

@@ -1,27 +1,24 @@
 //! Requests and streams that were authenticated before their token became invalid.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use kuroshio_catalog::{Catalog, Credential, Freshness, MemoryControlStorage};
+use kuroshio_catalog::{
+    Catalog, Credential, DatabaseDefinition, Freshness, MemoryControlStorage, run_authenticated_change,
+};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_gateway::service::{PageStream, Service};
-use kuroshio_proto::{NodeId, RegionId, UnknownReason};
+use kuroshio_proto::{NodeId, RegionId, UnknownReason, build_invalid_token_error, codec};
+use kuroshio_routing::ClusterClient;
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::harness::*;
 use crate::kv_connect::encode_sum;
 use crate::local_cluster::NODE;
-
-/// Far longer than a confirmation that waits for nothing.
-const OBSERVATION_DURATION: Duration = Duration::from_secs(1);
 
 fn build_post(gateway: &TestGateway, token: &str, path: &str) -> RequestBuilder {
     gateway.client.post(format!("http://{}{path}", gateway.address)).bearer_auth(token)
@@ -36,43 +33,54 @@ async fn open_event_stream(gateway: &TestGateway, token: &str) -> Response {
 }
 
 #[tokio::test]
-async fn confirmation_waits_for_a_routed_commit_even_if_its_client_has_disconnected() {
+async fn shard_refuses_the_delayed_requests_of_every_interface_after_the_revocation() {
     let gateway = TestGateway::start().await;
+    let (token, unrelated_token) =
+        (gateway.create_token("game", "write").await, gateway.create_token("game", "write").await);
+    gateway.cluster.state.lock().requests.clear();
     for (path, body) in [
         ("/v1/databases/game/commit", br#"{"request_id": "http"}"#.to_vec()),
+        ("/v1/databases/game/cancel", br#"{"request_id": "cancelled"}"#.to_vec()),
+        ("/v1/databases/game/read", b"{}".to_vec()),
         ("/v1/batch", br#"{"database": "game", "commit": {"request_id": "batch"}}"#.to_vec()),
+        ("/v1/batch", br#"{"database": "game", "read": {}}"#.to_vec()),
         ("/kv/game/atomic_write", encode_sum(None)),
     ] {
-        let token = gateway.create_token("game", "write").await;
-        let unrelated_token = gateway.create_token("game", "write").await;
-        gateway.cluster.set_paused(true);
-        let request = build_post(&gateway, &token, path).body(body);
-        tokio::select! {
-            reply = async { request.send().await.unwrap().text().await } => panic!("{path} returned {reply:?}"),
-            () = wait_until("the commit is routed", async || gateway.cluster.count_held_results() > 0) => {}
+        let response = build_post(&gateway, &token, path).body(body).send().await.unwrap();
+        response.error_for_status().unwrap().bytes().await.unwrap();
+    }
+    let requests = gateway.cluster.state.lock().requests.clone();
+    assert_eq!(requests.len(), 6);
+    let cluster: &dyn ClusterClient = &*gateway.cluster;
+    for (revoked_token, expected) in
+        [(&unrelated_token, None), (&token, Some(build_invalid_token_error().into()))]
+    {
+        assert_eq!(gateway.revoke_token(revoked_token).await, 200);
+        for copy in &requests {
+            let operation = codec::decode(&copy.operation).unwrap();
+            let result = cluster.call_operation(copy.get_fenced_route(), &operation, WAIT_TIMEOUT).await;
+            assert_eq!(result.err(), expected, "{operation:?}");
         }
-        assert_eq!(gateway.revoke_token(&unrelated_token).await, 200);
-        let mut revocation = pin!(gateway.revoke_token(&token));
-        assert!(timeout(OBSERVATION_DURATION, &mut revocation).await.is_err(), "{path}");
-        gateway.cluster.set_paused(false);
-        assert_eq!(revocation.await, 200);
     }
 }
 
 #[tokio::test]
-async fn confirmation_waits_for_an_administrative_change_of_a_replaced_admin_token() {
+async fn catalog_refuses_the_delayed_change_of_a_retired_admin_token() {
     let gateway = TestGateway::start().await;
-    let (credential, (sender, receiver)) = (Credential::from_token(ADMIN_TOKEN), oneshot::channel());
-    let mut change = pin!(gateway.catalog.run_change(&credential, receiver));
-    assert!(futures::poll!(&mut change).is_pending());
+    let (catalog, token) = (&gateway.catalog, gateway.create_token("game", "read").await);
+    let authentication = catalog.build_authentication(&Credential::from_token(ADMIN_TOKEN));
     gateway.replace_admin_token();
-    assert!(gateway.catalog.run_change(&credential, async {}).await.is_err());
+    assert_eq!(catalog.confirm_fences().await, Ok(Vec::new()));
 
-    let mut confirmation = pin!(gateway.catalog.confirm_replication());
-    assert!(timeout(OBSERVATION_DURATION, &mut confirmation).await.is_err());
-    sender.send(()).unwrap();
-    assert_eq!(change.await, Ok(Ok(())));
-    assert_eq!(confirmation.await, Ok(Vec::new()));
+    run_authenticated_change(authentication, async {
+        catalog.create_databases(vec![DatabaseDefinition::new("late", "home")]).await.unwrap_err();
+        catalog.delete_database("game", None).await.unwrap_err();
+        catalog.revoke_token(get_token_id(&token)).await.unwrap_err();
+    })
+    .await;
+    let (databases, _) = catalog.list_databases(None, 10).await.unwrap();
+    assert_eq!(Vec::from_iter(databases.iter().map(|record| &record.name)), ["game"]);
+    assert!(catalog.resolve_token(&token).await.is_ok());
 }
 
 #[tokio::test]
@@ -119,7 +127,7 @@ async fn cluster_route_refuses_a_body_that_follows_the_replacement_of_the_admin_
         assert_eq!(lines.next_line().await.unwrap().unwrap(), expected);
     }
     gateway.replace_admin_token();
-    assert_eq!(gateway.catalog.confirm_replication().await, Ok(Vec::new()));
+    assert_eq!(gateway.catalog.confirm_fences().await, Ok(Vec::new()));
     writer.write_all(b"{}").await.unwrap();
     assert_eq!(lines.next_line().await.unwrap().unwrap(), "HTTP/1.1 401 Unauthorized");
 }

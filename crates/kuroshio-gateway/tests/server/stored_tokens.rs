@@ -54,12 +54,15 @@ async fn copy_on_an_old_disk_does_not_revive_a_revoked_token() {
     assert_eq!(gateway.revoke_token(&revoked_token).await, 200);
 
     let catalog = open_catalog(&gateway, storage);
-    assert_eq!(catalog.authenticate_token(&revoked_token).unwrap_err().reason, UnknownReason::Unavailable);
-    let resolutions =
-        async { tokio::join!(catalog.resolve_token(&revoked_token), catalog.resolve_token(&valid_token)) };
-    let (refusal, grant) = run_with_replication(&catalog, resolutions).await;
-    assert_eq!(refusal.unwrap_err().reason, UnknownReason::Unauthenticated);
-    assert!(grant.is_ok(), "{grant:?}");
+    for (token, expected) in [(revoked_token, Err(UnknownReason::Unauthenticated)), (valid_token, Ok(()))] {
+        let authentication = Some(catalog.build_authentication(&Credential::from_token(&token)));
+        assert!(expected.is_ok() || !catalog.has_token_lease(authentication));
+        assert_eq!(
+            catalog.acquire_token_lease(authentication, None).await.map_err(|error| error.reason),
+            expected
+        );
+        assert_eq!(catalog.resolve_token(&token).await.map(drop).map_err(|error| error.reason), expected);
+    }
 }
 
 #[tokio::test]
@@ -108,7 +111,7 @@ async fn interrupted_deletion_permits_a_recreation_only_if_it_has_deleted_the_da
         })
         .await;
         // This commit follows the last one of the deletion.
-        gateway.catalog.confirm_replication().await.unwrap();
+        gateway.catalog.confirm_fences().await.unwrap();
         let is_deleted = gateway.catalog.fetch_database("game").await.unwrap().is_none();
         let scope = &fetch_record(&gateway, &token).await.definition.scopes[0];
         assert_eq!(matches!(scope, DatabaseScope::BoundName { may_recreate: true, .. }), is_deleted);

@@ -34,6 +34,7 @@ impl ClusterClient for StalledCluster {
                 is_current: false,
                 is_sealed: false,
                 is_deletion: false,
+                fences: Default::default(),
                 writes: vec![0; self.chunk_bytes].into(),
                 descriptor: Bytes::new(),
             });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::{
-    BundleHash, DatabaseSettings, InvalidRequest, Operation, ReadRequest, RequestId, Response, UnknownReason,
+    BundleHash, DatabaseSettings, FenceSet, InvalidRequest, Operation, ReadRequest, RequestId, UnknownReason,
     codec,
 };
 use kuroshio_storage::StorageError;
@@ -56,13 +56,9 @@ impl Database {
                 QueryKind::Changes { request, deadline_us }
             }
             Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
-            Operation::DescribeWrites => {
-                let progress = context.gate.measure_write_progress(context.term);
-                return context.gate.hold_reply(
-                    self.id,
-                    waiter,
-                    encode_result(&Ok(Response::Writes(progress))),
-                );
+            Operation::MergeFences { fences, known_checksum } => {
+                context.gate.token_fences.merge_fences(&fences);
+                QueryKind::Fences { known_checksum, has_fences: fences != FenceSet::default() }
             }
             Operation::Configure { revision, settings } => {
                 // A copy has no effect, and no request id joins it to the original. Each would take its own batch.
@@ -237,7 +233,8 @@ impl Database {
             }
             // Once the revision is committed, `answer_query` replaces this reply for each copy that is itself fenced.
             Refusal::Fenced => {
-                let message = "a copy of the request was addressed to another database of this name";
+                let message =
+                    "a copy of the request had an invalid token, or was for another database of this name";
                 let reply = encode_unknown(UnknownReason::Unavailable, message.to_owned());
                 return self.hold_refusal(index, &reply, context);
             }

@@ -25,7 +25,7 @@ use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, sele
 use crate::format::entry::{BatchKind, DatabasePosition, append_write};
 use crate::format::layout::Section;
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
-use crate::gate::{encode_request_id_expired, encode_result};
+use crate::gate::{Query, encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
@@ -580,6 +580,12 @@ impl Database {
             kind,
             ends_maintenance: matches!(final_effect, FinalEffect::Trim(_)),
         });
+    }
+
+    /// Executes `query` again once the newest batch, which is uncommitted, has committed.
+    pub(super) fn repeat_after_last_batch(&mut self, query: Query) {
+        let batch = self.evaluated_batches.back_mut().expect("a batch is uncommitted");
+        batch.outputs.push(GatedOutput::RepeatedRead(query));
     }
 
     /// Accepts the encoding of the oldest batch that had none.

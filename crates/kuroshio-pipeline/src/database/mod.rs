@@ -13,11 +13,12 @@ mod moves;
 mod queries;
 mod reads;
 mod tasks;
+pub(crate) mod token_fences;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_budget::DiskPriority;
-use kuroshio_proto::{DatabaseId, Key};
+use kuroshio_proto::{DatabaseId, FenceSet, Key};
 use kuroshio_storage::StorageError;
 
 use self::backlog::ProgressMeter;
@@ -159,11 +160,13 @@ impl Database {
         self.tasks.start_turn();
         if self.load_state == LoadState::Unloaded {
             self.load_state = LoadState::Loading;
-            self.dispatch_task(Task::LoadDescriptor(Descriptor::default()), Some(1), context)?;
+            let fences = (!context.gate.token_fences.is_loaded()).then(FenceSet::default);
+            self.dispatch_task(Task::LoadDescriptor(Descriptor::default(), fences), Some(1), context)?;
         }
         let mut has_more_work = false;
         let is_served = self.load_state == LoadState::Loaded && self.advance_move(context)?;
         if is_served {
+            self.write_token_fences(context);
             self.resume_deferred_lookups(context)?;
             self.deduplicate_arrivals(context)?;
             has_more_work = self.execute_queries(context)?;
@@ -264,7 +267,10 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         match task {
-            Task::LoadDescriptor(descriptor) => {
+            Task::LoadDescriptor(descriptor, fences) => {
+                if let Some(fences) = fences {
+                    context.gate.token_fences.complete_load(&fences);
+                }
                 self.load_state = LoadState::Loaded;
                 self.start_stages(&descriptor.header);
                 self.evaluated = descriptor.clone();

@@ -153,6 +153,9 @@ impl Database {
             return context.gate.send_reply(waiter, reply);
         }
 
+        if let MoveStep::WriteChunk(chunk) = &step {
+            context.gate.token_fences.merge_fences(&chunk.fences);
+        }
         self.charge_memory(cost_bytes, context);
         let query =
             Query { waiter, kind: QueryKind::Describe { start_time_ms: 0 }, cost_bytes, is_confirmed: false };
@@ -417,7 +420,8 @@ impl Database {
             .collect();
         let read_count = (start > MoveCursor::Log(applied.batch_count)).then_some(0);
         let (max_bytes, committed) = ((max_bytes as usize).clamp(1, MAX_CHUNK_BYTES), self.committed.clone());
-        let read = Box::new(ChunkRead { start, max_bytes, applied, unapplied_batches, committed });
+        let fences = context.gate.token_fences.get_fences().clone();
+        let read = Box::new(ChunkRead { start, max_bytes, applied, unapplied_batches, committed, fences });
         let task = Task::ReadChunk { query, read, term: context.term, reply: Bytes::new() };
         self.dispatch_task(task, read_count, context)
     }

@@ -97,7 +97,9 @@ impl Database {
         self.release_memory(query.cost_bytes, context);
         // The committed state is at least as new as the state from which `reply` was computed.
         let revision = self.committed.header.revision;
-        let reply = if context.gate.is_fenced(&query.waiter, revision) {
+        let reply = if let Err(refusal) = context.gate.check_token(&query.waiter) {
+            encode_result(&Err(refusal.into()))
+        } else if context.gate.is_fenced(&query.waiter, revision) {
             encode_result(&Ok(Response::Superseded { database: self.id, revision }))
         } else if context.gate.awaits_deletion(&query.waiter, &self.committed.header) {
             encode_outdated_revision(revision)
@@ -154,6 +156,10 @@ impl Database {
                     encode_result(&Ok(Response::Changes(response)))
                 }
             },
+            &mut QueryKind::Fences { known_checksum, has_fences } => {
+                self.execute_fence_query(query, known_checksum, has_fences, context);
+                return Ok(());
+            }
             QueryKind::Describe { start_time_ms } if !query.is_confirmed => {
                 *start_time_ms = context.quorum_time.estimate_ms;
                 Bytes::new()

@@ -46,6 +46,8 @@ pub(crate) enum Section {
     /// Only in entries: removes a record of `Deadlines` without repeating its key. Suffix: the deadline, then the index of
     /// the key among the row writes of the preceding feed record.
     DeadlineRemoval,
+    /// No suffix. Only in [`DatabaseId::TOKEN_FENCES`].
+    TokenFences,
 }
 
 impl Section {
@@ -64,7 +66,9 @@ impl Section {
             Self::Feed | Self::TimedRequests | Self::MoveLog | Self::FeedTrim | Self::RequestTrim => {
                 Table::History
             }
-            Self::PermanentRequests | Self::Deadlines | Self::DeadlineRemoval => Table::Requests,
+            Self::PermanentRequests | Self::TokenFences | Self::Deadlines | Self::DeadlineRemoval => {
+                Table::Requests
+            }
         }
     }
 }

@@ -31,7 +31,10 @@ impl Sequencer {
     fn admit_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) -> Result<CutStep, Refusal> {
         let request = &cut.requests[index];
         let (gate, waiter) = (&cut.context.gate, &request.waiters[0].0);
-        if gate.is_fenced(waiter, self.header.revision) || gate.awaits_deletion(waiter, &self.header) {
+        if gate.is_fenced(waiter, self.header.revision)
+            || gate.awaits_deletion(waiter, &self.header)
+            || gate.check_token(waiter).is_err()
+        {
             return Err(Refusal::Fenced);
         }
         if !self.header.is_active() {

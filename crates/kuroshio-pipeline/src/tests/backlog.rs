@@ -2,7 +2,7 @@
 
 use kuroshio_proto::*;
 
-use super::host::Host;
+use super::host::{Host, build_route};
 use super::scenarios::{DATABASE, build_add, start_host};
 use crate::PipelineConfig;
 
@@ -117,7 +117,13 @@ fn burst_of_reads_is_served_until_its_deadline() {
     let job_count = PipelineConfig::default().max_database_job_count;
     for token in 1000..1000 + 200 * job_count as u64 {
         let address = ReplyAddress { node: NodeId(1), token };
-        host.pipeline.handle_fenced_request(host.now, address, DATABASE, None, 1500, build_large_read());
+        host.pipeline.handle_fenced_request(
+            host.now,
+            address,
+            build_route(DATABASE),
+            1500,
+            build_large_read(),
+        );
     }
     (0..200).for_each(|_| run_job_round(&mut host));
     assert_eq!(host.count_replies(UnknownReason::Overloaded), 0);
@@ -135,7 +141,7 @@ fn waiting_id_lookup_is_dropped_once_every_copy_has_expired() {
     };
     let send_request = |host: &mut Host, token, timeout_ms, operation| {
         let address = ReplyAddress { node: NodeId(1), token };
-        host.pipeline.handle_fenced_request(host.now, address, DATABASE, None, timeout_ms, operation);
+        host.pipeline.handle_fenced_request(host.now, address, build_route(DATABASE), timeout_ms, operation);
     };
     send_request(&mut host, 1000, 100, build_commit("running"));
     host.advance_pipeline();

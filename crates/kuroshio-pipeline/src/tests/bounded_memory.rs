@@ -2,7 +2,7 @@
 
 use kuroshio_proto::*;
 
-use super::host::Host;
+use super::host::{Host, build_route};
 use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, get_unknown_reason, start_host};
 use crate::{NodeBudget, PipelineConfig};
 
@@ -83,8 +83,7 @@ fn retry_without_memory_delays_no_other_request_and_ends_at_its_deadline() {
         host.pipeline.handle_fenced_request(
             host.now,
             address,
-            DATABASE,
-            None,
+            build_route(DATABASE),
             50,
             build_operation(id.clone()),
         );
@@ -222,7 +221,7 @@ fn long_read_ends_at_its_deadline() {
     let mut host = start_filled_host(300);
     let (address, read) =
         (ReplyAddress { node: NodeId(1), token: 0 }, build_read(vec![build_count(false); 100]));
-    host.pipeline.handle_fenced_request(host.now, address, DATABASE, None, 50, read);
+    host.pipeline.handle_fenced_request(host.now, address, build_route(DATABASE), 50, read);
     host.advance_pipeline();
     host.advance_time(50);
     host.execute_mutations(vec![build_add()]).unwrap();

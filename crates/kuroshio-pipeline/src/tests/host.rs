@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_proto::{
-    DatabaseId, NodeId, Now, Operation, OperationResult, ReplyAddress, ShardId, ShardReply, codec,
+    DatabaseId, FencedRoute, NodeId, Now, Operation, OperationResult, ReplyAddress, Route, ShardId,
+    ShardReply, codec,
 };
 use kuroshio_storage::{Direction, MemoryStore, ReadMode, StateStore, Table, WriteBatch};
 use rand::SeedableRng;
@@ -222,4 +223,8 @@ impl Host {
         let (waiters, _) = std::mem::replace(&mut self.pipeline, pipeline).end_epoch();
         waiters.into_iter().map(|address| address.token).collect()
     }
+}
+
+pub fn build_route(database: DatabaseId) -> FencedRoute {
+    Route { shard: SHARD, database }.into()
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::*;
 use kuroshio_storage::{WriteBatch, WriteOperation};
 
-use super::host::Host;
+use super::host::{Host, build_route};
 use super::scenarios::{DATABASE, build_add, get_unknown_reason, start_host};
 use crate::PipelineConfig;
 use crate::format::layout::{KeySpace, Section};
@@ -27,6 +27,7 @@ fn start_target() -> Host {
         is_current: true,
         is_sealed: false,
         is_deletion: false,
+        fences: Default::default(),
         writes: Bytes::new(),
         descriptor: Bytes::new(),
     };
@@ -57,7 +58,13 @@ fn forwarded_request_is_held_only_until_its_deadline() {
         let operation = codec::encode(&Operation::new_commit(host.generate_id(), bundle));
         let address = ReplyAddress { node: NodeId(1), token: host.now.wall_ms };
         let forwarded = Operation::Forwarded { generation: 1, operation };
-        host.pipeline.handle_fenced_request(host.now, address, IMPORTED_DATABASE, None, 10_000, forwarded);
+        host.pipeline.handle_fenced_request(
+            host.now,
+            address,
+            build_route(IMPORTED_DATABASE),
+            10_000,
+            forwarded,
+        );
         host.run_until_idle();
         address.token
     });

@@ -23,3 +23,4 @@ mod ranked_sets;
 mod record_limits;
 mod refusals;
 pub(crate) mod scenarios;
+mod token_fences;

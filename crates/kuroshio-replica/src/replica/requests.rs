@@ -98,7 +98,8 @@ impl Replica {
     fn serve_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
         let leader = self.role.as_leader_mut().expect("only a leader serves requests");
         self.requests.turn_budget.charge_cost(estimate_cost_us(&request));
-        let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
+        let ShardRequest { route, timeout_ms, .. } = *request;
+        let fenced_route = request.get_fenced_route();
         match request.into_operation() {
             // The addition of a second voter may need commits to the system databases.
             Ok(operation)
@@ -120,8 +121,7 @@ impl Replica {
                 pipeline.handle_fenced_request(
                     self.context.clock.now,
                     address,
-                    route.database,
-                    max_revision,
+                    fenced_route,
                     timeout_ms,
                     operation,
                 );

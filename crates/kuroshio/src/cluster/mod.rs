@@ -58,7 +58,7 @@ enum ClusterCommand {
         /// The node's name.
         name: String,
     },
-    /// Remove a drained node, and revoke its certificate. Fails unless every node that is not dead confirms that.
+    /// Remove a drained node, and revoke its certificate. Fails unless every shard confirms that.
     Remove {
         /// The node's name.
         name: String,
@@ -67,7 +67,7 @@ enum ClusterCommand {
     RetireRegion(retirement::RetirementArguments),
     /// Replace the certificates, their authorities or the admin token, without downtime.
     Rotate(rotation::RotationArguments),
-    /// Verify that every node has all removals of nodes, revocations of tokens and rotated files.
+    /// Verify that every node has the rotated files, and every shard refuses the removed nodes and invalid tokens.
     Confirm,
 }
 
@@ -169,16 +169,15 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
                 || get_node_directory(&session.directory, &name).exists()
                 || session.fetch_topology().await?.find_node(&name).is_some();
             ensure!(is_known, "name is {name:?}, expected the name of a node");
-            let topology = session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
+            session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
             print_message!("Removed node {name}. Stop its process, and delete its directory.");
-            // Otherwise removing several dead nodes would fail for all but the last.
-            session.confirm_catalog(|name| topology.find_node(name).is_some_and(|node| node.is_dead)).await?;
+            session.confirm_fences().await?;
         }
         ClusterCommand::Confirm => {
             session.refresh_topology().await?;
             session.save_files()?;
             rotation::verify_nodes(&session, &session.cluster, &[]).await?;
-            session.confirm_catalog(|_| false).await?;
+            session.confirm_fences().await?;
             print_message!("All {} nodes have confirmed.", session.cluster.nodes.len());
             rotation::warn_of_unfinished_rotations(&session.founding);
         }

@@ -4,7 +4,7 @@
 //! them and sends SIGHUP. A step that relies on the previous one first checks that every node has loaded it.
 
 use anyhow::{Result, ensure};
-use kuroshio_catalog::Topology;
+use kuroshio_catalog::{TokenHash, Topology};
 use kuroshio_client::ClusterFile;
 use kuroshio_progress::{print_message, print_notice};
 
@@ -63,7 +63,12 @@ impl Subject {
                 );
                 (step, founding.peer_authority.apply_step(step, generate_authority)?)
             }
-            Self::AdminToken { step } => (step, founding.admin_token.apply_step(step, generate_admin_token)?),
+            Self::AdminToken { step } => {
+                let retired_secret =
+                    founding.admin_token.get_standby_secret().filter(|_| step == RotationStep::Finish);
+                founding.spec.retired_admin_token_hashes.extend(retired_secret.map(TokenHash::from_token));
+                (step, founding.admin_token.apply_step(step, generate_admin_token)?)
+            }
         };
         Ok(has_changed && step != RotationStep::Prepare)
     }

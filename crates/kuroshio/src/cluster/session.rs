@@ -9,7 +9,6 @@ use futures::future::select_ok;
 use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::files::write_json_file;
-use kuroshio_progress::print_notice;
 use kuroshio_transport::list_external_authorities;
 use rustls::CertificateError;
 use serde::Deserialize;
@@ -122,19 +121,16 @@ impl Session {
         Ok(topology)
     }
 
-    /// Names the nodes that have not stored all earlier changes to the catalog, and fails unless `is_exempt` accepts each.
-    pub async fn confirm_catalog(&self, is_exempt: impl Fn(&String) -> bool) -> Result<()> {
+    /// Fails unless every shard confirms the fences of all earlier revocations, rotations and removals.
+    pub async fn confirm_fences(&self) -> Result<()> {
         let Confirmation { unconfirmed_nodes } =
             self.call_any_node("/v1/tokens/confirm", None, |url| self.http.post(url)).await?;
-        if !unconfirmed_nodes.is_empty() {
-            let message = format!(
-                "these nodes have not confirmed, and may still accept a removed node or a revoked token: {}; run \
-                 `kuroshio cluster confirm` once they are reachable or removed",
-                unconfirmed_nodes.join(", ")
-            );
-            ensure!(unconfirmed_nodes.iter().all(is_exempt), message);
-            print_notice!("warning: {message}");
-        }
+        ensure!(
+            unconfirmed_nodes.is_empty(),
+            "shards of these nodes have not confirmed, and may still accept a removed node or a revoked token: {}; \
+             run `kuroshio token confirm` once they are reachable",
+            unconfirmed_nodes.join(", ")
+        );
         Ok(())
     }
 

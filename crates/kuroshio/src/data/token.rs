@@ -41,11 +41,11 @@ enum TokenCommand {
     },
     /// List the tokens, without their secrets.
     List,
-    /// Replace the secret of a token. The old secret becomes invalid. Fails unless every node confirms that.
+    /// Replace the secret of a token. The old secret becomes invalid. Fails unless every shard confirms that.
     Rotate { id: String },
-    /// Invalidate a token. Fails unless every node confirms that, and can then be repeated.
+    /// Invalidate a token. Fails unless every shard confirms that, and can then be repeated.
     Revoke { id: String },
-    /// Verify that every node has all earlier rotations and revocations.
+    /// Verify that every shard has all earlier rotations and revocations.
     Confirm,
 }
 
@@ -103,8 +103,8 @@ pub async fn run_token(TokenArguments { command, common }: TokenArguments) -> Re
     print_required_record(&record, common.json)?;
     ensure!(
         unconfirmed_nodes.is_empty(),
-        "these nodes have not confirmed, and may still accept a revoked or replaced token: {}; run `kuroshio token \
-         confirm` once they are reachable",
+        "shards of these nodes have not confirmed, and may still accept a revoked or replaced token: {}; run \
+         `kuroshio token confirm` once they are reachable",
         unconfirmed_nodes.join(", ")
     );
     Ok(())

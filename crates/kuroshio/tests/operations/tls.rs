@@ -184,6 +184,55 @@ async fn admin_token_rotates_with_an_overlap() {
 }
 
 #[tokio::test]
+async fn machine_image_does_not_revive_a_retired_admin_token() {
+    let mut deployment = Deployment::found_cluster(&["east"; 3], "");
+    deployment.start_cluster().await;
+    let old_cluster = deployment.load_cluster_file();
+    let cluster_path = deployment.resolve_path("cluster/cluster.json");
+    assert_success(&run_program(&[
+        "db",
+        "create",
+        "game",
+        "--home-region",
+        "east",
+        "--cluster",
+        &cluster_path,
+    ]));
+    let (machine, image) = (deployment.get_machine_directory(2), deployment.resolve_path("image"));
+    deployment.stop_node(2).await;
+    kuroshio_verify::copy_directory(&machine, image.as_ref()).unwrap();
+    deployment.start_node(2);
+    deployment.wait_until_healthy().await;
+    for step in ["prepare", "switch", "finish"] {
+        assert_success(&deployment.run_rotation(&["admin-token", step]));
+        deployment.reload_nodes().await;
+    }
+    assert_success(&run_program(&["cluster", "--directory", &deployment.resolve_path("cluster"), "confirm"]));
+
+    deployment.stop_node(2).await;
+    fs::remove_dir_all(&machine).unwrap();
+    fs::rename(image, &machine).unwrap();
+    deployment.start_node(2);
+    let node = &old_cluster.nodes[2];
+    wait_until("the node answers", async || probe_node(&old_cluster, node).await.is_ok()).await;
+    let old_path = deployment.resolve_path("old.json");
+    fs::write(
+        &old_path,
+        serde_json::to_vec(&ClusterFile { nodes: vec![node.clone()], ..old_cluster.clone() }).unwrap(),
+    )
+    .unwrap();
+    for command_line in ["commit game {}", "token create --database * --access admin"] {
+        let arguments: Vec<_> = command_line.split(' ').chain(["--cluster", &old_path]).collect();
+        let output = run_program(&arguments);
+        assert!(
+            !output.status.success() && format!("{output:?}").contains("token is not valid"),
+            "{output:?}"
+        );
+    }
+    assert_eq!(probe_node(&old_cluster, node).await.unwrap().0, 401);
+}
+
+#[tokio::test]
 async fn own_certificate_is_served_and_its_expiry_and_a_failed_reload_are_reported() {
     let (directory, authority) = (tempfile::tempdir().unwrap(), ClusterAuthority::generate().unwrap());
     let [authority_path, certificate_path, key_path] =

@@ -15,6 +15,7 @@ use rand::Rng;
 
 use super::database::get_unknown_reason;
 use super::incarnations::IncarnationWorkload;
+use super::revocations::RevocationWorkload;
 use super::tokens::{TENANT_NAME, TokenWorkload};
 use crate::random::{Draw, Random};
 use crate::{ClusterHandle, Simulation};
@@ -34,6 +35,7 @@ struct Observations {
     routes: RefCell<BTreeMap<&'static str, Route>>,
     created_names: RefCell<Vec<&'static str>>,
     tokens: TokenWorkload,
+    revocations: RevocationWorkload,
     incarnations: IncarnationWorkload,
     is_stopped: Cell<bool>,
 }
@@ -51,6 +53,7 @@ impl CatalogWorkload {
 
     /// Waits until all copies of the catalog agree with the shards, which liveness requires.
     pub fn check_convergence(self, simulation: &mut Simulation) {
+        self.0.revocations.check_tokens(simulation, &self.list_permanent_routes());
         for name in PERMANENT_NAMES.into_iter().chain(DELETED_NAMES).chain([TENANT_NAME]) {
             simulation.poll_until(|simulation| {
                 let get_catalog = |node| Some((node, simulation.get_catalog(node)?));
@@ -120,8 +123,21 @@ impl CatalogWorkload {
             });
         }
         self.clone().start_token_operation(simulation, &mut random);
+        self.clone().start_revocation_operation(simulation, &mut random);
         let gap = Duration::from_micros(random.random_range(0..=MAX_GAP_US));
         simulation.schedule_action(gap, |simulation| self.start_operation(simulation, random));
+    }
+
+    fn list_permanent_routes(&self) -> Vec<Route> {
+        PERMANENT_NAMES.iter().filter_map(|name| self.0.routes.borrow().get(name).copied()).collect()
+    }
+
+    fn start_revocation_operation(self, simulation: &mut Simulation, random: &mut Random) {
+        let (node, handle) = (random.choose_value(&simulation.list_nodes()), simulation.get_handle());
+        let Some(catalog) = simulation.get_catalog(node) else { return };
+        simulation.spawn_task(Some(node), async move {
+            self.0.revocations.run_operation(&catalog, node, &self.list_permanent_routes(), &handle).await
+        });
     }
 
     fn start_token_operation(self, simulation: &mut Simulation, random: &mut Random) {

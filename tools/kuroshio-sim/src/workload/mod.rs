@@ -7,6 +7,7 @@ mod incarnations;
 mod lifecycle;
 mod load;
 mod moves;
+mod revocations;
 mod tokens;
 
 pub(crate) use self::catalog::CatalogWorkload;

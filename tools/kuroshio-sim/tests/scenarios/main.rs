@@ -13,7 +13,6 @@ mod log_relocation;
 mod lost_quorum;
 mod lost_regions;
 mod membership;
-mod missing_evidence;
 mod move_targets;
 mod moves;
 mod new_regions;

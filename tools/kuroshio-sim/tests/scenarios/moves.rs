@@ -202,6 +202,7 @@ fn steps_of_earlier_moves_and_malformed_chunks_have_no_effect() {
             is_current: false,
             is_sealed: false,
             is_deletion: true,
+            fences: Default::default(),
             writes,
             descriptor,
         }))
