@@ -46,6 +46,8 @@ pub(crate) enum QueryKind {
     Read {
         request: Arc<ReadRequest>,
         start_time_ms: Option<u64>,
+        /// The end of its wait for a current quorum time.
+        clock_deadline_us: Option<u64>,
     },
     Changes {
         request: ChangesRequest,

@@ -50,7 +50,9 @@ impl Database {
                 return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
             }
             Operation::Lookup(request_id) => QueryKind::Lookup(request_id, None),
-            Operation::Read(request) => QueryKind::Read { request: Arc::new(request), start_time_ms: None },
+            Operation::Read(request) => {
+                QueryKind::Read { request: Arc::new(request), start_time_ms: None, clock_deadline_us: None }
+            }
             Operation::Changes(request) => {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;
                 QueryKind::Changes { request, deadline_us }
