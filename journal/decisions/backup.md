@@ -53,8 +53,14 @@ The first plan was only to raise the horizon, which covers UUIDv7s. String ids h
 |---|---|
 | Document the risk | A retry of `quest-17/player-42` pays twice under default settings |
 | Refuse all string ids until an operator permits them | The application is down, and the only remedy is the unsafe one |
-| Copy the records with their hashes and outcomes | Best for clients, but each outcome (up to 1 MiB) would be in the feed too, and the pipeline would need a write path for records |
-| Copy the id and whether it committed | Chosen. The feed record grows by the id and 4 bytes, and a bundle with a UUIDv7 pays nothing. The restore occupies the id with an ordinary bundle, so a retry is a `request_id_conflict` |
+| Copy the id and whether it committed, and occupy the id with an empty bundle | Built first, and wrong. A lookup returned that bundle's number and no results, and the identical retry was a `request_id_conflict` |
+| Put each hash and outcome in the feed record | Every commit would write its outcome twice, and the events from before an upgrade would lack it |
+| Keep the id in the feed record, and look its record up when a backup reads the event | Chosen. The feed record grows by the id and 4 bytes, and a bundle with a UUIDv7 pays nothing. Records never change, so this also serves an earlier point |
+
+A restore uploads each record with a bundle of its load, which inherits the load's fence and the dedupe. The largest outcome, of 100 failed checks, has 6.5 MiB and a bundle
+holds 1 MiB, so the rest goes through temporary keys. The stored record also has the upload's sequence number, because an outcome below `initial_sequence` otherwise
+belongs to a deleted database. An id without an outcome is `request_id_expired`. The placeholders of earlier restores equal the records of real empty bundles, so they stay.
+`every_restore_returns_the_original_outcomes_up_to_its_point` tests this.
 
 The id scan reads the applied state, which trails the committed state. A page counts only if it is at or after the start of the
 feed copy; otherwise an id between the two would be in neither.

@@ -5,15 +5,19 @@
 
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use kuroshio_client::{BundleBuilder, CommitOutcome, NotCommitted};
-use kuroshio_proto::transfer::{ExportedOutcome, build_load_key, build_unknown_outcome_key};
+use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, MAX_VALUE_BYTES};
+use kuroshio_proto::transfer::build_load_key;
 use kuroshio_proto::{
-    Bundle, Commit, Key, Mutation, ReadRequest, RejectionReason, RequestId, UnknownReason, Value,
+    Bundle, Check, Commit, Key, Mutation, ReadRequest, RejectionReason, RequestId, UnknownReason, Value, key,
 };
 
 use crate::Connection;
+
+/// The chunks of a record that fit in one bundle with their keys.
+const BUNDLE_CHUNK_COUNT: usize = MAX_BUNDLE_BYTES / MAX_VALUE_BYTES - 1;
 
 /// The time of a majority of the catalog's voters. The clock of this machine may be wrong.
 #[derive(Clone, Copy)]
@@ -75,42 +79,62 @@ impl BundleSender {
         Ok(self.commit_bundle(bundle).await?.versionstamp.term)
     }
 
-    /// Commits `mutations`, occupies `request_ids`, and returns the amount that it added to the counter.
+    /// Commits `mutations`, uploads the records of `request_ids`, and returns the amount that it added to the counter.
     pub async fn commit_batch(
         &self,
         mutations: Vec<Mutation>,
-        request_ids: &[(RequestId, ExportedOutcome)],
+        request_ids: &[(RequestId, Vec<u8>)],
     ) -> Result<i64> {
         let (mut term, mut bundle_count) = (self.commit_counted_bundle(mutations).await?, 1);
         // The bundle of an id changes no key. Between two counted bundles of one term, it is lost only with the second.
         let mut is_counted = request_ids.is_empty();
         while !is_counted {
-            try_join_all(request_ids.iter().map(|(id, outcome)| self.occupy_request_id(id, *outcome)))
-                .await?;
-            let next_term = self.commit_counted_bundle(Vec::new()).await?;
+            let uploads = request_ids.iter().map(|(id, record)| self.upload_record(id, record));
+            let removals =
+                try_join_all(uploads).await?.into_iter().flatten().map(|key| Mutation::Delete { key });
+            let next_term = self.commit_counted_bundle(removals.collect()).await?;
             (is_counted, term, bundle_count) = (next_term == term, next_term, bundle_count + 1);
         }
         Ok(bundle_count)
     }
 
-    /// Sends a bundle without mutations, whose own outcome stands for `outcome`.
-    async fn occupy_request_id(&self, request_id: &RequestId, outcome: ExportedOutcome) -> Result<()> {
-        let bundle = if outcome == ExportedOutcome::Unknown {
-            self.start_bundle().check_absent(build_unknown_outcome_key(self.load_id))
-        } else {
-            let min_value = (outcome == ExportedOutcome::NotCommitted).into();
-            self.start_bundle().check_at_least(build_load_key(self.load_id), min_value)
-        };
-        match self.send_bundle(request_id, &bundle.into()).await? {
-            CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
-                if matches!(rejection.reason, RejectionReason::CheckFailed | RejectionReason::Cancelled) =>
-            {
-                Ok(())
-            }
-            // The UUIDv7 is behind the horizon, so it is never executed.
-            CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdExpired => Ok(()),
-            outcome => require_commit(outcome).map(drop),
+    /// Sends a [record upload](kuroshio_proto::transfer). Returns the temporary keys, which the caller removes.
+    async fn upload_record(&self, request_id: &RequestId, record: &[u8]) -> Result<Vec<Key>> {
+        let build_value = |chunk: &[u8]| Value::Bytes(chunk.to_vec().into());
+        let (chunks, load_key) =
+            (Vec::from_iter(record.chunks(MAX_VALUE_BYTES)), build_load_key(self.load_id));
+        let (stored_chunks, last_chunks) = chunks.split_at(chunks.len().saturating_sub(BUNDLE_CHUNK_COUNT));
+        let mut upload = Bundle::from(last_chunks.iter().fold(self.start_bundle(), |bundle, chunk| {
+            bundle.set_value(load_key.clone(), build_value(chunk))
+        }));
+        let keys: Vec<_> = stored_chunks
+            .iter()
+            .map(|_| load_key.append_bytes(&key![rand::random::<u128>().to_string()]))
+            .collect();
+        let writes = keys.iter().zip(stored_chunks).map(|(key, chunk)| {
+            self.commit_bundle(self.start_bundle().set_value(key.clone(), build_value(chunk)).into())
+        });
+        for (key, commit) in keys.iter().zip(try_join_all(writes).await?) {
+            upload.checks.push(Check::Versionstamp { key: key.clone(), expected: Some(commit.versionstamp) });
         }
+        // The answer comes from the restored record, whose bundle is another one. An expired UUIDv7 may also be behind the
+        // horizon, and is then never executed.
+        match self.send_bundle(request_id, &upload).await? {
+            CommitOutcome::Unknown { cause, .. }
+                if matches!(
+                    cause.reason,
+                    UnknownReason::RequestIdConflict | UnknownReason::RequestIdExpired
+                ) => {}
+            CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
+                if rejection.reason == RejectionReason::Cancelled => {}
+            outcome => {
+                require_commit(outcome)?;
+                bail!(
+                    "the cluster cannot restore request id {request_id}, because it runs an earlier release"
+                );
+            }
+        }
+        Ok(keys)
     }
 
     /// Advances the database's commit time to the cluster's time, with an empty commit.

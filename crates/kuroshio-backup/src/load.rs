@@ -8,12 +8,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use kuroshio_client::{DatabaseDefinition, DatabaseDescription, DatabaseRecord, SettingsUpdate};
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::transfer::{
-    ExportedOutcome, LoadEnd, build_bundle_count_key, build_load_key, build_unknown_outcome_key,
-};
+use kuroshio_proto::transfer::{ExportedOutcome, LoadEnd, build_bundle_count_key, build_load_key};
 use kuroshio_proto::{
     Commit, DatabaseSettings, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
-    RequestError, RequestId, UnknownReason, Value,
+    RequestError, RequestId, UnknownReason, Value, codec,
 };
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -41,11 +39,11 @@ pub(crate) struct Load {
     sender: BundleSender,
     /// The settings of the complete database.
     settings: SettingsUpdate,
-    has_unknown_outcome_key: bool,
     /// Every versionstamp of the new database has a higher sequence number.
     pub initial_sequence: u64,
     mutations: Vec<Mutation>,
-    request_ids: Vec<(RequestId, ExportedOutcome)>,
+    /// Each with its encoded [`ExportedOutcome`].
+    request_ids: Vec<(RequestId, Vec<u8>)>,
     pending_bytes: usize,
     /// Each returns its cost, and the amount that it added to the counter.
     commits: JoinSet<Result<(usize, i64)>>,
@@ -166,7 +164,6 @@ impl Load {
         Ok(Self {
             sender: BundleSender { connection: connection.clone(), load_id, clock, count_key },
             settings: definition.settings,
-            has_unknown_outcome_key: false,
             initial_sequence: current.initial_sequence,
             mutations: Vec::new(),
             request_ids: Vec::new(),
@@ -272,14 +269,10 @@ impl Load {
     }
 
     /// Queues a record of `request_id` with `outcome`.
-    pub async fn occupy_request_id(&mut self, request_id: RequestId, outcome: ExportedOutcome) -> Result<()> {
-        if outcome == ExportedOutcome::Unknown && !std::mem::replace(&mut self.has_unknown_outcome_key, true)
-        {
-            self.write_key(build_unknown_outcome_key(self.sender.load_id), Some(Value::Int(0)), None).await?;
-            self.flush_writes().await?;
-        }
-        self.pending_bytes += REQUEST_COST_BYTES;
-        self.request_ids.push((request_id, outcome));
+    pub async fn restore_request(&mut self, request_id: RequestId, outcome: &ExportedOutcome) -> Result<()> {
+        let record = Vec::from(codec::encode(outcome));
+        self.pending_bytes += REQUEST_COST_BYTES + record.len();
+        self.request_ids.push((request_id, record));
         self.send_full_batch().await
     }
 
@@ -350,10 +343,6 @@ impl Load {
     /// `horizon_s`, see [`LoadEnd::horizon_s`].
     pub async fn finish_load(mut self, horizon_s: u32) -> Result<()> {
         self.flush_writes().await?;
-        if self.has_unknown_outcome_key {
-            self.write_key(build_unknown_outcome_key(self.sender.load_id), None, None).await?;
-            self.flush_writes().await?;
-        }
         let &BundleSender { ref connection, load_id, clock, .. } = &self.sender;
         let (defaults, requested) = (DatabaseSettings::default(), self.settings);
         let request_id = clock.generate_request_id();

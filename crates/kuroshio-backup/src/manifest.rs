@@ -24,7 +24,7 @@ use crate::{Location, RestorePoint};
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const ORIGIN_NAME: &str = "origin.json";
 /// The version of the manifest and of all objects.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// A position in the history of the source database.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

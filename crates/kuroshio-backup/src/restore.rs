@@ -151,9 +151,10 @@ impl Restore {
             Some(id_text) => {
                 let request_id = str::from_utf8(id_text)?.parse()?;
                 let outcome = value.as_ref().and_then(ExportedOutcome::from_value);
-                let outcome = outcome
-                    .with_context(|| format!("request id {request_id} has the unknown outcome {value:?}"))?;
-                self.load.occupy_request_id(request_id, outcome).await
+                let outcome = outcome.with_context(|| {
+                    format!("the backup has a malformed outcome of request id {request_id}")
+                })?;
+                self.load.restore_request(request_id, &outcome).await
             }
             None => self.load.write_key(key, value, expires_at_ms).await,
         }

@@ -21,11 +21,13 @@ use self::claim::Leases;
 use self::ranked_set::visit_score_accesses;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::ranked_set::Position;
+use crate::format::request_record::RequestRecord;
 use crate::format::row::{Row, RowValue};
 use crate::format::stamped_key::build_stamped_key;
 use crate::quorum_time::BatchTime;
 use crate::range_set::RangeSet;
 use crate::read::RangeDigest;
+use crate::record_upload::evaluate_record_upload;
 
 /// Something that takes a sequence number and has a feed event.
 #[derive(Debug)]
@@ -101,6 +103,8 @@ pub(crate) struct Evaluation {
     /// The number of writes that the evaluation appended to those of its batch.
     pub write_count: usize,
     pub size_change_bytes: i64,
+    /// What a record upload records in place of `outcome`.
+    pub restored_record: Option<Box<RequestRecord>>,
 }
 
 impl Evaluation {
@@ -112,6 +116,9 @@ impl Evaluation {
             MutationResult::Key(key) => key.len(),
             _ => 0,
         };
+        if let Some(record) = &self.restored_record {
+            return record.reply.len();
+        }
         match &self.outcome {
             Outcome::Committed(commit) => commit.results.iter().map(measure_result).sum(),
             Outcome::NotCommitted(rejection) => {
@@ -127,7 +134,7 @@ impl Evaluation {
             Rejection { sequence, time_ms, reason, mutation_index: None, failed_checks: Vec::new() };
         self.outcome = Outcome::NotCommitted(rejection);
         batch_writes.truncate(batch_writes.len() - std::mem::take(&mut self.write_count));
-        self.size_change_bytes = 0;
+        (self.size_change_bytes, self.restored_record) = (0, None);
     }
 }
 
@@ -208,6 +215,11 @@ impl Work {
         scan_work: &mut ScanWork,
         batch_writes: &mut Vec<RowWrite>,
     ) -> Result<Evaluation, Missing> {
+        if let Self::Bundle(bundle) = self
+            && bundle.is_record_upload()
+        {
+            return evaluate_record_upload(bundle, source, versionstamp, time.commit_ms);
+        }
         let mut transaction = Transaction {
             source,
             versionstamp,
@@ -239,7 +251,7 @@ impl Work {
             _ if !transaction.missing.is_empty() => Err(transaction.missing),
             Ok(results) => {
                 let outcome = Outcome::Committed(Commit { versionstamp, time_ms, results });
-                Ok(Evaluation { outcome, write_count, size_change_bytes })
+                Ok(Evaluation { outcome, write_count, size_change_bytes, restored_record: None })
             }
             Err(Abort::Rejected(reason)) => {
                 let sequence = versionstamp.sequence;
@@ -252,7 +264,7 @@ impl Work {
                     mutation_index,
                     failed_checks,
                 });
-                Ok(Evaluation { outcome, write_count: 0, size_change_bytes: 0 })
+                Ok(Evaluation { outcome, write_count: 0, size_change_bytes: 0, restored_record: None })
             }
             Err(Abort::Missing(missing)) => Err(missing),
         }

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
-use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, ExportedOutcome, build_request_entry};
+use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{
     Change, ChangesResponse, FeedEvent, FeedPosition, HistoryId, Key, KeyRange, Response, Unknown,
     UnknownReason,
@@ -17,6 +17,7 @@ use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{Section, StoreView, Visit};
 use crate::format::row::Row;
 use crate::gate::encode_result;
+use crate::request_export::FeedExport;
 use crate::result_meter::{ResultLimit, ResultMeter};
 
 /// The size that an event or a change counts toward the page, besides its key and value.
@@ -29,14 +30,14 @@ pub(crate) enum Selection {
     All,
     Range(KeyRange),
     /// All, and the pseudo entries of exported request ids.
-    Export,
+    Export(FeedExport),
 }
 
 impl Selection {
     pub fn new(prefix: Option<&Key>) -> Self {
         match prefix {
             None => Self::All,
-            Some(prefix) if *prefix == EXPORT_FEED_PREFIX => Self::Export,
+            Some(prefix) if *prefix == EXPORT_FEED_PREFIX => Self::Export(FeedExport::default()),
             Some(prefix) => Self::Range(KeyRange::from_prefix(prefix)),
         }
     }
@@ -160,6 +161,10 @@ impl FeedRead {
     }
 
     fn fill_page(&self, page: &mut Page, view: StoreView<'_>) -> Result<(), ReadError> {
+        if matches!(self.selection, Selection::Export(_)) && view.mode == ReadMode::CachedOnly {
+            // Each event may need a lookup of its record.
+            return Err(ReadError::NotCached);
+        }
         let first_sequence = self.get_next_sequence(page) - u64::from(page.start.is_none());
         if first_sequence <= self.applied.sequence {
             let (start, end) = (first_sequence.to_be_bytes(), (self.applied.sequence + 1).to_be_bytes());
@@ -171,7 +176,7 @@ impl FeedRead {
                 if record_bytes > max_record_bytes {
                     Ok(ControlFlow::Break(()))
                 } else {
-                    self.append_events(page, record)
+                    self.append_events(page, record, view)
                 }
             })?;
             if record_bytes > max_record_bytes {
@@ -180,7 +185,7 @@ impl FeedRead {
             }
         }
         for record in &self.unapplied_records {
-            if self.append_events(page, record)?.is_break() {
+            if self.append_events(page, record, view)?.is_break() {
                 break;
             }
         }
@@ -190,7 +195,7 @@ impl FeedRead {
         Ok(())
     }
 
-    fn append_events(&self, page: &mut Page, record: &[u8]) -> Visit {
+    fn append_events(&self, page: &mut Page, record: &[u8], view: StoreView<'_>) -> Visit {
         let mut reader = FeedRecordReader::new(record)?;
         page.start.get_or_insert_with(|| reader.get_position(self.after.sequence));
         while let Some(versionstamp) = reader.peek_versionstamp()
@@ -218,15 +223,14 @@ impl FeedRead {
                 }
                 Ok(())
             })?;
-            if let (Selection::Export, Some((id_text, is_committed))) = (&self.selection, reader.request) {
-                let outcome =
-                    if is_committed { ExportedOutcome::Committed } else { ExportedOutcome::NotCommitted };
-                let (key, value) = build_request_entry(id_text, outcome);
-                page.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len();
+            let mut event_bytes = ELEMENT_OVERHEAD_BYTES;
+            if let (Selection::Export(export), Some(request)) = (&self.selection, reader.request) {
+                let (key, value) = export.load_request_entry(request, versionstamp.sequence, view)?;
+                event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + value.get_size_bytes();
                 changes.push(Change { key, value: Some(value), expires_at_ms: None });
             }
-            page.size_bytes += ELEMENT_OVERHEAD_BYTES;
-            if page.meter.add_bytes(ELEMENT_OVERHEAD_BYTES).is_break() {
+            page.size_bytes += event_bytes;
+            if page.meter.add_bytes(event_bytes).is_break() {
                 break;
             }
             page.events.push(FeedEvent { versionstamp, time_ms: reader.time_ms, changes });

@@ -130,11 +130,15 @@ pub fn serve_follower_changes(
     else {
         return Ok(None);
     };
+    let selection = Selection::new(request.prefix.as_ref());
+    if matches!(selection, Selection::Export(_)) {
+        // The index has no request records.
+        committed_sequence = applied.sequence;
+    }
     let last_sequence = committed_sequence.min(after.sequence.saturating_add(request.limit.into()));
     if last_sequence <= after.sequence {
         return Ok(None);
     }
-    let selection = Selection::new(request.prefix.as_ref());
     let mut read = FeedRead {
         after,
         last_sequence,

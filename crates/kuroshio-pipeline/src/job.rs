@@ -21,7 +21,7 @@ use crate::gate::{Query, encode_result};
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
 use crate::read::{CapturedRead, ReadOutput};
 use crate::recent_ids::SliceLoad;
-use crate::requests::{RequestIndex, hide_deleted_record};
+use crate::requests::{RequestIndex, WaiterKind, hide_deleted_record, select_reply};
 use crate::writer::{EncodedEntry, EntryDraft};
 
 /// The input of a piece of work, and after [`Task::execute_task`] its result.
@@ -116,7 +116,7 @@ impl Task {
                 {
                     Ok(record) => {
                         if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {
-                            *reply = Ok(record.reply);
+                            *reply = Ok(select_reply(id, &record, WaiterKind::Lookup));
                         }
                     }
                     Err(outcome) => *reply = Err(outcome),

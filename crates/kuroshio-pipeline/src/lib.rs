@@ -46,6 +46,7 @@ mod range_set;
 mod read;
 mod recent_ids;
 mod record_limit;
+mod record_upload;
 mod request_export;
 mod requests;
 mod resolved_batch;

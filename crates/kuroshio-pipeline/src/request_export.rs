@@ -1,23 +1,31 @@
-//! Reads the request ids that a restore must record as pseudo entries, for a backup: the permanent ones, and the
-//! UUIDv7s of clients whose clocks are ahead.
+//! Reads the request records that a restore must upload, as the pseudo entries of a backup: those of permanent ids, and of
+//! the UUIDv7s of clients whose clocks are ahead.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use foldhash::HashMap;
 use kuroshio_proto::transfer::{
-    ExportedOutcome, HORIZON_MARGIN_MS, REQUEST_KEY_RANGE, build_request_entry, parse_request_key,
+    ExportedOutcome, HORIZON_MARGIN_MS, REQUEST_KEY_RANGE, RequestStatus, build_request_entry,
+    parse_request_key,
 };
 use kuroshio_proto::{
-    Entry, Key, KeyRange, RangeResult, RangeToken, ReadRequest, ReadResponse, RequestId, Versionstamp,
+    BundleHash, Entry, Key, KeyRange, RangeResult, RangeToken, ReadRequest, ReadResponse, RequestId, Value,
+    Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{Section, StoreView};
 use crate::format::request_record::{
-    BUCKET_MS, decode_outcome, decode_permanent_outcome, get_bucket_ms, scan_timed_records,
+    BUCKET_MS, RequestRecord, decode_permanent_record, decode_record_sequence, export_record, get_bucket_ms,
+    scan_timed_records, visit_records,
 };
+use crate::job::convert_blocking_error;
+use crate::requests::Request;
 
+/// The size of the values after which a page ends early. It is built before its memory is reserved.
+const PAGE_VALUE_BYTES: usize = 1 << 20;
 /// A restore by the first release started this far above its backup's last sequence number.
 const LEGACY_RESTORE_GAP: u64 = 1 << 40;
 /// A restore by any later release starts at the Unix time in microseconds, which exceeds this.
@@ -43,10 +51,10 @@ pub(crate) fn read_request_ids(
         return Ok(None);
     }
     let header = Descriptor::load_record(view)?.header;
-    let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new() };
+    let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new(), value_bytes: 0 };
     view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
-        let outcome = &decode_permanent_outcome(record)?;
-        page.insert_entry(id_text, outcome.into(), outcome.get_sequence());
+        let (bundle_hash, reply) = decode_permanent_record(record)?;
+        page.insert_entry(id_text, &export_record(bundle_hash, reply)?, decode_record_sequence(reply)?);
         Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     let min_time_ms = header.time_ms.min(now_ms) + HORIZON_MARGIN_MS;
@@ -71,40 +79,101 @@ pub(crate) fn read_request_ids(
     }))
 }
 
-/// The first `limit + 1` ids from `first_id`, in the order of their text.
+/// The source of the pseudo entries of feed events. An event holds only the id, so that a commit writes its outcome once.
+#[derive(Default)]
+pub(crate) struct FeedExport {
+    unapplied_records: HashMap<RequestId, RequestRecord>,
+}
+
+impl FeedExport {
+    pub fn add_unapplied_requests<'a>(&mut self, requests: impl Iterator<Item = &'a Request>) {
+        self.unapplied_records
+            .extend(requests.filter_map(|request| Some((request.id.clone(), request.record.clone()?))));
+    }
+
+    /// Returns the pseudo entry of the event `sequence`. It has only the status if the record of a UUIDv7 was trimmed.
+    /// `view` must be blocking.
+    pub fn load_request_entry(
+        &self,
+        (id_text, is_committed): (&[u8], bool),
+        sequence: u64,
+        view: StoreView<'_>,
+    ) -> Result<(Key, Value), StorageError> {
+        let id = parse_request_id(id_text).ok_or_else(|| {
+            StorageError::Corruption(format!("the request id of event {sequence} is malformed"))
+        })?;
+        let mut record = self.unapplied_records.get(&id).cloned();
+        if record.is_none() {
+            visit_records(view, &[id], |_, bundle_hash, reply| {
+                record = Some(RequestRecord { bundle_hash, reply: reply.to_vec().into() })
+            })
+            .map_err(convert_blocking_error)?;
+        }
+        let outcome = match record {
+            Some(RequestRecord { bundle_hash, reply })
+                if !reply.is_empty() && decode_record_sequence(&reply)? == sequence =>
+            {
+                export_record(bundle_hash, &reply)?
+            }
+            _ if is_committed => ExportedOutcome::Status(RequestStatus::Committed),
+            _ => ExportedOutcome::Status(RequestStatus::NotCommitted),
+        };
+        Ok(build_request_entry(id_text, &outcome))
+    }
+}
+
+fn parse_request_id(id_text: &[u8]) -> Option<RequestId> {
+    str::from_utf8(id_text).ok()?.parse().ok()
+}
+
+/// The first ids from `first_id`, in the order of their text. The last entry of a full page belongs to the next one.
 struct Page<'a> {
     first_id: &'a [u8],
     limit: usize,
     entries: BTreeMap<Key, Entry>,
+    value_bytes: usize,
 }
 
 impl Page<'_> {
     fn is_full(&self) -> bool {
-        self.entries.len() > self.limit
+        self.is_full_without(1)
     }
 
-    fn insert_entry(&mut self, id_text: &[u8], outcome: ExportedOutcome, sequence: u64) {
+    /// Returns whether the page reaches a limit without its last `excess_count` entries.
+    fn is_full_without(&self, excess_count: usize) -> bool {
+        let excess_sizes =
+            self.entries.values().rev().take(excess_count).map(|entry| entry.value.get_size_bytes());
+        self.entries.len() >= self.limit + excess_count
+            || self.value_bytes >= PAGE_VALUE_BYTES + excess_sizes.sum::<usize>()
+    }
+
+    fn insert_entry(&mut self, id_text: &[u8], outcome: &ExportedOutcome, sequence: u64) {
         let (key, value) = build_request_entry(id_text, outcome);
         let versionstamp = Versionstamp { sequence, term: 0 };
-        self.entries.insert(key.clone(), Entry { key, value, versionstamp, expires_at_ms: None });
-        if self.entries.len() > self.limit + 1 {
-            self.entries.pop_last();
+        self.value_bytes += value.get_size_bytes();
+        let replaced =
+            self.entries.insert(key.clone(), Entry { key, value, versionstamp, expires_at_ms: None });
+        self.value_bytes -= replaced.map_or(0, |entry| entry.value.get_size_bytes());
+        while self.is_full_without(2)
+            && let Some((_, entry)) = self.entries.pop_last()
+        {
+            self.value_bytes -= entry.value.get_size_bytes();
         }
     }
 
     fn insert_timed_id(
         &mut self,
         id_text: &[u8],
+        bundle_hash: Option<BundleHash>,
         reply: &[u8],
         initial_sequence: u64,
     ) -> Result<(), StorageError> {
         // Only the outcomes of a deleted database are purged.
-        let outcome = (!reply.is_empty()).then(|| decode_outcome(reply)).transpose()?;
-        let sequence = outcome.as_ref().map_or(0, |outcome| outcome.get_sequence());
-        if let Some(outcome) = outcome.as_ref().filter(|_| sequence > initial_sequence) {
-            self.insert_entry(id_text, outcome.into(), sequence);
+        let sequence = if reply.is_empty() { 0 } else { decode_record_sequence(reply)? };
+        if sequence > initial_sequence {
+            self.insert_entry(id_text, &export_record(bundle_hash, reply)?, sequence);
         } else if may_include_deleted_bundle(initial_sequence, sequence) {
-            self.insert_entry(id_text, ExportedOutcome::Unknown, initial_sequence);
+            self.insert_entry(id_text, &ExportedOutcome::Status(RequestStatus::Unknown), initial_sequence);
         }
         Ok(())
     }
@@ -116,14 +185,14 @@ impl Page<'_> {
         header: &Header,
         min_time_ms: u64,
     ) -> Result<(), ReadError> {
-        let first_id = str::from_utf8(self.first_id).ok().and_then(|text| text.parse::<RequestId>().ok());
+        let first_id = parse_request_id(self.first_id);
         let start_ms = first_id.and_then(|id| id.get_time_ms()).unwrap_or(0).max(min_time_ms);
         let start_ms = start_ms - start_ms % BUCKET_MS;
         if start_ms >= header.id_time_limit_ms {
             return Ok(());
         }
         let mut result = Ok(());
-        scan_timed_records(view, start_ms..header.id_time_limit_ms, |uuid, _, reply| {
+        scan_timed_records(view, start_ms..header.id_time_limit_ms, |uuid, bundle_hash, reply| {
             let Ok(id) = uuid.try_into().map(RequestId::Timed) else { return ControlFlow::Continue(()) };
             let bucket_text = RequestId::from_time(get_bucket_ms(&id).unwrap_or(0), &[0; 10]).to_string();
             let last_text = self.entries.keys().next_back().and_then(|key| parse_request_key(key));
@@ -132,7 +201,12 @@ impl Page<'_> {
             }
             let id_text = id.to_string();
             if id_text.as_bytes() >= self.first_id {
-                result = self.insert_timed_id(id_text.as_bytes(), reply, header.settings.initial_sequence);
+                result = self.insert_timed_id(
+                    id_text.as_bytes(),
+                    bundle_hash,
+                    reply,
+                    header.settings.initial_sequence,
+                );
             }
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

@@ -10,7 +10,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use kuroshio_proto::transfer::ExportedOutcome;
+use kuroshio_proto::transfer::{ExportedOutcome, RequestStatus};
 use kuroshio_proto::{
     Bundle, BundleHash, DatabaseId, OrderedSlab, RequestId, UnknownReason, prefetch_later_element,
 };
@@ -18,7 +18,7 @@ use kuroshio_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::evaluator::Work;
-use crate::format::request_record::{RequestRecord, decode_outcome};
+use crate::format::request_record::{RequestRecord, decode_record_sequence, export_record};
 use crate::gate::{Gate, Waiter, encode_full_queue, encode_unknown};
 use crate::id_hash::localize_hash;
 
@@ -110,25 +110,34 @@ impl Request {
     }
 }
 
-fn select_reply(request_id: &RequestId, record: &RequestRecord, kind: WaiterKind) -> Bytes {
+/// Returns the encoded `OperationResult` that `record` gives an operation of `kind`.
+pub(crate) fn select_reply(request_id: &RequestId, record: &RequestRecord, kind: WaiterKind) -> Bytes {
     match (record.bundle_hash, kind.get_bundle_hash()) {
         (Some(recorded), Some(received)) if recorded != received => encode_unknown(
             UnknownReason::RequestIdConflict,
             format!("request_id {request_id} is recorded with a different bundle"),
         ),
-        _ => record.reply.clone(),
+        _ => record.get_result().unwrap_or_else(|status| encode_lost_outcome(request_id, status)),
     }
 }
 
-/// Returns `record` unless its outcome is at or below `initial_sequence`. That outcome belongs to a deleted database:
+fn encode_lost_outcome(request_id: &RequestId, status: RequestStatus) -> Bytes {
+    let cause = match status {
+        RequestStatus::Committed => "has committed, but the restored backup lacks its outcome",
+        RequestStatus::NotCommitted => "was rejected or cancelled, but the restored backup lacks its outcome",
+        RequestStatus::Unknown => "was used in a deleted database of this name",
+    };
+    encode_unknown(UnknownReason::RequestIdExpired, format!("request_id {request_id} {cause}"))
+}
+
+/// Returns `record` unless it was written at or below `initial_sequence`. That outcome belongs to a deleted database:
 /// its effects are gone, and its values may be another tenant's.
 pub(crate) fn discard_deleted_record(
     record: Option<RequestRecord>,
     initial_sequence: u64,
 ) -> Result<Option<RequestRecord>, StorageError> {
     let Some(record) = record.filter(|record| !record.reply.is_empty()) else { return Ok(None) };
-    let is_current =
-        initial_sequence == 0 || decode_outcome(&record.reply)?.get_sequence() > initial_sequence;
+    let is_current = initial_sequence == 0 || decode_record_sequence(&record.reply)? > initial_sequence;
     Ok(is_current.then_some(record))
 }
 
@@ -145,13 +154,13 @@ pub(crate) fn hide_deleted_record(
     if let Some(record) = discard_deleted_record(record, initial_sequence)?
         && (initial_sequence == 0
             || request_id.get_time_ms().is_none()
-            || ExportedOutcome::from(&decode_outcome(&record.reply)?) != ExportedOutcome::Unknown)
+            || export_record(None, &record.reply)? != ExportedOutcome::Status(RequestStatus::Unknown))
     {
         return Ok(Some(record));
     }
-    Ok(request_id.get_time_ms().map(|_| {
-        let message = format!("request_id {request_id} was used in a deleted database of this name");
-        RequestRecord { bundle_hash: None, reply: encode_unknown(UnknownReason::RequestIdExpired, message) }
+    Ok(request_id.get_time_ms().map(|_| RequestRecord {
+        bundle_hash: None,
+        reply: encode_lost_outcome(request_id, RequestStatus::Unknown),
     }))
 }
 

@@ -133,11 +133,15 @@ impl ResolvedBatch {
         write_count: usize,
         (index, request): (RequestIndex, &Request),
         outcome: Outcome,
+        restored_record: Option<Box<RequestRecord>>,
     ) -> usize {
         let (is_committed, start) = (matches!(outcome, Outcome::Committed(_)), self.replies.len());
-        codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut self.replies);
-        let (id, bundle_hash, reply_bytes) =
-            (request.id.clone(), request.bundle_hash, self.replies.len() - start);
+        match &restored_record {
+            Some(record) => self.replies.extend_from_slice(&record.reply),
+            None => codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut self.replies),
+        }
+        let bundle_hash = restored_record.map_or(request.bundle_hash, |record| record.bundle_hash);
+        let (id, reply_bytes) = (request.id.clone(), self.replies.len() - start);
         match &id {
             RequestId::Permanent(text) => {
                 self.permanent_write_bytes +=

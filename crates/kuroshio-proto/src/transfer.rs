@@ -6,15 +6,24 @@
 //!
 //! **Request ids** are exported as pseudo entries if they are permanent, or lie [`HORIZON_MARGIN_MS`] or more ahead
 //! of the commit time or of the clocks. While the commit time leads the clocks by more than that, the feed exports every
-//! id. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter of its [`ExportedOutcome`].
+//! id. The key is the byte 0xFF, which begins no tuple, and then the id. The value is its [`ExportedOutcome`].
+//!
+//! **A record upload** is a bundle of a load whose first mutation sets the load key. It writes no key, and makes an
+//! [`ExportedOutcome`] the record of its request id. The encoding is cut into `bytes` values: first those of the keys in its
+//! further checks, which earlier bundles have written if one bundle is too small, and then those of its mutations.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, Check, Key, KeyRange, Outcome, ReadRequest, Value};
+use crate::{
+    Bundle, BundleHash, Check, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, ReadRequest, Value,
+    codec,
+};
 
 /// The tuple part `"$load"`, and the tag of a string part.
 const LOAD_KEY_PREFIX: &[u8] = b"\x02$load\x00\x02";
-/// The tuple part `"$unknown"`.
+/// The tuple part `"$unknown"`. Releases up to `08ba9a9b` recorded [`ExportedOutcome::Unknown`] as a failed check of the
+/// load key with this suffix.
 const UNKNOWN_OUTCOME_KEY_SUFFIX: &[u8] = b"\x02$unknown\x00";
 /// The tuple part `"$count"`.
 const BUNDLE_COUNT_KEY_SUFFIX: &[u8] = b"\x02$count\x00";
@@ -67,9 +76,23 @@ impl LoadEnd {
     }
 }
 
-/// What a backup records about a request id that must not be executed again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What a backup records about a request id that must not be executed again. Backups hold its encoding.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExportedOutcome {
+    /// The original outcome is lost, as in a backup of format version 1 or 2.
+    Status(RequestStatus),
+    /// The whole record.
+    Original {
+        /// `None` for a cancellation.
+        bundle_hash: Option<BundleHash>,
+        /// The outcome in the database that executed the request.
+        outcome: Outcome,
+    },
+}
+
+/// Whether the data of a backup includes a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestStatus {
     /// The request was rejected or cancelled.
     NotCommitted = 0,
     /// The data includes the request.
@@ -78,28 +101,62 @@ pub enum ExportedOutcome {
     Unknown = 2,
 }
 
+fn is_valid_value(value: &Value) -> bool {
+    match value {
+        Value::String(text) => str::from_utf8(text).is_ok(),
+        Value::Json(text) => str::from_utf8(text).is_ok_and(|text| Value::from_json_text(text).is_ok()),
+        Value::Int(_) | Value::Bytes(_) | Value::V8(_) => true,
+    }
+}
+
+fn is_valid_entry(entry: &Entry) -> bool {
+    entry.key.validate_tuple().is_ok() && is_valid_value(&entry.value)
+}
+
+/// Returns whether every API can show the keys and values of `outcome`.
+fn is_valid_outcome(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Committed(commit) => commit.results.iter().all(|result| match result {
+            MutationResult::Empty | MutationResult::Score(_) => true,
+            MutationResult::Value(value) => is_valid_value(value),
+            MutationResult::Key(key) => key.validate_tuple().is_ok(),
+            MutationResult::Entries(entries) => entries.iter().all(is_valid_entry),
+        }),
+        Outcome::NotCommitted(rejection) => {
+            rejection.failed_checks.iter().flat_map(|check| &check.entry).all(is_valid_entry)
+        }
+    }
+}
+
 impl ExportedOutcome {
-    /// Decodes the value of a pseudo entry.
+    /// Converts the record of an executed request.
+    pub fn from_record(bundle_hash: Option<BundleHash>, outcome: Outcome) -> Self {
+        if let Outcome::NotCommitted(rejection) = &outcome
+            && rejection.failed_checks.iter().flat_map(|check| &check.entry).any(|entry| {
+                entry.key.strip_suffix(UNKNOWN_OUTCOME_KEY_SUFFIX).and_then(parse_load_key).is_some()
+            })
+        {
+            return Self::Status(RequestStatus::Unknown);
+        }
+        Self::Original { bundle_hash, outcome }
+    }
+
+    /// Decodes and validates a client's `bytes`.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        match codec::decode(bytes).ok()? {
+            Self::Original { outcome, .. } if !is_valid_outcome(&outcome) => None,
+            exported => Some(exported),
+        }
+    }
+
+    /// Decodes the value of a pseudo entry. Format versions 1 and 2 have the number of a [`RequestStatus`].
     pub fn from_value(value: &Value) -> Option<Self> {
-        let outcomes = [Self::NotCommitted, Self::Committed, Self::Unknown];
-        outcomes.into_iter().find(|&outcome| *value == Value::Int(outcome as i64))
+        if let Value::Bytes(bytes) = value {
+            return Self::from_bytes(bytes);
+        }
+        let statuses = [RequestStatus::NotCommitted, RequestStatus::Committed, RequestStatus::Unknown];
+        statuses.into_iter().find(|&status| *value == Value::Int(status as i64)).map(Self::Status)
     }
-}
-
-impl From<&Outcome> for ExportedOutcome {
-    fn from(outcome: &Outcome) -> Self {
-        let Outcome::NotCommitted(rejection) = outcome else { return Self::Committed };
-        let is_unknown = rejection.failed_checks.iter().flat_map(|check| &check.entry).any(|entry| {
-            entry.key.strip_suffix(UNKNOWN_OUTCOME_KEY_SUFFIX).and_then(parse_load_key).is_some()
-        });
-        if is_unknown { Self::Unknown } else { Self::NotCommitted }
-    }
-}
-
-/// Returns the tuple `["$load", ID, "$unknown"]`. A load records [`ExportedOutcome::Unknown`] with a bundle that is
-/// rejected because this key exists.
-pub fn build_unknown_outcome_key(load_id: u64) -> Key {
-    build_load_key(load_id).append_bytes(UNKNOWN_OUTCOME_KEY_SUFFIX)
 }
 
 /// Returns the tuple `["$load", INITIAL_SEQUENCE, "$count"]`, under which all runs of a load count their bundles.
@@ -108,8 +165,8 @@ pub fn build_bundle_count_key(initial_sequence: u64) -> Key {
 }
 
 /// Returns the key and the value of the pseudo entry of the request id `id_text`.
-pub fn build_request_entry(id_text: &[u8], outcome: ExportedOutcome) -> (Key, Value) {
-    (REQUEST_KEY_RANGE.start.append_bytes(id_text), Value::Int(outcome as i64))
+pub fn build_request_entry(id_text: &[u8], outcome: &ExportedOutcome) -> (Key, Value) {
+    (REQUEST_KEY_RANGE.start.append_bytes(id_text), Value::Bytes(codec::encode(outcome)))
 }
 
 /// Returns the text of the request id if `key` is that of a pseudo entry.
@@ -124,6 +181,13 @@ impl Bundle {
             Check::Versionstamp { key, .. } => parse_load_key(key),
             _ => None,
         }
+    }
+
+    /// Returns whether the bundle is a [record upload](self).
+    pub fn is_record_upload(&self) -> bool {
+        self.get_load_id().is_some_and(|load_id| {
+            matches!(self.mutations.first(), Some(Mutation::Set { key, .. }) if parse_load_key(key) == Some(load_id))
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::recorder::{RecordedDatabase, send_operation};
-use crate::recreation::check_retries_are_refused;
+use crate::recreation::check_retries;
 use crate::run::Run;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -86,7 +86,7 @@ pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Resul
         }
     });
     let name = &restore.await.with_context(|| format!("cannot restore database {}", source.get_name()))?;
-    check_retries_are_refused(run, name, source.sample_recorded_commits(sequence)).await?;
+    check_retries(run, name, &source.sample_recorded_commits(sequence), true).await?;
     let read =
         run.retry_until_recovered(|client| send_operation(client.get_database(name), build_full_read()));
     let Response::Read(state) = read.await? else { unreachable!("the SDK checks the type of a reply") };

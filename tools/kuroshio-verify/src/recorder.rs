@@ -92,14 +92,14 @@ impl RecordedDatabase {
     }
 
     /// Returns some of the commits that have an outcome at or before `max_sequence`.
-    pub(crate) fn sample_recorded_commits(&self, max_sequence: u64) -> Vec<Operation> {
+    pub(crate) fn sample_recorded_commits(&self, max_sequence: u64) -> Vec<Call> {
         let history = self.history.lock();
         let commits = history.get_calls().iter().filter(|call| {
             matches!(call.operation, Operation::Commit { .. })
                 && call.get_observed_sequence().is_some_and(|sequence| sequence <= max_sequence)
         });
         let sample = commits.choose_multiple(&mut rand::rng(), SAMPLED_COMMIT_COUNT);
-        sample.into_iter().map(|call| call.operation.clone()).collect()
+        sample.into_iter().cloned().collect()
     }
 
     /// Runs and records `operation`. The future of a commit or cancellation must not be dropped.

@@ -2,7 +2,10 @@
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
-use kuroshio_proto::{Operation, ReadRequest, RequestError, RequestId, UnknownReason};
+use kuroshio_checker::Call;
+use kuroshio_proto::{
+    Operation, OperationResult, Outcome, ReadRequest, RequestError, RequestId, Response, UnknownReason,
+};
 
 use crate::recorder::{RecordedDatabase, send_operation};
 use crate::run::Run;
@@ -12,9 +15,9 @@ pub(crate) struct DeletedDatabase {
     pub(crate) name: String,
     last_sequence: u64,
     /// Commits under UUIDv7s.
-    recorded_commits: Vec<Operation>,
+    recorded_commits: Vec<Call>,
     /// Commits under string ids.
-    string_id_commits: Vec<Operation>,
+    string_id_commits: Vec<Call>,
     incarnation: u64,
 }
 
@@ -27,8 +30,6 @@ impl DeletedDatabase {
     ) -> Result<Self> {
         let name = database.get_name().to_owned();
         let last_sequence = database.lock_history().find_last_sequence();
-        let has_timed_id =
-            |commit: &Operation| matches!(commit, Operation::Commit { request_id: RequestId::Timed(_), .. });
         let (recorded_commits, string_id_commits): (_, Vec<_>) =
             database.sample_recorded_commits(last_sequence).into_iter().partition(has_timed_id);
         run.delete_database(&name).await?;
@@ -52,11 +53,13 @@ impl DeletedDatabase {
             Ok(())
         };
         for incarnation in [None, Some(incarnation)] {
-            let checks: Vec<_> =
-                string_id_commits.iter().map(|commit| check_late_copy(commit, incarnation)).collect();
+            let checks: Vec<_> = string_id_commits
+                .iter()
+                .map(|commit| check_late_copy(&commit.operation, incarnation))
+                .collect();
             try_join_all(checks).await?;
         }
-        check_retries_are_refused(run, name, recorded_commits).await?;
+        check_retries(run, name, &recorded_commits, false).await?;
         let read = run.retry_until_recovered(|client| async {
             client.get_database(name).read(ReadRequest::default()).await
         });
@@ -70,26 +73,39 @@ impl DeletedDatabase {
     }
 }
 
-/// Retries `commits`, which a deleted database or the source of a restore has recorded, on the database `name`.
-pub(crate) async fn check_retries_are_refused(run: &Run, name: &str, commits: Vec<Operation>) -> Result<()> {
-    let check_retry = async |commit: &Operation| {
+fn has_timed_id(commit: &Call) -> bool {
+    matches!(commit.operation, Operation::Commit { request_id: RequestId::Timed(_), .. })
+}
+
+fn find_outcome(result: &OperationResult) -> Option<&Outcome> {
+    match result {
+        Ok(Response::Outcome(outcome) | Response::OutcomeWithRead(outcome, _)) => Some(outcome),
+        _ => None,
+    }
+}
+
+/// Retries `commits` of another database on the database `name`. A UUIDv7 may be refused as expired. If `name` `is_restored`
+/// from that database, every other retry must return its original outcome.
+pub(crate) async fn check_retries(run: &Run, name: &str, commits: &[Call], is_restored: bool) -> Result<()> {
+    let check_retry = async |commit: &Call| {
         let retry = run.retry_until_recovered(|client| async {
-            use UnknownReason::{RequestIdConflict, RequestIdExpired};
-            match send_operation(client.get_database(name), commit.clone()).await {
+            match send_operation(client.get_database(name), commit.operation.clone()).await {
                 Err(RequestError::Unknown(cause))
-                    if matches!(cause.reason, RequestIdConflict | RequestIdExpired) =>
+                    if cause.reason == UnknownReason::RequestIdExpired && has_timed_id(commit) =>
                 {
                     Ok(None)
                 }
                 result => result.map(Some),
             }
         });
-        match retry.await? {
-            Some(response) => {
-                bail!("database {name} answered the old {commit:?} with {response:?}, expected a refusal")
-            }
-            None => Ok(()),
+        if let Some(result) = retry.await?.map(Ok) {
+            ensure!(
+                is_restored && find_outcome(&result) == find_outcome(&commit.result),
+                "database {name} answered the retry of {commit:?} with {result:?}"
+            );
+            run.count_event("restored outcomes");
         }
+        Ok(())
     };
     try_join_all(commits.iter().map(check_retry)).await.map(drop)
 }

@@ -86,7 +86,7 @@ pub(super) struct EvaluatedBatch {
     reserved_bytes: usize,
     /// Moved to the request table at commit.
     records: Vec<(RequestIndex, RequestRecord)>,
-    requests: Vec<RequestIndex>,
+    pub requests: Vec<RequestIndex>,
     outputs: Vec<GatedOutput>,
     kind: BatchKind,
     ends_maintenance: bool,
@@ -430,13 +430,14 @@ impl Database {
     ) {
         let (contents, time_ms) = (&mut self.evaluated.contents, resolved.time_ms);
         floors.time_ms = Some(time_ms);
-        let Evaluation { outcome, write_count, mut size_change_bytes } = evaluation;
+        let Evaluation { outcome, write_count, mut size_change_bytes, restored_record } = evaluation;
         match bundle.request {
             Some(index) => {
                 context.metrics.rejected_bundle_count +=
                     u64::from(matches!(outcome, Outcome::NotCommitted(_)));
                 let request = &self.requests[index];
-                let outcome_bytes = resolved.add_request_event(write_count, (index, request), outcome);
+                let outcome_bytes =
+                    resolved.add_request_event(write_count, (index, request), outcome, restored_record);
                 size_change_bytes +=
                     get_charged_bytes(&request.id, time_ms).map_or(0, |bytes| bytes + outcome_bytes) as i64;
                 if let RequestId::Timed(_) = request.id {

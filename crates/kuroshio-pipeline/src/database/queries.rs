@@ -202,7 +202,7 @@ impl Database {
         query: Query,
         after: FeedPosition,
         limit: u32,
-        selection: Selection,
+        mut selection: Selection,
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let last_sequence = self.committed.header.sequence.min(after.sequence.saturating_add(limit.into()));
@@ -211,7 +211,12 @@ impl Database {
         let batches = &self.evaluated_batches;
         let first_index = batches.partition_point(|batch| batch.descriptor.header.sequence < first_sequence);
         let last_index = batches.partition_point(|batch| batch.descriptor.header.sequence < last_sequence);
-        let unapplied_records: Vec<Bytes> = (first_index..(last_index + 1).min(self.committed_batch_count))
+        let indexes = first_index..(last_index + 1).min(self.committed_batch_count);
+        if let Selection::Export(export) = &mut selection {
+            let requests = indexes.clone().flat_map(|index| &batches[index].requests);
+            export.add_unapplied_requests(requests.map(|&index| &self.requests[index]));
+        }
+        let unapplied_records: Vec<Bytes> = indexes
             .map(|index| batches[index].feed_record.clone())
             .filter(|record| !record.is_empty())
             .collect();

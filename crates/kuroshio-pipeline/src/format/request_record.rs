@@ -6,11 +6,14 @@
 //!
 //! The records of UUIDv7s outlast the deletion of their database, so that no id executes twice. Their outcomes are then
 //! never returned, and maintenance purges them: it leaves the id, with an empty reply.
+//!
+//! The reply of a restored record begins with a [`RestoredPrefix`], because its outcome has a sequence number of another database.
 
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
+use kuroshio_proto::transfer::{ExportedOutcome, RequestStatus};
 use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, codec};
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
@@ -31,6 +34,12 @@ const MIN_PURGE_RATIO: usize = 2;
 /// The size of the records after which a scan leaves the event loop.
 const MAX_INLINE_SCAN_BYTES: usize = 1 << 20;
 
+/// The first byte of a [`RestoredPrefix`]. That of an `OperationResult` is 0 or 1.
+const RESTORED_TAG: u8 = 2;
+
+/// [`RESTORED_TAG`], the sequence number of the record upload, and the request's status unless its outcome follows.
+type RestoredPrefix = (u8, u64, Option<RequestStatus>);
+
 /// The record of an id, if it has one.
 pub(crate) type RecordLookup = Result<Option<RequestRecord>, UnreservedOutcome>;
 
@@ -50,6 +59,30 @@ pub(crate) struct RequestRecord {
 }
 
 impl RequestRecord {
+    /// Returns the record that the upload of `exported` writes at `sequence`.
+    pub fn from_export(exported: ExportedOutcome, sequence: u64) -> Self {
+        match exported {
+            ExportedOutcome::Status(status) => Self {
+                bundle_hash: None,
+                reply: codec::encode::<RestoredPrefix>(&(RESTORED_TAG, sequence, Some(status))),
+            },
+            ExportedOutcome::Original { bundle_hash, outcome } => {
+                let reply: (RestoredPrefix, OperationResult) =
+                    ((RESTORED_TAG, sequence, None), Ok(Response::Outcome(outcome)));
+                Self { bundle_hash, reply: codec::encode(&reply) }
+            }
+        }
+    }
+
+    /// Returns the encoded `OperationResult`, or the request's status if a restore lacked its outcome.
+    pub fn get_result(&self) -> Result<Bytes, RequestStatus> {
+        match split_restored_reply(&self.reply) {
+            None => Ok(self.reply.clone()),
+            Some(((.., None), result)) => Ok(self.reply.slice_ref(result)),
+            Some(((.., Some(status)), _)) => Err(status),
+        }
+    }
+
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         codec::encode_into(&self.bundle_hash, output);
         append_slice(&self.reply, output);
@@ -160,14 +193,38 @@ pub(crate) fn scan_timed_records(
     if scanned_bytes > max_bytes { Err(ReadError::NotCached) } else { Ok(()) }
 }
 
-/// Returns the outcome in the stored record of a permanent id.
-pub(crate) fn decode_permanent_outcome(record: &[u8]) -> Result<Outcome, StorageError> {
-    let (_, reply): (Option<BundleHash>, &[u8]) = Reader(record).read_value()?;
-    decode_outcome(reply)
+/// Returns `None` unless `reply` is that of a restored record.
+fn split_restored_reply(reply: &[u8]) -> Option<(RestoredPrefix, &[u8])> {
+    (reply.first() == Some(&RESTORED_TAG)).then(|| codec::decode_prefix(reply).ok())?
+}
+
+/// Returns the sequence number at which this database, or a deleted one of its name, recorded `reply`.
+pub(crate) fn decode_record_sequence(reply: &[u8]) -> Result<u64, StorageError> {
+    match split_restored_reply(reply) {
+        Some(((_, sequence, _), _)) => Ok(sequence),
+        None => Ok(decode_outcome(reply)?.get_sequence()),
+    }
+}
+
+/// Returns what a backup keeps of a record.
+pub(crate) fn export_record(
+    bundle_hash: Option<BundleHash>,
+    reply: &[u8],
+) -> Result<ExportedOutcome, StorageError> {
+    let result = match split_restored_reply(reply) {
+        Some(((.., Some(status)), _)) => return Ok(ExportedOutcome::Status(status)),
+        restored => restored.map_or(reply, |(_, result)| result),
+    };
+    Ok(ExportedOutcome::from_record(bundle_hash, decode_outcome(result)?))
+}
+
+/// Returns the hash and the reply in the stored `value` of a permanent id.
+pub(crate) fn decode_permanent_record(value: &[u8]) -> Result<(Option<BundleHash>, &[u8]), StorageError> {
+    Reader(value).read_value()
 }
 
 /// Returns the outcome in the `reply` of a record.
-pub(crate) fn decode_outcome(reply: &[u8]) -> Result<Outcome, StorageError> {
+fn decode_outcome(reply: &[u8]) -> Result<Outcome, StorageError> {
     match Reader(reply).read_value::<OperationResult>()? {
         Ok(Response::Outcome(outcome)) => Ok(outcome),
         _ => Err(StorageError::Corruption("a request record holds no outcome".to_owned())),
@@ -179,6 +236,35 @@ pub(crate) fn share_bucket(first: &RequestId, second: &RequestId) -> bool {
     get_bucket_ms(first).is_some_and(|bucket_ms| get_bucket_ms(second) == Some(bucket_ms))
 }
 
+/// Visits the hash and the reply of each record of `request_ids`, which are sorted and distinct, with the index of its id.
+/// The newest record of an id comes last.
+pub(crate) fn visit_records(
+    view: StoreView<'_>,
+    request_ids: &[RequestId],
+    mut visitor: impl FnMut(usize, Option<BundleHash>, &[u8]),
+) -> Result<(), ReadError> {
+    let mut first_index = 0;
+    for group in request_ids.chunk_by(share_bucket) {
+        if let Some(bucket_ms) = get_bucket_ms(&group[0]) {
+            scan_timed_records(view, bucket_ms..bucket_ms + BUCKET_MS, |uuid, bundle_hash, reply| {
+                if let Ok(uuid) = uuid.try_into()
+                    && let Ok(index) = group.binary_search(&RequestId::Timed(uuid))
+                {
+                    visitor(first_index + index, bundle_hash, reply);
+                }
+                ControlFlow::Continue(())
+            })?;
+        } else if let RequestId::Permanent(text) = &group[0]
+            && let Some(value) = view.get_record(Section::PermanentRequests, text.as_bytes())?
+        {
+            let (bundle_hash, reply) = decode_permanent_record(&value)?;
+            visitor(first_index, bundle_hash, reply);
+        }
+        first_index += group.len();
+    }
+    Ok(())
+}
+
 /// Returns the record of each of `request_ids`, which are sorted and distinct. Of the records of a UUIDv7 in a deleted
 /// database and in its restored successor, it returns the newest. Each outcome takes over its id's element of `reservations`.
 pub(crate) fn find_records(
@@ -187,31 +273,13 @@ pub(crate) fn find_records(
     reservations: &mut [Reservation],
 ) -> Result<Vec<RecordLookup>, ReadError> {
     let mut records = vec![Ok(None); request_ids.len()];
-    let mut set_record = |index: usize, bundle_hash, reply: &[u8]| {
+    let set_record = |index: usize, bundle_hash, reply: &[u8]| {
         let is_reserved = reply.len() <= UNRESERVED_RESULT_BYTES
             || reservations[index].resize_by_size_class(reply.len()).is_ok();
         records[index] = (is_reserved.then(|| Some((bundle_hash, reply.to_vec()))))
             .ok_or(UnreservedOutcome { size_bytes: reply.len() });
     };
-    let mut first_index = 0;
-    for group in request_ids.chunk_by(share_bucket) {
-        if let Some(bucket_ms) = get_bucket_ms(&group[0]) {
-            scan_timed_records(view, bucket_ms..bucket_ms + BUCKET_MS, |uuid, bundle_hash, reply| {
-                if let Ok(uuid) = uuid.try_into()
-                    && let Ok(index) = group.binary_search(&RequestId::Timed(uuid))
-                {
-                    set_record(first_index + index, bundle_hash, reply);
-                }
-                ControlFlow::Continue(())
-            })?;
-        } else if let RequestId::Permanent(text) = &group[0]
-            && let Some(value) = view.get_record(Section::PermanentRequests, text.as_bytes())?
-        {
-            let (bundle_hash, reply) = Reader(&value).read_value()?;
-            set_record(first_index, bundle_hash, reply);
-        }
-        first_index += group.len();
-    }
+    visit_records(view, request_ids, set_record)?;
     let build_record = |(bundle_hash, reply), reservation: &mut Reservation| RequestRecord {
         bundle_hash,
         reply: reservation.take_all().attach_to(reply),

@@ -8,6 +8,7 @@ use kuroshio_client::{
 use rustix::process::Signal;
 use tokio::process::Command;
 
+use crate::backup_outcomes::get_unknown_reason;
 use crate::common::{
     assert_failure, install_test_tools, reserve_base_port, resolve_repository_path, send_signal, wait_until,
 };
@@ -87,7 +88,7 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
         (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
     let deposit = BundleBuilder::new().check_absent(key!["lock"]).add_to_counter(key!["gold"], 1);
     let parse_id = |text: &str| text.parse::<RequestId>().unwrap();
-    let mut committed_ids = Vec::new();
+    let mut commits = Vec::new();
     let fast_clock_ms = generate_request_id().get_time_ms().unwrap() + 86_400_000;
     // The first round reaches the snapshot, with more than one page of ids, and the second reaches the feed.
     for (round, id_count) in [("snapshot", 10_050), ("feed", 3)] {
@@ -96,10 +97,10 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
         let fast_clock_ids =
             (0..id_count).map(|index| RequestId::from_time(fast_clock_ms + index % 500, &rand::random()));
         let ids: Vec<_> = ids.chain(fast_clock_ids).collect();
-        let commits = ids.iter().map(|id| database.commit_with_id(id.clone(), deposit.clone()));
-        let outcomes = futures::future::join_all(commits).await;
+        let calls = ids.iter().map(|id| database.commit_with_id(id.clone(), deposit.clone()));
+        let outcomes = futures::future::join_all(calls).await;
         assert!(outcomes.iter().all(|outcome| matches!(outcome, CommitOutcome::Committed(_))));
-        committed_ids.extend(ids);
+        commits.extend(ids.into_iter().zip(outcomes));
         let cancellation = database.cancel(parse_id(&format!("{round}/cancelled"))).await;
         assert!(matches!(cancellation, CommitOutcome::NotCommitted(_)));
         run_json_command(&cluster, &format!("backup game --to {location}")).await;
@@ -107,16 +108,14 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
     run_json_command(&cluster, &format!("restore copy --from {location}")).await;
 
     let restored = open_database(&cluster, "copy").await;
-    let retries = committed_ids.iter().map(|id| restored.commit_with_id(id.clone(), deposit.clone()));
-    for (id, outcome) in committed_ids.iter().zip(futures::future::join_all(retries).await) {
-        let expected = match id.get_time_ms() {
-            Some(time_ms) if time_ms < fast_clock_ms => UnknownReason::RequestIdExpired,
-            _ => UnknownReason::RequestIdConflict,
-        };
-        assert!(
-            matches!(&outcome, CommitOutcome::Unknown { cause, .. } if cause.reason == expected),
-            "{outcome:?}"
-        );
+    let retries = commits.iter().map(|(id, _)| restored.commit_with_id(id.clone(), deposit.clone()));
+    for ((id, original), outcome) in commits.iter().zip(futures::future::join_all(retries).await) {
+        match id.get_time_ms() {
+            Some(time_ms) if time_ms < fast_clock_ms => {
+                assert_eq!(get_unknown_reason(&outcome), Some(UnknownReason::RequestIdExpired))
+            }
+            _ => assert_eq!(outcome, *original),
+        }
     }
     for round in ["snapshot", "feed"] {
         assert!(matches!(
@@ -133,7 +132,7 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
         ));
     }
     let gold = restored.get_entry(key!["gold"]).await.unwrap().unwrap().value;
-    assert_eq!(gold, Value::Int(committed_ids.len() as i64 + 2));
+    assert_eq!(gold, Value::Int(commits.len() as i64 + 2));
 }
 
 #[tokio::test]
@@ -150,7 +149,8 @@ async fn restore_under_the_same_name_returns_no_outcome_whose_effects_are_gone()
         outcome => panic!("unexpected outcome {outcome:?}"),
     };
     let [restored_id, lost_id] = ["restored", "lost"].map(|text| text.parse::<RequestId>().unwrap());
-    assert_eq!(get_reason(deposit(&restored_id).await), None);
+    let original = deposit(&restored_id).await;
+    assert_eq!(get_reason(original.clone()), None);
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     let lost_uuid = generate_request_id();
     for id in [&lost_id, &lost_uuid] {
@@ -159,7 +159,7 @@ async fn restore_under_the_same_name_returns_no_outcome_whose_effects_are_gone()
     cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
     run_json_command(&cluster, &format!("restore game --from {location}")).await;
 
-    assert_eq!(get_reason(deposit(&restored_id).await), Some(UnknownReason::RequestIdConflict));
+    assert_eq!(deposit(&restored_id).await, original);
     assert_eq!(get_reason(deposit(&lost_uuid).await), Some(UnknownReason::RequestIdExpired));
     assert_eq!(get_reason(deposit(&lost_id).await), None);
     assert_eq!(database.get_entry(key!["gold"]).await.unwrap().unwrap().value, Value::Int(2));
@@ -221,7 +221,10 @@ async fn backup_in_format_version_1_is_restored() {
     let database = open_database(&cluster, "game").await;
     assert_equal_states(&read_state(&database).await, &build_fixture_state());
     for id in ["snapshot", "feed"] {
-        assert!(matches!(database.lookup(id.parse().unwrap()).await, CommitOutcome::Committed(_)));
+        let outcome = database.lookup(id.parse().unwrap()).await;
+        assert!(
+            matches!(outcome, CommitOutcome::Unknown { cause, .. } if cause.message.contains("has committed"))
+        );
     }
     assert_eq!(run_json_command(&cluster, "db show game").await["max_commits_per_s"], 1000);
 }

@@ -1,10 +1,11 @@
 //! Request ids and versionstamps across chains of backups, deletions and restores.
 
 use kuroshio_client::{
-    BundleBuilder, ChangesRequest, CommitOutcome, Database, RequestError, RequestId, UnknownReason, Value,
-    generate_request_id, key,
+    BundleBuilder, ChangesRequest, CommitOutcome, Database, MutationResult, RequestError, RequestId,
+    UnknownReason, Value, generate_request_id, key,
 };
 
+use crate::backup_outcomes::get_unknown_reason;
 use crate::backup_points::create_database_at_sequence;
 use crate::common::{assert_failure, expect_commit, resolve_repository_path};
 use crate::model::*;
@@ -12,8 +13,8 @@ use crate::program::*;
 
 /// In each backup, each of `FIXTURE_IDS` added 100 to `["gold"]`: two before the snapshot, and two in the feed. The first
 /// is of a database that was itself restored with sequence numbers from 2^40.
-const FIXTURE_NAMES: [&str; 4] =
-    ["backup-v1-of-restored", "backup-v1-46e4bfa", "backup-v2", "backup-v2-08ba9a9b"];
+const FIXTURE_NAMES: [&str; 5] =
+    ["backup-v1-of-restored", "backup-v1-46e4bfa", "backup-v2", "backup-v2-08ba9a9b", "backup-v3"];
 const FIXTURE_IDS: [&str; 4] =
     ["snapshot", "0f000000-0000-7000-8000-000000000001", "feed", "0f000000-0000-7000-8000-000000000002"];
 
@@ -21,14 +22,16 @@ pub async fn deposit_gold(database: &Database, id: &RequestId) -> CommitOutcome 
     database.commit_with_id(id.clone(), BundleBuilder::new().add_to_counter(key!["gold"], 100)).await
 }
 
-/// Retries the deposit of each of `ids`, which are all that `database` includes.
+/// Retries the deposit of each of `ids`, which are all that `database` includes, in their original order.
 pub async fn assert_deposits_apply_once(database: &Database, ids: &[RequestId]) {
-    for id in ids {
+    for (id, deposit_count) in ids.iter().zip(1..) {
         let outcome = deposit_gold(database, id).await;
-        let reasons = [UnknownReason::RequestIdConflict, UnknownReason::RequestIdExpired];
-        let is_refused =
-            matches!(&outcome, CommitOutcome::Unknown { cause, .. } if reasons.contains(&cause.reason));
-        assert!(is_refused, "the retry of {id} in {} returned {outcome:?}", database.get_name());
+        if get_unknown_reason(&outcome) != Some(UnknownReason::RequestIdExpired) {
+            assert_eq!(
+                expect_commit(outcome).results,
+                [MutationResult::Value(Value::Int(100 * deposit_count))]
+            );
+        }
     }
     assert_eq!(
         database.get_entry(key!["gold"]).await.unwrap().unwrap().value,
@@ -125,7 +128,25 @@ async fn backup_of_each_release_keeps_its_request_ids() {
         command.arg(resolve_repository_path("crates/kuroshio/tests/fixtures").join(name));
         expect_exit_code(&wait_for_output(command.spawn().unwrap()).await, 0);
         let ids = FIXTURE_IDS.map(|text| text.parse().unwrap());
-        assert_deposits_apply_once(&open_database(&cluster, name).await, &ids).await;
+        let location = build_path(&cluster, name);
+        run_json_command(&cluster, &format!("backup {name} --to {location}")).await;
+        run_json_command(&cluster, &format!("restore {name}-copy --from {location}")).await;
+        for suffix in ["", "-copy"] {
+            let database = open_database(&cluster, &format!("{name}{suffix}")).await;
+            assert_deposits_apply_once(&database, &ids).await;
+            for id in &ids {
+                match database.lookup(id.clone()).await {
+                    CommitOutcome::Unknown { cause, .. } if name < "backup-v3" => assert!(
+                        cause.message.ends_with("has committed, but the restored backup lacks its outcome"),
+                        "{cause}"
+                    ),
+                    CommitOutcome::Committed(commit) if name >= "backup-v3" => {
+                        assert!(commit.versionstamp.sequence <= 4)
+                    }
+                    outcome => panic!("the lookup of {id} in {name} returned {outcome:?}"),
+                }
+            }
+        }
     }
     assert_eq!(run_json_command(&cluster, "db show backup-v2").await["max_commits_per_s"], 2000);
 }

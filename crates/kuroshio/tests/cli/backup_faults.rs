@@ -47,8 +47,8 @@ async fn damage_to_any_file_is_refused_and_leaves_no_database() {
         fs::write(path, content).unwrap();
     }
     let manifest = fs::read_to_string(&files[0]).unwrap();
-    fs::write(&files[0], manifest.replace(r#""format_version":2"#, r#""format_version":3"#)).unwrap();
-    assert_failure(&run_command(&cluster, &restore).await, "format_version 3, expected 1..=2");
+    fs::write(&files[0], manifest.replace(r#""format_version":3"#, r#""format_version":4"#)).unwrap();
+    assert_failure(&run_command(&cluster, &restore).await, "format_version 4, expected 1..=3");
     fs::write(&files[0], manifest).unwrap();
     run_json_command(&cluster, &restore).await;
     assert_equal_states(

@@ -9,6 +9,7 @@ mod backup_clocks;
 mod backup_faults;
 mod backup_locations;
 mod backup_outages;
+mod backup_outcomes;
 mod backup_points;
 // It is a crate of its own. This declaration lets rustfmt find it.
 #[cfg(any())]
