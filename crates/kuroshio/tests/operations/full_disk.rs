@@ -8,6 +8,7 @@ use kuroshio_client::{
     BundleBuilder, Client, ClientConfig, CommitOutcome, Database, UnknownReason, Value, key,
 };
 use rand::RngCore;
+use rustix::process::Signal;
 
 use crate::common::{SmallFileSystem, wait_until};
 use crate::deployment::Deployment;
@@ -122,10 +123,20 @@ async fn node_without_any_space_stops_and_recovers_every_commit() {
     let filler_path = file_system.path.join("filler");
     let error = io::copy(&mut io::repeat(1), &mut File::create(&filler_path).unwrap()).unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::StorageFull);
-    assert!(!deployment.wait_for_exit(0).await);
-    assert!(deployment.read_log(0).contains("No space left on device"));
+    // The node stops writing, and still reads.
+    deployment.wait_for_problem("its shards refuse writes that grow a database").await;
+    let outcome =
+        increment_counter(&connect_with_short_timeout(&deployment).await.get_database("game")).await;
+    assert!(
+        matches!(&outcome, CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::DiskFull),
+        "{outcome:?}"
+    );
+    assert_eq!(read_counter(&game).await, Value::Int(1));
+    deployment.signal_node(0, Signal::KILL);
+    deployment.wait_for_exit(0).await;
     deployment.start_node(0);
     assert!(!deployment.wait_for_exit(0).await);
+    assert!(deployment.read_log(0).contains("No space left on device"));
 
     fs::remove_file(filler_path).unwrap();
     deployment.start_cluster().await;
