@@ -348,11 +348,12 @@ impl CapturedRead {
             };
             execution.ranges.push(result);
         }
+        let mut rank_reader = RankReader::new(view, execution.time_ms);
         for read in &request.ranks[execution.ranks.len()..] {
             if execution.meter.is_refused() || execution.slice_bytes > SLICE_BYTES {
                 return Ok(execution.meter.is_refused());
             }
-            execution.read_ranks(read, view)?;
+            execution.read_ranks(read, &mut rank_reader)?;
         }
         Ok(true)
     }
@@ -396,9 +397,8 @@ impl Execution {
         is_live
     }
 
-    fn read_ranks(&mut self, read: &RankRead, view: StoreView<'_>) -> Result<(), ReadError> {
-        let mut reader = RankReader { view, prefix: &read.prefix, time_ms: self.time_ms, row_count: 0 };
-        match reader.read_selection(&read.selector) {
+    fn read_ranks(&mut self, read: &RankRead, reader: &mut RankReader<'_>) -> Result<(), ReadError> {
+        match reader.read_selection(read) {
             Ok(result) => {
                 let member_sizes = result
                     .members

@@ -3,7 +3,8 @@
 
 use std::ops::ControlFlow;
 
-use kuroshio_proto::{Key, Member, RankResult, RankSelector, Standing, Value};
+use foldhash::HashMap;
+use kuroshio_proto::{Key, Member, RankRead, RankResult, RankSelector, Standing, Value};
 use kuroshio_storage::{Direction, ReadError};
 
 use crate::format::layout::{ScanAllowance, StoreView};
@@ -29,12 +30,15 @@ impl From<ReadError> for RankError {
     }
 }
 
+/// Answers the queries of one slice of a read.
 pub(super) struct RankReader<'a> {
-    pub view: StoreView<'a>,
-    pub prefix: &'a Key,
-    pub time_ms: u64,
-    /// The visited rows.
+    view: StoreView<'a>,
+    time_ms: u64,
+    /// The rows that the latest query scanned.
     pub row_count: usize,
+    /// The suffixes and counts that earlier descents scanned, by the start of their scan. Descents share the upper levels,
+    /// whose rows are the slowest to scan, because the store passes their many old versions.
+    scanned_counts: HashMap<Key, Vec<(Vec<u8>, u64)>>,
 }
 
 /// A row of a level, as a descent visits it.
@@ -46,11 +50,21 @@ struct RankRow<'a> {
     rank: u64,
 }
 
-impl RankReader<'_> {
-    pub fn read_selection(&mut self, selector: &RankSelector) -> Result<RankResult, RankError> {
+impl<'a> RankReader<'a> {
+    pub fn new(view: StoreView<'a>, time_ms: u64) -> Self {
+        Self { view, time_ms, row_count: 0, scanned_counts: HashMap::default() }
+    }
+
+    pub fn read_selection(
+        &mut self,
+        RankRead { prefix, selector }: &RankRead,
+    ) -> Result<RankResult, RankError> {
+        self.row_count = 0;
         let (standing, ranks) = match selector {
             RankSelector::Member { member, around } => {
-                let Some(standing) = self.find_standing(member)? else { return Ok(RankResult::default()) };
+                let Some(standing) = self.find_standing(prefix, member)? else {
+                    return Ok(RankResult::default());
+                };
                 let build_bounds =
                     |around: u64| (standing.rank.saturating_sub(around), standing.rank + around);
                 (Some(standing), around.map(u64::from).map(build_bounds))
@@ -59,17 +73,18 @@ impl RankReader<'_> {
                 (None, Some((start_rank, start_rank.saturating_add(limit.into()).saturating_sub(1))))
             }
         };
-        let members =
-            ranks.map(|(first_rank, last_rank)| self.list_members(first_rank, last_rank)).transpose()?;
+        let members = ranks
+            .map(|(first_rank, last_rank)| self.list_members(prefix, first_rank, last_rank))
+            .transpose()?;
         Ok(RankResult { standing, members })
     }
 
-    fn find_standing(&mut self, member: &Member) -> Result<Option<Standing>, RankError> {
-        let row = Row::load_record(self.view, &build_member_key(self.prefix, member))?;
+    fn find_standing(&mut self, prefix: &Key, member: &Member) -> Result<Option<Standing>, RankError> {
+        let row = Row::load_record(self.view, &build_member_key(prefix, member))?;
         let Some(row) = row.filter(|row| row.is_live_at(self.time_ms)) else { return Ok(None) };
         let position = row.get_value().and_then(Position::from_value).ok_or(RankError::DamagedSet)?;
         let (suffix, mut rank) = (position.encode_suffix(), None);
-        self.descend_levels(|row| {
+        self.descend_levels(prefix, |row| {
             rank = row.suffix.starts_with(&suffix).then_some(row.rank).filter(|_| row.level == 0);
             row.suffix < &suffix[..]
         })?;
@@ -78,11 +93,12 @@ impl RankReader<'_> {
 
     fn list_members(
         &mut self,
+        prefix: &Key,
         first_rank: u64,
         last_rank: u64,
     ) -> Result<Vec<(Member, Standing)>, RankError> {
         let mut members = Vec::new();
-        self.descend_levels(|RankRow { level, suffix, value, rank }| {
+        self.descend_levels(prefix, |RankRow { level, suffix, value, rank }| {
             if level > 0 || rank < first_rank {
                 return rank < first_rank;
             }
@@ -95,26 +111,43 @@ impl RankReader<'_> {
     }
 
     /// In each level from the top, passes the rows for which `should_pass` holds, from the last row passed above.
-    fn descend_levels(&mut self, mut should_pass: impl FnMut(RankRow<'_>) -> bool) -> Result<(), RankError> {
+    fn descend_levels(
+        &mut self,
+        prefix: &Key,
+        mut should_pass: impl FnMut(RankRow<'_>) -> bool,
+    ) -> Result<(), RankError> {
         let (mut passed_suffix, mut passed_rank) = (Vec::new(), 0);
         let allowance = ScanAllowance::new(self.time_ms, 1);
         for level in (0..=TOP_LEVEL).rev() {
-            let keys = Level::new(self.prefix, level);
-            let range = keys.build_range((passed_rank > 0).then_some(&passed_suffix), None);
+            let keys = Level::new(prefix, level);
+            let mut range = keys.build_range((passed_rank > 0).then_some(&passed_suffix), None);
+            let mut visit_row = |suffix: &[u8], count: u64, value: Option<&Value>| {
+                if !should_pass(RankRow { level, suffix, value, rank: passed_rank + count }) {
+                    return ControlFlow::Break(());
+                }
+                suffix.clone_into(&mut passed_suffix);
+                passed_rank += count;
+                ControlFlow::Continue(())
+            };
+            let counts = self.scanned_counts.entry(range.start.clone()).or_default();
+            if counts.iter().try_for_each(|(suffix, count)| visit_row(suffix, *count, None)).is_break() {
+                continue;
+            }
+            if let Some((suffix, _)) = counts.last() {
+                range = keys.build_range(Some(suffix), None);
+            }
             let mut is_damaged = false;
             let interrupted_end =
                 self.view.scan_live_rows(&range, Direction::Forward, &allowance, |key, record| {
                     let (suffix, row) = (keys.get_suffix(key), Row::decode_record(record)?);
-                    let count = decode_member_count(level, row.get_value());
-                    let rank = passed_rank + count.unwrap_or(0) as u64;
                     self.row_count += 1;
-                    is_damaged = count.is_none() || self.row_count > MAX_ROW_COUNT;
-                    if is_damaged || !should_pass(RankRow { level, suffix, value: row.get_value(), rank }) {
+                    let count = decode_member_count(level, row.get_value());
+                    let Some(count) = count.filter(|_| self.row_count <= MAX_ROW_COUNT) else {
+                        is_damaged = true;
                         return Ok(ControlFlow::Break(()));
-                    }
-                    suffix.clone_into(&mut passed_suffix);
-                    passed_rank = rank;
-                    Ok(ControlFlow::Continue(()))
+                    };
+                    counts.extend((level > 1).then(|| (suffix.to_vec(), count as u64)));
+                    Ok(visit_row(suffix, count as u64, row.get_value()))
                 })?;
             if is_damaged || interrupted_end.is_some() {
                 return Err(RankError::DamagedSet);
