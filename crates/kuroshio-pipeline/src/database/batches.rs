@@ -363,8 +363,11 @@ impl Database {
             evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
         }
         let first_index = resolved.row_writes.len() - evaluation.write_count;
-        let key_bytes: usize = resolved.row_writes[first_index..].iter().map(|(key, _)| key.len()).sum();
-        let content_bytes = key_bytes + evaluation.measure_returned_bytes();
+        let writes = &resolved.row_writes[first_index..];
+        let key_bytes: usize = writes.iter().map(|(key, _)| key.len()).sum();
+        let value_bytes: usize =
+            writes.iter().flat_map(|(_, row)| row).map(|row| row.get_value_bytes()).sum();
+        let content_bytes = key_bytes + value_bytes + evaluation.measure_returned_bytes();
         // The apply may write each key to the deadline index too.
         let output_bytes = content_bytes + key_bytes;
         let expansion_bytes = content_bytes.saturating_sub(request.cost_bytes);

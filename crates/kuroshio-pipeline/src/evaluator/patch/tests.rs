@@ -1,6 +1,9 @@
 use kuroshio_proto::PatchAction::*;
+use kuroshio_proto::{Mutation, key};
 
 use super::*;
+use crate::PipelineConfig;
+use crate::tests::scenarios::start_host;
 
 fn parse_text(text: &str) -> JsonText {
     text.parse().unwrap()
@@ -86,4 +89,28 @@ fn size_depth_and_copied_bytes_are_limited() {
 
     let doublings = vec![PatchOperation::new("/-", CopyFrom(String::new())); 60];
     assert_eq!(apply_patch("[0]", &doublings, &mut 0), Err(ResultTooLarge));
+}
+
+#[test]
+fn bundle_patches_stored_documents_up_to_its_limit() {
+    let mut host = start_host(PipelineConfig::default(), Default::default());
+    let max_count = (MAX_PATCHED_BYTES / MAX_VALUE_BYTES) as u32;
+    let value = Value::Json(format!("[0,\"{}\"]", "x".repeat(MAX_VALUE_BYTES - 6)).into());
+    for index in 0..=max_count {
+        host.execute_mutations(vec![Mutation::Set { key: key![index], value: value.clone(), expiry: None }])
+            .unwrap();
+    }
+    let build_patch = |index: u32| Mutation::Patch {
+        key: key![index],
+        operations: vec![PatchOperation::new("/0", build_increment("1", None, Some("1")))],
+    };
+    for (document_count, expected) in
+        [(max_count + 1, Err(ResultTooLarge)), (max_count, Ok(())), (1, Err(PatchFailed))]
+    {
+        host.change_epoch(0);
+        assert_eq!(
+            host.execute_mutations((0..document_count).map(build_patch).collect()).map(drop),
+            expected
+        );
+    }
 }
