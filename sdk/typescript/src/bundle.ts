@@ -1,7 +1,16 @@
 /** The bundle builder. It serializes each element at once, so later changes to an argument have no effect. */
 
 import { quoteString } from "./json.js";
-import { encodeKey, encodePart, encodeRange, formatWireKey, type Key, type KeyPart, type KeyRange } from "./key.js";
+import {
+  copyKey,
+  encodeKey,
+  encodePart,
+  encodeRange,
+  formatWireKey,
+  type Key,
+  type KeyPart,
+  type KeyRange,
+} from "./key.js";
 import type { MutationResult } from "./outcome.js";
 import { formatPatchOperations, type PatchOperation } from "./patch.js";
 import type { ScoreMode } from "./ranked-set.js";
@@ -54,6 +63,7 @@ export interface CounterBounds {
 
 const TTL_FIELDS = { ttlMs: parsePositive };
 const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...TTL_FIELDS };
+const UNUSED_ENTRY_FIELDS = { value: () => undefined, expiresAtMs: () => undefined };
 const SCORE_FIELDS = { mode: createEnumParser<ScoreMode>("set", "max", "min", "add") };
 
 function formatMemberFields(prefix: Key, member: KeyPart): string {
@@ -215,8 +225,13 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   /** Removes a claimed `entry`. Its check fails if another claim has taken the entry. */
   acknowledgeEntry(entry: Pick<Entry, "key" | "versionstamp">): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("acknowledgeEntry", arguments.length, 1);
-    const versionstamp = parseString("entry.versionstamp", entry?.versionstamp);
-    return this.checkVersionstamp(entry.key, versionstamp).deleteKey(entry.key);
+    const { key, versionstamp } = parseFields(
+      "entry",
+      entry,
+      { key: copyKey, versionstamp: parseString },
+      UNUSED_ENTRY_FIELDS,
+    );
+    return this.checkVersionstamp(key, versionstamp).deleteKey(key);
   }
 
   /** Changes the `json` value of `key`, and keeps its TTL. A missing key or path, a failed test or a bound rejects. */

@@ -71,7 +71,9 @@ async function expectStrictArguments(makeCall: Caller, validArguments: Record<st
     await expectRefusals(makeCall, [
       [method, [...args, {}], new RegExp(`argument count of ${method} is ${args.length + 1}`)],
       ...[NaN, true, new Map(), Promise.resolve()].flatMap((argument) =>
-        args.map((_, index): InvalidCall => [method, args.with(index, argument), /, expected /]),
+        args.flatMap((valid, index): InvalidCall[] =>
+          valid === argument ? [] : [[method, args.with(index, argument), /, expected /]],
+        ),
       ),
     ]);
   }
@@ -104,10 +106,31 @@ test("every method refuses a surplus argument and an argument of another type", 
     checkRangeUnchanged: ["AQ"],
     checkCountAtMost: [RANGE, 0],
     popEntries: [KEY, 1, { minCount: 0, into: KEY }],
+    claimEntries: [KEY, 1, { leaseMs: 1, minCount: 0 }],
+    acknowledgeEntry: [{ key: KEY, versionstamp: "0".repeat(20) }],
+    patchDocument: [
+      KEY,
+      [
+        { op: "increment", path: "/gold", amount: 1n, min: 0, max: 2.5 },
+        { op: "move", from: "", path: "" },
+      ],
+    ],
+    setScore: [KEY, true, 1, { mode: "max" }],
+    removeScore: [KEY, true],
     formatRequest: ["id"],
   };
   const databaseArguments = {
     commit: [new BundleBuilder(), "id"],
+    commitAndRead: [
+      new BundleBuilder(),
+      {
+        ranks: [
+          { prefix: KEY, member: 1n, around: 0 },
+          { prefix: KEY, startRank: 1, limit: 1 },
+        ],
+      },
+      "id",
+    ],
     cancel: ["id"],
     lookup: ["id"],
     getIncarnation: [],
@@ -204,6 +227,12 @@ test("a mutation never drops a bound or a TTL", async () => {
     ["popEntries", [KEY, 1, { into: null }], /options.into is null/],
     ["popEntries", [KEY, 1, { into: undefined }], /options.into is undefined/],
     ["popEntries", [KEY, 1, { minCount: 2 }], /options.minCount is 2, expected 0 to 1/],
+    ["claimEntries", [KEY, 1, {}], /options.leaseMs is undefined/],
+    ["acknowledgeEntry", [{ key: KEY, versionstamp: null }], /entry.versionstamp is null/],
+    ["patchDocument", [KEY, [{ op: "remove", path: "gold" }]], /patch\[0\].path is "gold"/],
+    ["patchDocument", [KEY, [{ op: "add", path: "/gold" }]], /patch\[0\].value contains undefined/],
+    ["patchDocument", [KEY, [{ op: "increment", path: "", amount: 1, min: undefined }]], /min is undefined/],
+    ["setScore", [KEY, "ann", 1, { mode: undefined }], /options.mode is undefined/],
   ]);
 });
 
