@@ -49,3 +49,6 @@ So the tests of those cases remain, with a fault that also resets the node's tim
 
 The simulator used to excuse a commit time by the measured errors of the clocks. Measuring the nodes' times alone would excuse a node that wrongly follows a
 step. The bound is now also at most what the faults justify: the errors at starts, those that lasted 5 minutes, the drift and the slew.
+
+In one model-run test on three processes, all wall clocks stepped ahead by an hour. Commit times had not moved after 298 s, and had followed after 304 s.
+A lock of 320 s from just after the step was present after 318 s, and absent after 322 s.

@@ -178,7 +178,7 @@ The reviewer wrote none of these changes. `78122119` and the adaptation of the s
 | Former expected failures in `foreign_data.rs`, `authentication.rs`, `paused_snapshots.rs` and `revocations.rs` | As strict or stricter. The revocation now waits for the entry, so that test asserts that the confirmation follows the commit |
 | Former expected failure in `manifest.rs` | As strict. The check needs the log, so it moved to `formats.rs`, with the data of both releases |
 | Former expected failure in `creation_limits.rs` | Accepted. It expects a retryable 503 instead of 403, and now also counts the names |
-| Former expected failure in `full_disk.rs` | **Weaker, as the fix is.** It required no write on any exhausted disk, and now only below 12 MiB. Another test bounds the writes above that ([the reason](../bugs/fixed/reads-fill-exhausted-disk.md)) |
+| Former expected failure in `full_disk.rs` | **Weaker, and tightened.** It required no write only below 12 MiB. `strong_read_writes_only_while_the_free_space_permits_a_deletion` ties that floor to the refusal of deletions, and failed with a lower one. Reads still write if only the compaction reserve refuses deletions ([the reason](../bugs/fixed/reads-fill-exhausted-disk.md)) |
 | `dbc868c9`: a late address | As strict. It waits for an error under traffic instead of a disconnection |
 | `broken-link-hides-leader.py` became a test in `failover.rs` | **Looser on time, and tightened.** It had allowed the shared timeout. It again needs a commit within 15 s, and failed with the relay disabled for 25 s |
 | `slow-leader-serves-expired-requests.py` became a scenario in `retry_storms.rs` | Accepted. It replayed two seeds, which most changes of the code alter |

@@ -256,7 +256,9 @@ pub(crate) fn encode_load_mismatch(is_loading: bool) -> Bytes {
 }
 
 pub(crate) fn encode_request_id_expired(request_id: &RequestId, horizon_ms: u64) -> Bytes {
-    let message =
-        format!("request_id {request_id} has no record and is older than the horizon {horizon_ms} ms");
+    let message = format!(
+        "request_id {request_id} has no record and is older than the horizon {horizon_ms} ms; if it is new, check the \
+         clock of its client"
+    );
     encode_unknown(UnknownReason::RequestIdExpired, message)
 }

@@ -166,3 +166,29 @@ fn strong_read_writes_nothing_to_a_disk_without_space_for_requests() {
         }
     }
 }
+
+#[test]
+fn strong_read_writes_only_while_the_free_space_permits_a_deletion() {
+    for (free_bytes, is_follower_full) in
+        (0..64).flat_map(|index| [(index << 18, false), (index << 18, true)])
+    {
+        let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+        host.execute_mutations(vec![build_set(key!["expiring"], 1, Some(Expiry::AfterMs(1000)))]).unwrap();
+        host.set_free_disk_bytes(free_bytes, is_follower_full);
+        host.advance_time(2000);
+        host.run_until_idle();
+        let read = ReadRequest { keys: vec![key!["expiring"]], ..ReadRequest::default() };
+        host.send_request(DATABASE, Operation::Read(read));
+        let batch_count = host.pipeline.get_metrics().batch_count;
+        host.run_until_idle();
+        let has_read_written = host.pipeline.get_metrics().batch_count > batch_count;
+        assert_eq!(host.count_replies(UnknownReason::DiskFull), usize::from(!has_read_written));
+        host.send_mutations(DATABASE, vec![Mutation::Delete { key: key!["other"] }]);
+        host.run_until_idle();
+        assert_eq!(
+            host.count_replies(UnknownReason::DiskFull),
+            if has_read_written { 0 } else { 2 },
+            "free_bytes is {free_bytes}"
+        );
+    }
+}
