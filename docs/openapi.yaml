@@ -380,6 +380,15 @@ paths:
         "200": {$ref: "#/components/responses/Topology"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/confirm:
+    post:
+      operationId: confirmCopies
+      summary: Verifies that every node has all earlier changes to the catalog. It requires the admin token.
+      responses:
+        "200": {$ref: "#/components/responses/Confirmation"}
+        "202": {$ref: "#/components/responses/Confirmation"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/cluster/regions/{region}/databases:
     get:
       operationId: listRegionDatabases

@@ -1,5 +1,5 @@
 //! Proof that every node's copy of the catalog durably includes all changes up to some moment. It lets a deletion
-//! return before the read leases have expired.
+//! return before the read leases have expired, and shows that no node still uses a history that the catalog has lost.
 //!
 //! 1. The requester writes `Record::ConfirmationRequest` to the catalog, whose feed carries it to every node.
 //! 2. A node that has stored it writes its copy's sequence number to its region's reports database.
@@ -137,6 +137,11 @@ impl Catalog {
         let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
         let route = RegionalDatabase::Reports.get_route(region);
         client.cluster.call_operation(route, &commit, REGIONAL_TIMEOUT).await.map(drop)
+    }
+
+    /// Returns the names of the nodes that do not store all earlier changes to the catalog in time.
+    pub async fn confirm_copies(&self) -> Result<Vec<String>, Unknown> {
+        self.collect_confirmations(self.request_confirmation().await?).await
     }
 
     /// Performs step 1, and returns the position of the request.

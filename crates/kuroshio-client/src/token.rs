@@ -115,7 +115,7 @@ impl Client {
     }
 
     /// Invalidates the token `id`. Returns false if there is no such token, which includes its revocation by an
-    /// earlier attempt of this call. If a node has not confirmed, the error is `Unavailable` and names it, and the
+    /// earlier attempt of this call. If a shard has not confirmed, the error is `Unavailable` and names its nodes, and the
     /// call can be repeated.
     pub async fn revoke_token(&self, id: &str) -> Result<bool, RequestError> {
         let Some(unconfirmed_nodes) = self.request_revocation(id).await? else { return Ok(false) };
@@ -131,7 +131,7 @@ impl Client {
         Ok((revoked || !unconfirmed_nodes.is_empty()).then_some(unconfirmed_nodes))
     }
 
-    /// Returns the nodes that have not confirmed every earlier rotation and revocation. It changes no token.
+    /// Returns the members of the shards that have not confirmed every earlier rotation and revocation. It changes no token.
     pub async fn confirm_tokens(&self) -> Result<Vec<String>, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.confirm_tokens(request).await };
         Ok(self.call_unary(v1::Empty {}, send).await?.unconfirmed_nodes)

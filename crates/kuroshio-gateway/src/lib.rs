@@ -20,7 +20,7 @@ use kuroshio_catalog::Catalog;
 use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
 
-pub use crate::http::HttpError;
+pub use crate::http::{HttpError, reply_with_confirmation};
 pub use crate::kv_connect::KvWritePolicy;
 use crate::service::Service;
 

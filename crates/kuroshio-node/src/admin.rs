@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
+use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use kuroshio_catalog::RegionDatabases;
 use kuroshio_core::ShardInput;
-use kuroshio_gateway::HttpError;
+use kuroshio_gateway::{HttpError, reply_with_confirmation};
 use kuroshio_json::convert_to_exact_json;
 use kuroshio_proto::{InvalidRequest, NodeId};
 use serde::Deserialize;
@@ -39,6 +40,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/node/force-recovery", post(force_recovery))
         .route("/v1/node/faults", put(inject_faults))
         .route("/v1/cluster", get(get_topology).post(change_membership))
+        .route("/v1/cluster/confirm", post(confirm_copies))
         .route("/v1/cluster/regions/{name}/databases", get(get_region_databases))
         .route("/v1/cluster/status", get(get_cluster_status))
         .with_state(node)
@@ -87,6 +89,10 @@ async fn inject_faults(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
 
 async fn get_topology(node: State<Arc<Node>>) -> TopologyResult {
     Ok(Json(convert_to_exact_json(&node.get_catalog().fetch_topology().await?)))
+}
+
+async fn confirm_copies(node: State<Arc<Node>>) -> Result<Response, HttpError> {
+    Ok(reply_with_confirmation(node.get_catalog().confirm_copies().await?, |_| ()))
 }
 
 async fn get_region_databases(

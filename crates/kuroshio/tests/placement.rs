@@ -536,7 +536,7 @@ async fn empty_disk_gets_the_catalog_from_a_peer_and_then_refuses_a_removed_node
     commit_value(&cluster.create_database("game", &region).await, 1, 0).await;
     cluster.wait_for_placement("the placement is stable", |_| true).await;
     let is_stored =
-        async || cluster.send_request(erased_name, "POST", "/v1/tokens/confirm", None).await.0 == 200;
+        async || cluster.send_request(erased_name, "POST", "/v1/cluster/confirm", None).await.0 == 200;
     wait_until("every node has stored its copy", is_stored).await;
     for node in cluster.file.nodes.iter().filter(|node| node.name != *erased_name) {
         cluster.kill_node(&node.name).await;

@@ -15,3 +15,5 @@
 | The gateway keeps the permit until the shard has settled | A restart of the gateway loses it, and the entry outlasts any timeout |
 | A read barrier alone | It needs only heartbeats, so it passes while an entry waits for the followers' disks |
 | Only the shards in the token's scopes | A repeated revocation and `tokens/confirm` do not know the scopes |
+
+[Token fences](../../decisions/token-fences.md) have since replaced this mechanism.

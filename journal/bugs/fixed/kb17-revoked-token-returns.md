@@ -16,3 +16,5 @@ packets, none, whether the catalog's region has failed or has revoked a token. S
 regions during an outage of the catalog.
 
 **Tests.** `copy_on_an_old_disk_does_not_revive_a_revoked_token`. `commands_name_the_nodes_that_have_not_confirmed` shows the open case.
+
+[Token fences](../../decisions/token-fences.md) have since replaced this mechanism.

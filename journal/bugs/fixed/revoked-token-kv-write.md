@@ -25,3 +25,5 @@ gateway that restarts within 10 s of a commit does not wait for a copy at an ing
 
 **Tests.** `write_is_not_submitted_if_its_token_is_replaced_before_the_acknowledgment`, and `tests/server/revocation.rs` of the gateway.
 `revocation_refuses_exactly_the_unanswered_calls` expected 200 while a commit was in flight, and now ends that commit first.
+
+[Token fences](../../decisions/token-fences.md) have since replaced this mechanism.

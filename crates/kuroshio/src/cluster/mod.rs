@@ -67,7 +67,7 @@ enum ClusterCommand {
     RetireRegion(retirement::RetirementArguments),
     /// Replace the certificates, their authorities or the admin token, without downtime.
     Rotate(rotation::RotationArguments),
-    /// Verify that every node has the rotated files, and every shard refuses the removed nodes and invalid tokens.
+    /// Verify that every node has the current catalog and rotated files, and every shard refuses the removed nodes and invalid tokens.
     Confirm,
 }
 
@@ -178,6 +178,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             session.save_files()?;
             rotation::verify_nodes(&session, &session.cluster, &[]).await?;
             session.confirm_fences().await?;
+            session.confirm_copies().await?;
             print_message!("All {} nodes have confirmed.", session.cluster.nodes.len());
             rotation::warn_of_unfinished_rotations(&session.founding);
         }

@@ -123,12 +123,22 @@ impl Session {
 
     /// Fails unless every shard confirms the fences of all earlier revocations, rotations and removals.
     pub async fn confirm_fences(&self) -> Result<()> {
+        let problem = "shards of these nodes have not confirmed, and may still accept a removed node or a revoked token";
+        self.require_confirmation("/v1/tokens/confirm", problem, "token confirm").await
+    }
+
+    /// Fails unless every node confirms that its copy has all earlier changes to the catalog.
+    pub async fn confirm_copies(&self) -> Result<()> {
+        let problem = "these nodes have not confirmed their copy of the catalog";
+        self.require_confirmation("/v1/cluster/confirm", problem, "cluster confirm").await
+    }
+
+    async fn require_confirmation(&self, path: &str, problem: &str, command: &str) -> Result<()> {
         let Confirmation { unconfirmed_nodes } =
-            self.call_any_node("/v1/tokens/confirm", None, |url| self.http.post(url)).await?;
+            self.call_any_node(path, None, |url| self.http.post(url)).await?;
         ensure!(
             unconfirmed_nodes.is_empty(),
-            "shards of these nodes have not confirmed, and may still accept a removed node or a revoked token: {}; \
-             run `kuroshio token confirm` once they are reachable",
+            "{problem}: {}; run `kuroshio {command}` once they are reachable",
             unconfirmed_nodes.join(", ")
         );
         Ok(())

@@ -299,8 +299,10 @@ async fn repetition_of_a_lost_move_keeps_later_commits() {
     scenario.save_images().await;
     join_all(names.iter().map(|name| move_database(&scenario, name))).await;
     scenario.resume_from_images().await;
-    wait_until("all copies are replaced", async || scenario.run_command("token confirm").status.success())
-        .await;
+    wait_until("all copies are replaced", async || {
+        scenario.call_api("POST", "cluster/confirm", None).await.0 == 200
+    })
+    .await;
 
     join_all(names.iter().map(async |name| {
         scenario.write_value(name, "new").await;
