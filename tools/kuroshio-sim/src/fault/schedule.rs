@@ -486,7 +486,9 @@ impl Simulation {
             for node in self.list_nodes() {
                 if self.get_random().random_ratio(3, 4) {
                     self.step_wall_clock(node, offset_ms);
-                    self.schedule_action(2 * duration, move |simulation| simulation.step_wall_clock(node, 0));
+                    // A node may not notice a shorter step.
+                    let duration = duration + kuroshio_core::CLOCK_UPDATE_INTERVAL;
+                    self.schedule_action(duration, move |simulation| simulation.step_wall_clock(node, 0));
                 }
             }
         } else {
