@@ -605,7 +605,7 @@ components:
   schemas:
     NodeStatus:
       type: object
-      required: [name, zone, version, problems, warnings, used_cores, memory_bytes, disk, replicas, links, latencies, databases]
+      required: [name, zone, version, is_serving, problems, warnings, used_cores, memory_bytes, disk, replicas, links, detours, latencies, databases]
     DatabaseName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
     RequestId: {type: string, minLength: 1, maxLength: 128, description: At most 128 bytes; preferably a UUIDv7.}
     Versionstamp: {type: string, pattern: "^[0-9a-f]{20}$"}

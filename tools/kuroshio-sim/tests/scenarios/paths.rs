@@ -118,6 +118,19 @@ fn commits_take_the_shortest_detour_within_a_second_and_return_after_the_cut() {
 }
 
 #[test]
+fn detour_that_doubles_the_latency_of_a_hot_database_is_no_overload() {
+    for rtt_ms in [20, 150] {
+        let mut scenario =
+            start_regions(|setup| setup.config = SimulationConfig::new(&[5, 4, 3], rtt_ms as f64));
+        let commits = start_remote_commits(&mut scenario, 1500);
+        disrupt_region(&mut scenario.simulation, REMOTE, [true; 2], LinkFault::Drop);
+        scenario.simulation.schedule_action(15 * SECOND, Simulation::heal_network);
+        commits
+            .assert_latencies(scenario, &[(1..15, 2 * rtt_ms + 2 * COMMIT_MS), (16..30, rtt_ms + COMMIT_MS)]);
+    }
+}
+
+#[test]
 fn detour_avoids_a_third_region_that_is_also_cut_and_needs_no_retransmissions() {
     let mut scenario = start_regions(|_| {});
     let commits = start_remote_commits(&mut scenario, 100);
