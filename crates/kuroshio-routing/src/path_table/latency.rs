@@ -6,6 +6,8 @@
 /// The difference in latency below which two paths are equally good. It exceeds the cost of a lost packet and of two ticks.
 pub(super) const LATENCY_MARGIN_US: u64 = 15_000;
 const INTERVAL_US: u64 = 200_000;
+/// An interval with this many samples ignores its highest, because one retransmission would dominate the mean.
+const MIN_TRIMMED_SAMPLE_COUNT: u64 = 10;
 const RISE_INTERVAL_COUNT: usize = 3;
 const FALL_INTERVAL_COUNT: u32 = 20;
 /// A sample that began this long after the last interval starts a new estimate.
@@ -18,6 +20,7 @@ pub(super) struct LatencyEstimate {
     means_us: [Option<u64>; RISE_INTERVAL_COUNT],
     interval_start_us: u64,
     interval_sum_us: u64,
+    interval_max_us: u64,
     interval_sample_count: u64,
     /// The highest mean and the number of the finished intervals since the estimate was last confirmed.
     peak_us: u64,
@@ -48,21 +51,30 @@ impl LatencyEstimate {
         }
         self.interval_sum_us += latency_us;
         self.interval_sample_count += 1;
-        self.means_us[0] = Some(self.interval_sum_us / self.interval_sample_count);
+        self.interval_max_us = self.interval_max_us.max(latency_us);
+        self.means_us[0] = Some(self.compute_mean_us());
         let lowest_mean_us = self.means_us.into_iter().flatten().min();
         if lowest_mean_us > self.estimate_us || self.means_us.contains(&None) {
             self.estimate_us = lowest_mean_us;
         }
     }
 
+    fn compute_mean_us(&self) -> u64 {
+        match self.interval_sample_count >= MIN_TRIMMED_SAMPLE_COUNT {
+            true => (self.interval_sum_us - self.interval_max_us) / (self.interval_sample_count - 1),
+            false => self.interval_sum_us / self.interval_sample_count,
+        }
+    }
+
     fn start_interval(&mut self, now_us: u64) {
-        self.peak_us = self.peak_us.max(self.interval_sum_us / self.interval_sample_count);
+        self.peak_us = self.peak_us.max(self.compute_mean_us());
         self.lower_interval_count += 1;
         if Some(self.peak_us) >= self.estimate_us || self.lower_interval_count == FALL_INTERVAL_COUNT {
             self.estimate_us = self.estimate_us.min(Some(self.peak_us));
             (self.peak_us, self.lower_interval_count) = (0, 0);
         }
         self.means_us.rotate_right(1);
+        self.interval_max_us = 0;
         (self.interval_start_us, self.interval_sum_us, self.interval_sample_count) = (now_us, 0, 0);
     }
 }
