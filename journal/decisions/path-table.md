@@ -31,6 +31,16 @@ All of these are from the simulator, with 40% of the messages between two region
 
 The first guess for the 12 s was that a flapping ingress invalidated the third region's report. It did, but the fix changed nothing.
 Counting lost probes as latency also kept a restarted ingress out of use, when that was its first sample.
+With 1% of the messages lost, which is 25 times what the transport leaves, the plain mean changed the ingress in 2 of 12 seeds. Without each interval's highest sample, it did in none.
+
+## Measurements
+
+In the simulator, the reaction times of `docs/internals/routing.md` held in 12 seeds, with two exceptions: a slow ingress still set the p99 of the second
+second in one, and the lossy path that of the seventh in another.
+
+One model-run `measure-faults.py` with a debug build, 3 regions of 4 nodes and 3,000/s, answered every request through the three cuts. The host had
+three times more runnable threads than cores, so the latencies prove no target: the median per-second p99 was 71 ms without a fault, and 234 to 305 ms on a detour that adds 150.
+Two runs that also slowed gateways and leaders left 899 and 302 transactions unknown; the 302 were `overloaded`.
 
 ## For read servers and hedging
 
