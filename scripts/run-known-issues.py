@@ -76,7 +76,9 @@ def run_test(path: Path) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=[""], help="parts of the tests' names; all tests by default")
-    parser.add_argument("--check-list", action="store_true", help="only compare the list of known issues with the tests")
+    parser.add_argument(
+        "--check-list", action="store_true", help="only compare the list of known issues with the tests"
+    )
     parser.add_argument("--jobs", type=int, default=4, help="the tests that run at the same time")
     arguments = parser.parse_args()
     paths = [path for path in list_tests() if any(pattern in path.stem for pattern in arguments.patterns)]
