@@ -152,7 +152,7 @@ fn regions_in_an_outage_together_hold_a_third_of_the_memory_of_their_caller() {
     }
 }
 
-/// An open bug: see `journal/bug-outage-start-refuses-large-requests.md`.
+/// An open bug: see `journal/bugs/open/outage-start-refuses-large-requests.md`.
 #[test]
 #[should_panic(expected = "no memory is left for a large read")]
 fn start_of_an_outage_leaves_a_quarter_of_the_memory_of_the_caller() {

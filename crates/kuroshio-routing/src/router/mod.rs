@@ -59,7 +59,7 @@ pub struct RouterConfig {
     /// Whether a request goes to the shard's leader if that is one of the ingresses, which saves the hop
     /// inside the home region, 0.3 to 0.7 ms. It is off because it spreads a gateway's traffic over three times
     /// as many links, whose emptier packets cost more CPU; turn it on where CPU is plentiful
-    /// (`journal/routing.md`).
+    /// (`journal/decisions/routing.md`).
     pub prefers_leader: bool,
     /// The memory of pending requests above which new ones are refused. A database may hold twice the memory that
     /// is still free, so an overloaded one leaves a third to the others.
