@@ -123,6 +123,10 @@ impl Client {
             stream_request::Operation::Read(request) => {
                 request.keys.len() > 1 || request.ranges.len() + request.ranks.len() > 0
             }
+            stream_request::Operation::Commit(request) => request
+                .read
+                .as_ref()
+                .is_some_and(|read| read.keys.len() > 1 || read.ranges.len() + read.ranks.len() > 0),
             _ => class == RequestClass::Feed,
         };
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
