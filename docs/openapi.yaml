@@ -409,6 +409,27 @@ paths:
                   surviving: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/select-copy:
+    post:
+      operationId: selectCopy
+      summary: Serves one of the two diverged copies of a database after a lost move. It requires the admin token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [database, shard]
+              properties:
+                database: {$ref: "#/components/schemas/DatabaseName"}
+                shard: {type: string}
+      responses:
+        "200":
+          description: The shard serves the database.
+          content: {application/json: {schema: {type: object, additionalProperties: false}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/cluster/status:
     get:
       operationId: getClusterStatus

@@ -28,6 +28,7 @@ use crate::coalesced_reader::CoalescedReader;
 use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, NameLimiter, build_contention_error};
+use crate::lost_moves::StrayCopies;
 use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::read_lease::ReadLeases;
@@ -64,6 +65,7 @@ pub struct Catalog {
     pub(crate) finish_attempts: FinishAttempts,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) missing_databases: MissingDatabases,
+    pub(crate) stray_copies: StrayCopies,
     pub(crate) storage: Arc<dyn ControlStorage>,
     pub(crate) event_log: EventLog,
     pub(crate) peers: Arc<PeerClient>,
@@ -123,6 +125,7 @@ impl Catalog {
             database_reader: CoalescedReader::new(client.clone(), peers.clone()),
             finish_attempts: FinishAttempts::default(),
             missing_databases: MissingDatabases::default(),
+            stray_copies: StrayCopies::default(),
             event_log: EventLog::new(cache.get_sequence()),
             lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
             admin_tokens: AdminTokens::from_spec(&spec).into(),

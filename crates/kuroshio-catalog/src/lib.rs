@@ -24,6 +24,7 @@ mod freshness;
 mod history;
 mod incarnation;
 mod lifecycle;
+mod lost_moves;
 mod membership;
 mod moves;
 mod notifier;

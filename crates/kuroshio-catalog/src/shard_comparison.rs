@@ -203,7 +203,7 @@ impl Lifecycle {
     }
 
     /// Replaces the first record of each pair by the second, unless it has changed.
-    async fn correct_records(
+    pub(crate) async fn correct_records(
         &self,
         corrections: &[(&DatabaseRecord, DatabaseRecord)],
     ) -> Result<(), RequestError> {
@@ -221,7 +221,7 @@ impl Lifecycle {
 
     /// Compares the confirmed records of `names` with their shards. Returns the names that need another comparison, and the
     /// databases that their shards lack.
-    async fn compare_databases(
+    pub(crate) async fn compare_databases(
         &self,
         names: &[String],
     ) -> Result<(Vec<String>, Vec<Arc<DatabaseRecord>>), RequestError> {
@@ -295,6 +295,7 @@ impl Catalog {
                 });
                 names.sort_unstable();
                 names.dedup();
+                self.stray_copies.unsearched_shards.lock().extend(&shards);
                 queued_sequences.extend(shards.into_iter().map(|shard| (shard, sequence)));
             }
             let window: Vec<_> = names.drain(..names.len().min(WINDOW_DATABASE_COUNT)).collect();

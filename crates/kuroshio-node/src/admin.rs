@@ -34,6 +34,14 @@ struct ForcedRecovery {
     shards: Option<Vec<String>>,
 }
 
+/// The body of `POST /v1/cluster/select-copy`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CopySelection {
+    database: String,
+    shard: String,
+}
+
 pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
     Router::new()
         .route("/v1/node/status", get(get_status))
@@ -42,6 +50,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/cluster", get(get_topology).post(change_membership))
         .route("/v1/cluster/confirm", post(confirm_copies))
         .route("/v1/cluster/regions/{name}/databases", get(get_region_databases))
+        .route("/v1/cluster/select-copy", post(select_copy))
         .route("/v1/cluster/status", get(get_cluster_status))
         .with_state(node)
 }
@@ -104,6 +113,15 @@ async fn get_region_databases(
 
 async fn change_membership(node: State<Arc<Node>>, body: Bytes) -> TopologyResult {
     Ok(Json(convert_to_exact_json(&node.get_catalog().change_membership(&parse_body(&body)?).await?)))
+}
+
+async fn select_copy(node: State<Arc<Node>>, body: Bytes) -> Result<Json<serde_json::Value>, HttpError> {
+    let (CopySelection { database, shard }, catalog) = (parse_body(&body)?, node.get_catalog());
+    let id = catalog.get_topology().shards.keys().copied().find(|id| id.to_string() == shard);
+    let id =
+        id.ok_or_else(|| InvalidRequest::new(format!("shard is {shard:?}, expected the id of a shard")))?;
+    catalog.select_copy(&database, id).await?;
+    Ok(Json(serde_json::json!({})))
 }
 
 impl Node {

@@ -95,6 +95,7 @@ impl Node {
         warnings.extend(self.clock.describe_disagreement());
         warnings.extend(self.describe_watermark_error());
         warnings.extend(self.describe_missing_databases());
+        warnings.extend(self.describe_diverged_databases());
         warnings.extend(self.describe_time_leads());
         if disk.is_full() {
             warnings.push(format!(
@@ -143,6 +144,17 @@ impl Node {
             "its shards lack {} of the databases that the catalog lists: {first_names}",
             names.len()
         ))
+    }
+
+    fn describe_diverged_databases(&self) -> impl Iterator<Item = String> {
+        let databases =
+            self.get_catalog().list_diverged_databases().into_iter().take(MAX_NAMED_DATABASE_COUNT);
+        databases.map(|(name, [source, target])| {
+            format!(
+                "database {name} has diverged copies on the source {source} and the target {target} of a lost move, and \
+                 refuses requests until `kuroshio cluster select-copy {name} SHARD`"
+            )
+        })
     }
 
     /// Names the database of each led shard whose commit time is furthest ahead of the clocks.

@@ -29,7 +29,9 @@ struct FeedBounds {
 impl FeedBounds {
     fn new(Descriptor { header, contents, .. }: &Descriptor) -> Self {
         Self {
-            is_servable: header.is_active() && header.settings.load_id.is_none(),
+            is_servable: header.is_active()
+                && header.settings.load_id.is_none()
+                && header.conflicting_shard.is_none(),
             revision: header.revision,
             trimmed: contents.get_trimmed_position(),
         }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{
     Authentication, ChangesRequest, DatabaseId, FencedRoute, Forwarding, NodeId, OperationResult,
-    OrderedSlab, ReadRequest, ReplyAddress, RequestId, ShardReply, Shortage, StateEvidence, Unknown,
+    OrderedSlab, ReadRequest, ReplyAddress, RequestId, ShardId, ShardReply, Shortage, StateEvidence, Unknown,
     UnknownReason, codec,
 };
 
@@ -244,6 +244,13 @@ pub(crate) fn encode_full_queue(message: String) -> Bytes {
 
 pub(crate) fn encode_database_not_found() -> Bytes {
     encode_unknown(UnknownReason::DatabaseNotFound, "the database does not exist".to_owned())
+}
+
+pub(crate) fn encode_diverged_copy(shard: ShardId) -> Bytes {
+    let message = format!(
+        "shard {shard} has another copy of the database; an operator selects one with `kuroshio cluster select-copy`"
+    );
+    encode_unknown(UnknownReason::Unavailable, message)
 }
 
 pub(crate) fn encode_load_mismatch(is_loading: bool) -> Bytes {

@@ -112,8 +112,14 @@ pub fn compute_database_digest(
     let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
     let Descriptor { header, contents, .. } =
         Descriptor::load_record(view).map_err(convert_blocking_error)?;
-    let header =
-        Header { generation: 0, move_generation: 0, residence: Default::default(), loss_count: 0, ..header };
+    let header = Header {
+        generation: 0,
+        move_generation: 0,
+        residence: Default::default(),
+        loss_count: 0,
+        arrival_sequence: None,
+        ..header
+    };
     let checksum = xxh3_64(&codec::encode(&(header, Contents { move_log_bytes: 0, ..contents })));
     let mut digest = DatabaseDigest { checksum, record_count: 0, logged_batch_count: 0 };
     for section in Section::COPIED_BY_MOVE.into_iter().chain([Section::MoveLog]) {

@@ -86,6 +86,7 @@ impl EventualRead {
         let header = Descriptor::load_record(view).map_err(convert_blocking_error)?.header;
         if !header.is_active_since(request.min_revision)
             || !request.is_permitted_during(header.settings.load_id)
+            || header.conflicting_shard.is_some()
         {
             return Ok(Poll::Ready(header.get_forwarding().map(ShardReply::Moved)));
         }

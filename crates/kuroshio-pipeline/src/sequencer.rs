@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Versionstamp};
+use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, ShardId, Versionstamp};
 
 use crate::PipelineConfig;
 use crate::context::Context;
@@ -43,7 +43,7 @@ pub(crate) enum Input {
     ExpiredLookup(u64, Box<Query>),
     /// Replaces the settings, or deletes the database if there are none. The query then reports the status.
     Control(Box<(u64, Option<DatabaseSettings>, Query)>),
-    /// `BeginExport`, `Seal` or `Abort`, with the generation of the move.
+    /// A step of a serving database, with the generation of the move.
     Move(u64, Box<MoveStep>),
 }
 
@@ -105,6 +105,8 @@ pub(crate) enum Refusal {
     LateExpiry {
         delay_ms: u64,
     },
+    /// The copy on this shard may have other commits.
+    DivergedCopy(ShardId),
     /// The request does not belong to the load of the settings.
     LoadMismatch {
         is_loading: bool,
@@ -356,6 +358,7 @@ impl Sequencer {
 
     fn issue_versionstamp(&mut self, time_ms: u64, epoch_id: u16) -> Versionstamp {
         self.header.sequence += 1;
+        self.header.skipped_sequence_count = 0;
         (self.header.time_ms, self.header.epoch_id) = (time_ms, epoch_id);
         Versionstamp { sequence: self.header.sequence, term: epoch_id }
     }

@@ -17,12 +17,14 @@ mod remote_watermarks;
 mod report;
 mod shard_ids;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
 use kuroshio_catalog::Catalog;
 use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, InvalidRequest, NodeId, ShardId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::remote_watermarks::list_watermark_regions;
@@ -161,6 +163,8 @@ struct Placement<'a> {
     node: NodeId,
     config: PlacementConfig,
     host: Arc<dyn PlacementHost>,
+    /// The databases of each led shard in the latest sample.
+    sampled_databases: Mutex<BTreeMap<ShardId, Vec<DatabaseId>>>,
 }
 
 /// Reports on `node`, confirms its copy of the catalog, and whenever it leads the control shard, controls its region. It
@@ -171,10 +175,15 @@ pub async fn run_placement(
     config: PlacementConfig,
     host: Arc<dyn PlacementHost>,
 ) {
-    let placement = Placement { catalog, node, config, host };
+    let placement = Placement { catalog, node, config, host, sampled_databases: Mutex::default() };
     let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
     let control = future::join(placement.run_control_shard_founding(), placement.run_controller());
-    let comparison = catalog.run_shard_comparison(|shard| placement.host.is_shard_leader(shard));
+    let is_leader = |shard| placement.host.is_shard_leader(shard);
+    let list_databases = |shard| placement.sampled_databases.lock().get(&shard).cloned();
+    let comparison = future::join(
+        catalog.run_shard_comparison(is_leader),
+        catalog.run_copy_reconciliation(is_leader, list_databases),
+    );
     let watermarks = future::join(placement.run_watermark_writer(), placement.run_watermark_reader());
     future::join5(reporting, control, catalog.run_confirmation(node), comparison, watermarks).await;
 }

@@ -126,6 +126,9 @@ impl Placement<'_> {
             let delay_ms = client.compute_aligned_delay_ms(self.config.interval_ms, 0);
             client.get_cluster().sleep_for(Duration::from_millis(delay_ms.into())).await;
             let sample = self.host.sample_node().await;
+            *self.sampled_databases.lock() = (sample.shards.iter())
+                .map(|shard| (shard.shard, shard.databases.iter().map(|sample| sample.database).collect()))
+                .collect();
             let now_us = client.get_cluster().read_clock().monotonic_us;
             let elapsed = Duration::from_micros(now_us - std::mem::replace(&mut previous_us, now_us));
             let is_log_stalled = sample.log_stall_us >= MAX_LOG_STALL_US;

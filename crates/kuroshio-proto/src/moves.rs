@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FenceSet, Route, ShardId};
+use crate::{FeedPosition, FenceSet, Route, ShardId};
 
 /// A shard's relation to a database.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,10 +105,19 @@ pub enum MoveStep {
     WriteChunk(Box<MoveChunk>),
     /// Frees the target's partial copy. The source must have aborted.
     Discard,
+    /// Seals a source that has lost this move, unless it has had an event after `last_event`.
+    Yield {
+        /// The shard that the move has activated.
+        target: ShardId,
+        /// A position that the target's history includes.
+        last_event: FeedPosition,
+    },
+    /// Sets [`MoveStatus::conflicting_shard`] of an active database, unless a later move has brought it here.
+    SetConflict(Option<ShardId>),
 }
 
 /// The committed state of a database's moves on one shard.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveStatus {
     /// The Raft term of the answering leader.
     pub term: u64,
@@ -118,6 +127,12 @@ pub struct MoveStatus {
     pub move_generation: u64,
     /// The shard's relation to the database.
     pub residence: Residence,
+    /// The position of the latest event, without the numbers that were skipped after it.
+    pub last_event: FeedPosition,
+    /// Whether the database has had an event since a move brought it here.
+    pub has_own_events: bool,
+    /// The shard of a copy that may have other commits. While it is set, this copy refuses requests.
+    pub conflicting_shard: Option<ShardId>,
     /// The size of the move log.
     pub log_bytes: u64,
     /// Whether a replica of the shard is at its disk reserve. It is false in an answer with a chunk.

@@ -207,8 +207,8 @@ fn describe_lost_routes(answers: &[NodeAnswer], absent: &[String]) -> Option<Str
         answers.iter().filter(|answer| answer.status.is_none()).map(|answer| &*answer.name).collect();
     (!names.is_empty()).then(|| {
         format!(
-            "The catalog may lose moves that {} still follow, and their commits to those databases would be lost too. \
-             Keep clients from each of these nodes until `kuroshio token confirm` no longer names it.",
+            "The catalog may lose moves that {} still follow, so that both shards of a move could commit. \
+             Keep clients from each of these nodes until `kuroshio cluster confirm` no longer names it.",
             names.join(", ")
         )
     })

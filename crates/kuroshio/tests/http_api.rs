@@ -192,6 +192,16 @@ async fn check_unknown_query_parameters(client: &ValidatingClient) {
 }
 
 async fn check_cluster(client: &ValidatingClient) {
+    let mut statuses = Vec::new();
+    let status = client.expect_reply("GET", "/v1/node/status", Json::Null, 200).await;
+    for replica in status["replicas"].as_array().unwrap() {
+        let (path, body) =
+            ("/v1/cluster/select-copy", json!({"database": "game", "shard": replica["shard"]}));
+        assert_eq!(client.send_with_token("", "POST", path, body.clone()).await.0, 401);
+        statuses.push(client.send_with_token(&client.cluster.file.admin_token, "POST", path, body).await.0);
+    }
+    statuses.retain(|&status| status != 409);
+    assert_eq!(statuses, [200], "only the shard of the database can be selected");
     for (method, path, body) in [
         ("GET", "/v1/cluster", Json::Null),
         ("POST", "/v1/cluster", json!({"resume_node": "us-east-1"})),

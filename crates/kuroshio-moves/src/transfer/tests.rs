@@ -39,15 +39,8 @@ impl ClusterClient for StalledCluster {
                 descriptor: Bytes::new(),
             });
             let residence = Residence::Exporting { target: ShardId(2) };
-            let status = MoveStatus {
-                term: 1,
-                generation: 0,
-                move_generation: 1,
-                residence,
-                log_bytes: 0,
-                is_disk_full: false,
-                chunk,
-            };
+            let status =
+                MoveStatus { term: 1, move_generation: 1, residence, chunk, ..MoveStatus::default() };
             let result = codec::encode::<OperationResult>(&Ok(Response::Move(Box::new(status))));
             sink.deliver_results(vec![Delivery { tag, result, credit_count: None }]);
         }

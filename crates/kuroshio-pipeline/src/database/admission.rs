@@ -25,8 +25,8 @@ use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
-    Query, QueryKind, Waiter, encode_database_not_found, encode_full_queue, encode_load_mismatch,
-    encode_result, encode_unknown,
+    Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy, encode_full_queue,
+    encode_load_mismatch, encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
@@ -247,6 +247,7 @@ impl Database {
                      expected at most {MAX_TIME_LEAD_MS}; bundles without a TTL are accepted"
                 ),
             ),
+            Refusal::DivergedCopy(shard) => encode_diverged_copy(shard),
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::DiskFull { priority, required_bytes } => {
                 let credit = context.disk.get_credit();

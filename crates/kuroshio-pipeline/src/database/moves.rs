@@ -15,8 +15,8 @@
 use bytes::Bytes;
 use kuroshio_budget::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
-    Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, Operation,
-    Residence, Response, Route, ShardId, UnknownReason, codec,
+    FeedPosition, Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep,
+    Operation, Residence, Response, Route, ShardId, UnknownReason, codec,
 };
 use kuroshio_storage::StorageError;
 
@@ -97,6 +97,19 @@ impl Header {
             && (self.get_forwarding().is_some() || self.state == DatabaseState::Absent)
     }
 
+    fn can_yield(&self, generation: u64, last_event: FeedPosition) -> bool {
+        self.is_active()
+            && self.residence == Residence::Resident
+            && self.generation < generation
+            && self.move_generation <= generation
+            && self.conflicting_shard.is_none()
+            && self.get_last_event() == last_event
+    }
+
+    fn can_set_conflict(&self, generation: u64, shard: Option<ShardId>) -> bool {
+        self.is_active() && self.generation <= generation && self.conflicting_shard != shard
+    }
+
     /// Performs a `step` that the sequencer orders, if it is possible, and returns the kind of its batch.
     pub fn apply_export_step(&mut self, generation: u64, step: &MoveStep) -> BatchKind {
         match (step, &self.residence) {
@@ -105,6 +118,12 @@ impl Header {
             }
             (MoveStep::Seal, &Residence::Exporting { target }) if self.move_generation == generation => {
                 self.residence = Residence::Sealed { target };
+            }
+            (&MoveStep::Yield { target, last_event }, _) if self.can_yield(generation, last_event) => {
+                (self.move_generation, self.residence) = (generation, Residence::Sealed { target });
+            }
+            (&MoveStep::SetConflict(shard), _) if self.can_set_conflict(generation, shard) => {
+                self.conflicting_shard = shard;
             }
             (MoveStep::Abort, _) if self.is_exporting(generation) => {
                 self.residence = Residence::Resident;
@@ -321,6 +340,8 @@ impl Database {
             MoveStep::Describe => false,
             MoveStep::BeginExport { .. } => committed.can_begin_export(generation),
             MoveStep::Seal | MoveStep::Abort => committed.is_exporting(generation),
+            MoveStep::Yield { last_event, .. } => committed.can_yield(generation, *last_event),
+            MoveStep::SetConflict(shard) => committed.can_set_conflict(generation, *shard),
             MoveStep::ReadChunk { start, max_bytes } => {
                 if committed.has_log_of(generation) && applied.has_log_of(generation) {
                     self.start_chunk_read(start.clone(), *max_bytes, waiting.query, context)?;
@@ -360,9 +381,14 @@ impl Database {
         let (generation, header) = (waiting.generation, &self.evaluated.header);
         let cursor = header.get_import_cursor(generation);
         match (&waiting.step, &header.residence) {
-            (MoveStep::BeginExport { .. } | MoveStep::Seal | MoveStep::Abort, _)
-                if !waiting.is_queued && self.get_forwarding().is_none() =>
-            {
+            (
+                MoveStep::BeginExport { .. }
+                | MoveStep::Seal
+                | MoveStep::Abort
+                | MoveStep::Yield { .. }
+                | MoveStep::SetConflict(_),
+                _,
+            ) if !waiting.is_queued && self.get_forwarding().is_none() => {
                 waiting.is_queued = true;
                 self.sequencer.push_input(Input::Move(generation, Box::new(waiting.step.clone())), context);
             }
@@ -456,7 +482,14 @@ impl Database {
             let Descriptor { header, contents, .. } = Descriptor::decode_record(&chunk.descriptor)?;
             let (generation, residence) = (self.evaluated.header.move_generation, Residence::Resident);
             let loss_count = self.evaluated.header.loss_count;
-            let header = Header { generation, move_generation: generation, residence, loss_count, ..header };
+            let header = Header {
+                generation,
+                move_generation: generation,
+                residence,
+                loss_count,
+                arrival_sequence: Some(header.sequence),
+                ..header
+            };
             (header, Contents { move_log_bytes: 0, ..contents })
         } else {
             let residence = Residence::Importing { source, cursor: Box::new(chunk.end.clone()) };

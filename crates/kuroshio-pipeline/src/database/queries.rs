@@ -14,8 +14,8 @@ use crate::context::{Context, PollKey};
 use crate::feed::{FeedRead, Selection, encode_position_refusal, get_first_required_sequence};
 use crate::format::descriptor::DatabaseState;
 use crate::gate::{
-    Query, QueryKind, Waiter, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
-    encode_result, encode_unknown,
+    Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy, encode_load_mismatch,
+    encode_request_id_expired, encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::read::ReadAttempt;
@@ -123,6 +123,12 @@ impl Database {
             _ => 0,
         });
         let is_ready_read = query.is_ready_read();
+        if let (Some(shard), QueryKind::Read { .. } | QueryKind::Changes { .. } | QueryKind::Lookup(..)) =
+            (header.conflicting_shard, &query.kind)
+        {
+            self.answer_query(query, encode_diverged_copy(shard), context);
+            return Ok(());
+        }
         let reply = match &mut query.kind {
             QueryKind::Read { request, .. }
                 if is_active && !request.is_permitted_during(header.settings.load_id) =>

@@ -2,7 +2,7 @@
 
 use kuroshio_proto::{
     DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId, MoveStatus,
-    REVISIONS_PER_INCARNATION, RequestId, Residence, codec,
+    REVISIONS_PER_INCARNATION, RequestId, Residence, ShardId, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
@@ -51,12 +51,22 @@ pub(crate) struct Header {
     pub id_time_limit_ms: u64,
     /// The accepted losses of this shard that `sequence` has skipped, or that preceded the database's arrival here.
     pub loss_count: u64,
+    /// The numbers that those skips have added since the latest event.
+    pub skipped_sequence_count: u64,
+    /// The number at which a move brought the database here.
+    pub arrival_sequence: Option<u64>,
+    /// See [`MoveStatus::conflicting_shard`].
+    pub conflicting_shard: Option<ShardId>,
 }
 
 impl Header {
     pub fn get_position(&self) -> FeedPosition {
         let Self { sequence, time_ms, epoch_id, .. } = *self;
         FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id } }
+    }
+
+    pub fn get_last_event(&self) -> FeedPosition {
+        FeedPosition { sequence: self.sequence - self.skipped_sequence_count, ..self.get_position() }
     }
 
     pub fn is_active(&self) -> bool {
@@ -234,6 +244,12 @@ impl Descriptor {
             generation: self.header.generation,
             move_generation: self.header.move_generation,
             residence: self.header.residence.clone(),
+            last_event: self.header.get_last_event(),
+            has_own_events: self
+                .header
+                .arrival_sequence
+                .is_some_and(|sequence| sequence < self.header.sequence),
+            conflicting_shard: self.header.conflicting_shard,
             log_bytes: self.contents.move_log_bytes,
             is_disk_full: false,
             chunk: None,

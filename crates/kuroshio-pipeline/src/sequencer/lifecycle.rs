@@ -57,7 +57,7 @@ impl Sequencer {
     ) -> CutStep {
         let was_active = self.header.is_active();
         cut.batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, step));
-        if was_active && self.header.is_sealed() {
+        if was_active && self.header.is_sealed() && *step == MoveStep::Seal {
             // The seal is a system bundle without changes.
             self.stamp_work(Work::Expiry(Vec::new()), None, cut);
         }
@@ -66,7 +66,9 @@ impl Sequencer {
 
     /// Returns the batch after which every feed position of a lost history is trimmed.
     pub(super) fn skip_lost_sequences(&mut self, loss_count: u64) -> SequencedBatch {
-        self.header.sequence += (loss_count - self.header.loss_count) * SEQUENCES_PER_ACCEPTED_LOSS;
+        let skipped_count = (loss_count - self.header.loss_count) * SEQUENCES_PER_ACCEPTED_LOSS;
+        self.header.sequence += skipped_count;
+        self.header.skipped_sequence_count += skipped_count;
         self.header.loss_count = loss_count;
         SequencedBatch {
             header: self.header.clone(),
@@ -125,7 +127,7 @@ impl Sequencer {
             }
             None if was_active => {
                 self.issue_versionstamp(time.commit_ms, epoch_id);
-                self.is_paused = true;
+                (self.is_paused, self.header.conflicting_shard) = (true, None);
                 FinalEffect::Deletion
             }
             None => FinalEffect::None,

@@ -40,6 +40,9 @@ impl Sequencer {
         if !self.header.is_active() {
             return Err(Refusal::DatabaseNotFound);
         }
+        if let Some(shard) = self.header.conflicting_shard {
+            return Err(Refusal::DivergedCopy(shard));
+        }
         if self.expire_request_id(&request.id, cut.context.quorum_time.estimate_ms) {
             cut.batch.outputs.push(GatedOutput::Expired(index));
             return Ok(CutStep::Continue);

@@ -126,3 +126,27 @@ fn move_skips_only_for_the_losses_of_its_source_and_for_later_ones() {
         assert_eq!(commit_addition(&mut target, NEW_DATABASE), expected_sequence + GAP + 1);
     }
 }
+
+#[test]
+fn source_of_a_lost_move_yields_only_without_a_later_event() {
+    for has_concurrent_commit in [false, true] {
+        let mut host = start_resumed_host(DatabaseSettings::default());
+        let perform_step = |host: &mut Host, step| match call_database(
+            host,
+            DATABASE,
+            Operation::Move { generation: 1, step },
+        ) {
+            Response::Move(status) => *status,
+            response => panic!("the response is {response:?}, expected a status"),
+        };
+        call_database(&mut host, DATABASE, Operation::Describe);
+        let (target, last_event) = (ShardId(99), perform_step(&mut host, MoveStep::Describe).last_event);
+        assert_eq!(last_event.sequence, 1);
+        if has_concurrent_commit {
+            host.send_mutations(DATABASE, vec![build_add()]);
+            host.run_evaluation();
+        }
+        let expected = if has_concurrent_commit { Residence::Resident } else { Residence::Sealed { target } };
+        assert_eq!(perform_step(&mut host, MoveStep::Yield { target, last_event }).residence, expected);
+    }
+}

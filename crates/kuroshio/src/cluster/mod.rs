@@ -65,6 +65,13 @@ enum ClusterCommand {
     },
     /// Give up a destroyed region for ever, and move its region-survivable databases to another.
     RetireRegion(retirement::RetirementArguments),
+    /// Serve one of the two diverged copies of a database that `status` names. The other keeps its data.
+    SelectCopy {
+        /// The database's name.
+        database: String,
+        /// The shard of the copy.
+        shard: String,
+    },
     /// Replace the certificates, their authorities or the admin token, without downtime.
     Rotate(rotation::RotationArguments),
     /// Verify that every node has the current catalog and rotated files, and every shard refuses the removed nodes and invalid tokens.
@@ -144,6 +151,12 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             print_message!(
                 "Added region {name}. It accepts databases once its first node runs, and the cluster is \
                  unhealthy from then until the region has nodes in 3 zones."
+            );
+        }
+        ClusterCommand::SelectCopy { database, shard } => {
+            session.select_copy(&database, &shard).await?;
+            print_message!(
+                "Shard {shard} serves database {database}. Repeat the command with the other shard to switch."
             );
         }
         ClusterCommand::AddNode(arguments) => join::add_node(&mut session, &arguments).await?,

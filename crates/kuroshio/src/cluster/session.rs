@@ -110,6 +110,16 @@ impl Session {
         self.call_any_node(&path, None, |url| self.http.get(url)).await
     }
 
+    pub async fn select_copy(&self, database: &str, shard: &str) -> Result<()> {
+        let (path, body) = (
+            format!("{CLUSTER_PATH}/select-copy"),
+            serde_json::json!({"database": database, "shard": shard}),
+        );
+        self.call_any_node::<serde::de::IgnoredAny>(&path, None, |url| self.http.post(url).json(&body))
+            .await
+            .map(drop)
+    }
+
     /// Makes `change`, and records the resulting regions and nodes in the directory.
     pub async fn change_membership(&mut self, change: &MembershipChange) -> Result<Topology> {
         // A node is cut off by its own removal, so it would answer only with a timeout.

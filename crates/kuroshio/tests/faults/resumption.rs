@@ -96,11 +96,7 @@ impl Scenario {
 
     /// The nodes keep their watermarks, and so need the override.
     async fn accept_loss_since_images(&mut self) {
-        self.restart_old_nodes(|scenario, node| {
-            copy_directory(&scenario.get_image_directory(node), scenario.cluster.get_data_directory(node))
-                .unwrap()
-        })
-        .await;
+        self.restart_old_nodes(Self::restore_data_directory).await;
         self.cluster.accept_data_loss(&self.old_nodes).await;
     }
 
@@ -187,6 +183,38 @@ impl Scenario {
             self.create_database(name, 1);
             self.write_value(name, "later").await;
         }
+    }
+
+    /// Moves the databases `names` to the second region and writes "target" to each. The catalog and the sources then
+    /// resume from before those moves, while the other nodes are down. Returns those.
+    async fn lose_moves(&mut self, names: &[&str]) -> Vec<String> {
+        for name in names {
+            self.create_database(name, 0);
+            self.write_value(name, "common").await;
+        }
+        self.save_images().await;
+        let client = self.cluster.connect_client("us-east").await;
+        for name in names {
+            client.move_database(name, "us-west", None).await.unwrap();
+            client.wait_for_move(name).await.unwrap();
+            self.write_value(name, "target").await;
+        }
+        let nodes = self.cluster.file.nodes.iter().map(|node| node.name.clone());
+        let other_nodes: Vec<_> = nodes.filter(|node| !self.old_nodes.contains(node)).collect();
+        join_all(other_nodes.iter().map(|node| self.cluster.kill_node(node))).await;
+        self.gateway = self.old_nodes[0].clone();
+        self.restart_old_nodes(Self::restore_data_directory).await;
+
+        wait_until("the sources serve", async || {
+            self.run_command("force-recovery --accept-data-loss");
+            self.cluster.is_node_ready(&self.gateway).await
+        })
+        .await;
+        other_nodes
+    }
+
+    fn restore_data_directory(&self, node: &str) {
+        copy_directory(&self.get_image_directory(node), self.cluster.get_data_directory(node)).unwrap();
     }
 
     async fn create_token(&self) -> Json {
@@ -285,7 +313,10 @@ async fn repetition_of_a_lost_move_keeps_later_commits() {
     let mut scenario = Scenario::start(2, 0).await;
     // A third of the repetitions have the target of the lost move.
     let names: Vec<_> = (0..16).map(|index| format!("game-{index}")).collect();
-    names.iter().for_each(|name| scenario.create_database(name, 0));
+    // Without the feed of a lost target, no source can yield to it.
+    for name in &names {
+        scenario.expect_success(&format!("db create {name} --home-region us-east --feed-retention-ms 1"));
+    }
     let move_database = async |scenario: &Scenario, name: &str| {
         let body = json!({"home_region": scenario.cluster.file.regions[1]});
         let reply = scenario.call_api("POST", &format!("databases/{name}/move"), Some(body)).await;
@@ -310,6 +341,50 @@ async fn repetition_of_a_lost_move_keeps_later_commits() {
         assert_eq!(scenario.read_value(name).await, "new", "{name}");
     }))
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_to_both_sides_of_a_lost_move_are_kept() {
+    let mut scenario = Scenario::start(2, 0).await;
+    let other_nodes = scenario.lose_moves(&["idle", "diverged"]).await;
+    assert_eq!(scenario.read_value("idle").await, "common");
+    scenario.write_value("diverged", "source").await;
+    other_nodes.iter().for_each(|node| scenario.cluster.restart_node(node));
+
+    wait_until("the source has yielded", async || scenario.read_value("idle").await == "target").await;
+    wait_until("the catalog has the move", async || {
+        scenario.describe_database("idle").await["home_region"] == "us-west"
+    })
+    .await;
+    let [source, target] = wait_until("the status names both copies", async || {
+        let output = scenario.run_command("status");
+        let text = String::from_utf8(output.stdout).unwrap();
+        let words: Vec<_> =
+            text.split_once("database diverged has diverged copies on")?.1.split(' ').collect();
+        assert!(!output.status.success());
+        Some([3, 7].map(|index| words[index].to_owned()))
+    })
+    .await;
+    for (path, body) in [("read", json!({})), ("commit", json!({"request_id": "refused"}))] {
+        let path = format!("/v1/databases/diverged/{path}");
+        let (status, reply) =
+            scenario.cluster.send_request(&scenario.gateway, "POST", &path, Some(body)).await;
+        assert!(status == 503 && reply["message"].to_string().contains("select-copy"), "{path}: {reply}");
+    }
+    let select_copy = |name: &str, shard: &str| {
+        let directory = scenario.cluster.directory.path().to_str().unwrap();
+        run_program(&["cluster", "--directory", directory, "select-copy", name, shard])
+    };
+    assert_failure(&select_copy("idle", &source), "has no diverged copy");
+    for (shard, expected) in
+        [(&source, "source"), (&target, "target"), (&source, "source"), (&target, "target")]
+    {
+        let output = select_copy("diverged", shard);
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(scenario.read_value("diverged").await, expected);
+    }
+    scenario.write_value("diverged", "selected").await;
+    wait_until("the cluster is healthy", async || scenario.run_command("status").status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

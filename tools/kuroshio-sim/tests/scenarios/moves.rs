@@ -209,6 +209,9 @@ fn steps_of_earlier_moves_and_malformed_chunks_have_no_effect() {
     };
     let step_count = scenario.simulation.list_move_steps().len();
     for (shard, peer) in [(home, remote), (remote, home)] {
+        let result =
+            call_shard(&mut scenario, shard, Operation::Move { generation: 0, step: MoveStep::Describe });
+        let Ok(Response::Move(status)) = result else { panic!("result is {result:?}, expected a status") };
         for generation in 0..=3 {
             for step in [
                 MoveStep::BeginExport { target: peer },
@@ -219,10 +222,12 @@ fn steps_of_earlier_moves_and_malformed_chunks_have_no_effect() {
                 MoveStep::BeginImport { source: peer, source_generation: 0 },
                 build_chunk(b""),
                 MoveStep::Discard,
+                MoveStep::Yield { target: peer, last_event: status.last_event },
+                MoveStep::SetConflict((generation < 3).then_some(peer)),
             ] {
                 let result = call_shard(&mut scenario, shard, Operation::Move { generation, step });
                 assert!(
-                    matches!(&result, Ok(Response::Move(status)) if status.chunk.is_none()),
+                    matches!(&result, Ok(Response::Move(status)) if status.chunk.is_none() && status.conflicting_shard.is_none()),
                     "{result:?}"
                 );
             }
