@@ -165,5 +165,5 @@ async fn long_poll_that_began_during_a_move_does_not_depend_on_the_former_home()
     };
     let (reply, ()) = tokio::join!(tokio::time::timeout(common::WAIT_TIMEOUT, poll_past_seal), move_and_kill);
     let (status, page) = reply.unwrap();
-    assert_eq!((status, &page["events"], &page["next_after"]), (200, &json!([]), &json!(1)));
+    assert_eq!((status, &page["events"], &page["next_after"]), (200, &json!([]), &json!(1)), "{page}");
 }
