@@ -46,6 +46,8 @@ A revocation took about 0.1 s on an idle cluster, and now takes 6 s. A request b
   founded therefore checks that the log has not grown since the shard got its fences.
 - **Earlier releases recorded no fences.** An old copy from before the upgrade would pass every shard. The first start sets the floor to the catalog's sequence number.
 - **A poll outlives the lease** under which it began. A page with events is checked again at its delivery.
+- **Two tests proved nothing.** `kuroshio dev` serves `/metrics` without a token, so the known issue's test and the first new ones could never pass. They now use `/v1/node/status`.
+  The test of a second process then passed on `08ba9a9b` too, until the first process was paused: it had learned of its replacement in a handshake.
 - **Process probes stay.** Revocations no longer use them. But a deletion still returns early once all nodes have reported, and a second process would take its node's messages.
 - **A catalog that resumes below a shard's floor** would have all its tokens refused. A node that sees this makes the catalog skip its sequence numbers.
 

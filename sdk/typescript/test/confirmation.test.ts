@@ -1,13 +1,13 @@
-/** Changes of tokens while a node of a real cluster is paused. */
+/** Changes of tokens while the only node of a region is paused. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { useCluster, waitUntil } from "./harness.js";
 
-const cluster = await useCluster(["--regions=1"]);
+const cluster = await useCluster(["--regions=3", "--nodes-per-region=1", "--rtt-ms=10"]);
 
-test("a revocation or rotation names the node that has not confirmed it", async () => {
+test("a revocation or rotation names the node whose shard has not confirmed it", async () => {
   const [pausedNode, ...otherNodes] = cluster.nodes;
   const client = cluster.connectClient({ gatewayUrls: otherNodes.map(({ url }) => url) });
   const definition = { databases: ["game-*"], access: "read" } as const;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use kuroshio_catalog::*;
-use kuroshio_proto::UnknownReason;
+use kuroshio_proto::{
+    Bundle, DatabaseId, FencedRoute, Key, KeyPart, KeyRange, Mutation, Operation, Route, ShardId,
+    UnknownReason,
+};
 
 use crate::harness::*;
 use crate::local_cluster::NODE;
@@ -63,6 +66,36 @@ async fn copy_on_an_old_disk_does_not_revive_a_revoked_token() {
         );
         assert_eq!(catalog.resolve_token(&token).await.map(drop).map_err(|error| error.reason), expected);
     }
+}
+
+#[tokio::test]
+async fn first_start_after_an_upgrade_makes_shards_refuse_earlier_copies() {
+    let gateway = TestGateway::start().await;
+    let credential = Credential::from_token(&gateway.create_token("game", "read").await);
+    let route = gateway.catalog.resolve_database("game").await.unwrap().route;
+    let cluster = gateway.catalog.get_client().get_cluster();
+    let is_served = async |authentication| {
+        let route = FencedRoute { authentication: Some(authentication), ..route.into() };
+        cluster.call_operation(route, &Operation::Describe, WAIT_TIMEOUT).await.is_ok()
+    };
+    let earlier_authentication = gateway.catalog.build_authentication(&credential);
+    // The catalog of an earlier release has no table of fences.
+    let range = KeyRange::from_prefix(&Key::from_parts(&[KeyPart::Bytes(b"u".into())]));
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![Mutation::DeleteRange { range }] };
+    let catalog_route = Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG };
+    let removal = gateway.catalog.get_client().build_commit(bundle);
+    cluster.call_operation(catalog_route, &removal, WAIT_TIMEOUT).await.unwrap();
+    assert!(is_served(earlier_authentication).await);
+
+    let catalog = open_catalog(&gateway, Arc::default());
+    run_with_replication(&catalog, async {
+        wait_until("the earlier copy is refused", async || !is_served(earlier_authentication).await).await;
+        wait_until("the current copy is served", async || {
+            is_served(catalog.build_authentication(&credential)).await
+        })
+        .await;
+    })
+    .await;
 }
 
 #[tokio::test]

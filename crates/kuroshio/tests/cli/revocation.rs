@@ -4,11 +4,13 @@ use std::fs;
 use std::net::SocketAddr;
 
 use kuroshio_testing::wait_until;
+use rustix::process::Signal;
 use serde_json::{Value as Json, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::common::{PEER_PORT_OFFSET, PROGRAM, TestCluster, assert_failure, reserve_base_port};
+use crate::common::{PEER_PORT_OFFSET, PROGRAM, TestCluster, assert_failure, reserve_base_port, send_signal};
 use crate::program::{build_command, parse_lines, wait_for_output};
 
 async fn create_token(cluster: &TestCluster) -> Json {
@@ -136,14 +138,23 @@ async fn cut_off_process_refuses_a_revoked_token_although_its_peers_accept_anoth
         (url, process)
     };
 
-    let (cut_off_url, _process) = start_replacement(base_port).await;
+    let (cut_off_url, cut_off_process) = start_replacement(base_port).await;
     let request =
         cluster.http.put(format!("{cut_off_url}/v1/node/faults")).bearer_auth(&cluster.file.admin_token);
     let request = request.json(&json!({"blocked_peers": [peer.name, other_peer.name]}));
     assert_eq!(request.send().await.unwrap().status(), 200);
+    // A running process would learn of its replacement in its next handshake.
+    let cut_off_pid = cut_off_process.id().unwrap();
+    send_signal(cut_off_pid, Signal::STOP);
     let (connected_url, _process) = start_replacement(base_port + 1).await;
     assert_eq!(revoke_token(&cluster, &peer.name, &issued).await, 200);
-    assert_eq!(fetch_leased_status(&cluster, &cut_off_url, &issued).await, Some(503));
+    let mut socket = TcpStream::connect(("127.0.0.1", base_port)).await.unwrap();
+    let token = issued["token"].as_str().unwrap();
+    let head = format!("GET /v1/node/status HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {token}\r\n\r\n");
+    socket.write_all(head.as_bytes()).await.unwrap();
+    send_signal(cut_off_pid, Signal::CONT);
+    let status_line = BufReader::new(socket).lines().next_line().await.unwrap();
+    assert_eq!(status_line.as_deref(), Some("HTTP/1.1 503 Service Unavailable"));
     assert_eq!(fetch_leased_status(&cluster, &connected_url, &issued).await, Some(401));
 }
 

@@ -79,10 +79,21 @@ impl RevocationWorkload {
         Ok(())
     }
 
-    /// Checks every token in the databases at all `routes`, after the faults.
+    /// Checks every token in the databases at all `routes`, after the faults and a change of their leaders.
     pub fn check_tokens(&self, simulation: &mut Simulation, routes: &[Route]) {
         let tokens = self.tokens.borrow().clone();
         simulation.run_until(CONFIRMATION_TIMEOUT, |_| tokens.iter().all(|token| token.is_confirmed.get()));
+        for route in routes.iter().filter(|_| tokens.iter().any(|token| token.is_confirmed.get())) {
+            let leader = simulation.find_leader(route.shard);
+            let is_follower =
+                |&node: &NodeId| Some(node) != leader && simulation.get_status(route.shard, node).is_some();
+            if let Some(follower) = simulation.list_nodes().into_iter().find(is_follower) {
+                simulation.transfer_leadership(route.shard, follower);
+                simulation.run_until(OPERATION_TIMEOUT, |simulation| {
+                    simulation.find_leader(route.shard) == Some(follower)
+                });
+            }
+        }
         let (handle, node, routes) = (simulation.get_handle(), simulation.list_nodes()[0], routes.to_vec());
         simulation.block_on(async move {
             for token in tokens.iter().filter(|token| token.is_confirmed.get()) {
