@@ -31,7 +31,7 @@ pub(crate) struct PendingRead {
 impl PendingRead {
     pub fn into_query_kind(self) -> QueryKind {
         let request = ReadRequest { max_result_bytes: Some(MAX_COMMIT_READ_BYTES), ..self.request };
-        QueryKind::Read { request: Arc::new(request), start_time_ms: None, clock_deadline_us: None }
+        QueryKind::Read { request: Arc::new(request), start_time_ms: None, clock_round: None }
     }
 }
 

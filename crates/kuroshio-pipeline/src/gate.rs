@@ -46,8 +46,8 @@ pub(crate) enum QueryKind {
     Read {
         request: Arc<ReadRequest>,
         start_time_ms: Option<u64>,
-        /// The end of its wait for a current quorum time.
-        clock_deadline_us: Option<u64>,
+        /// The clock round whose completion ends its wait for a current quorum time.
+        clock_round: Option<u64>,
     },
     Changes {
         request: ChangesRequest,

@@ -51,7 +51,7 @@ impl Database {
             }
             Operation::Lookup(request_id) => QueryKind::Lookup(request_id, None),
             Operation::Read(request) => {
-                QueryKind::Read { request: Arc::new(request), start_time_ms: None, clock_deadline_us: None }
+                QueryKind::Read { request: Arc::new(request), start_time_ms: None, clock_round: None }
             }
             Operation::Changes(request) => {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;

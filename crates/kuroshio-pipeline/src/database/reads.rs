@@ -19,8 +19,6 @@ use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
 use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
 
-/// The time for which a strong read repeats its barrier while the quorum time lacks the reading of a voter.
-const CLOCK_TIMEOUT_US: u64 = 50_000;
 /// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
 /// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.
 const MAX_PASSED_SLICE_COUNT: usize = 4;
@@ -134,16 +132,17 @@ impl Database {
         mut attempt: ReadAttempt,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let QueryKind::Read { request, start_time_ms, clock_deadline_us } = &mut query.kind else {
+        let QueryKind::Read { request, start_time_ms, clock_round } = &mut query.kind else {
             unreachable!("the caller found a read")
         };
         // The first quorum that confirms a barrier may include a slow clock, by which an expired key would still exist.
-        let now_us = context.now.monotonic_us;
+        // The read then repeats the barrier until a further voter has answered, or its clock round ends without one.
         if !context.quorum_time.is_current
             && query.is_confirmed
             && start_time_ms.is_none()
             && self.committed.contents.earliest_deadline_ms.is_some()
-            && now_us < *clock_deadline_us.get_or_insert(now_us + CLOCK_TIMEOUT_US)
+            && context.quorum_time.completed_round
+                < *clock_round.get_or_insert(context.quorum_time.next_round)
         {
             context.gate.hold_query(self.id, query);
             return Ok(());

@@ -1,14 +1,16 @@
 //! Clock jumps and stopped clocks.
 
 use kuroshio_proto::{
-    Bundle, Check, Consistency, Expiry, Mutation, NodeId, Operation, Outcome, RequestId, Response,
+    Bundle, Check, Consistency, Expiry, Mutation, NodeId, Operation, Outcome, RegionId, RequestId, Response,
     UnknownReason, Value, key,
 };
-use kuroshio_sim::LinkFault;
+use kuroshio_sim::{LinkFault, SimulationConfig};
 
 use crate::scenario::*;
 
 const HOUR_MS: i64 = 3_600_000;
+const NEAR_VOTER: NodeId = NodeId::new(RegionId(1), 0);
+const DISTANT_VOTER: NodeId = NodeId::new(RegionId(2), 0);
 
 fn set_expiring_gold(scenario: &mut Scenario) {
     let expiry = Some(Expiry::AfterMs(60_000));
@@ -27,6 +29,69 @@ fn one_wrong_clock_neither_expires_a_key_early_nor_keeps_it() {
         assert_eq!(scenario.read_gold(), 0);
         scenario.finish();
     }
+}
+
+/// Starts a shard whose leader `A` has a round trip of 20 ms to `NEAR_VOTER` and of 150 ms to `DISTANT_VOTER`.
+fn start_multi_region_scenario() -> Scenario {
+    Scenario::start(|setup| {
+        setup.config = SimulationConfig::new(&[5, 1, 1], 0.0);
+        setup.founders = vec![A, NEAR_VOTER, DISTANT_VOTER];
+        let rtts_ms = [[0.0, 20.0, 150.0], [20.0, 0.0, 150.0], [150.0, 150.0, 0.0]];
+        for (region, rtts_ms) in setup.config.spec.regions.iter_mut().zip(rtts_ms) {
+            region.rtt_ms = rtts_ms.into();
+        }
+    })
+}
+
+/// Returns the result of a strong read through `A`, and its latency in milliseconds.
+fn measure_gold_read(scenario: &mut Scenario) -> (i64, u64) {
+    let start_ms = get_correct_time_ms(scenario);
+    let read = expect_read(scenario.call_operation(A, &build_gold_read(Consistency::Strong)));
+    (get_counters(&read)[0], get_correct_time_ms(scenario) - start_ms)
+}
+
+#[test]
+fn strong_read_waits_for_a_distant_voter_only_if_the_nearer_clocks_disagree() {
+    let wrong_clocks = [DISTANT_VOTER, NEAR_VOTER, A].map(|node| [(node, HOUR_MS), (node, -HOUR_MS)]);
+    for (node, offset_ms) in std::iter::once((A, 0)).chain(wrong_clocks.concat()) {
+        // The deadlines cover the heartbeat interval of a quiescent shard.
+        for ttl_ms in (10_000..12_500).step_by(500) {
+            let mut scenario = start_multi_region_scenario();
+            let deadline_ms = get_correct_time_ms(&scenario) + ttl_ms;
+            let expiry = Some(Expiry::AtMs(deadline_ms));
+            scenario.commit_mutations(vec![Mutation::Set {
+                key: key!["gold"],
+                value: Value::Int(7),
+                expiry,
+            }]);
+            scenario.simulation.set_clock_offset(node, offset_ms);
+            scenario.simulation.run_for(4 * SECOND);
+            let parameters = format!("node is {node}, offset_ms is {offset_ms}, ttl_ms is {ttl_ms}");
+            let (gold, latency_ms) = measure_gold_read(&mut scenario);
+            assert_eq!(gold, 7, "{parameters}");
+            let max_latency_ms = if offset_ms == 0 || node == DISTANT_VOTER { 30 } else { 200 };
+            assert!(latency_ms < max_latency_ms, "latency_ms is {latency_ms}, {parameters}");
+            // A reading is half a round trip old, and a commit time may lag it by one round trip.
+            let remaining_ms = deadline_ms + 225 - get_correct_time_ms(&scenario);
+            scenario.simulation.run_for(remaining_ms as u32 * MILLISECOND);
+            assert_eq!(measure_gold_read(&mut scenario).0, 0, "{parameters}");
+            scenario.finish();
+        }
+    }
+}
+
+#[test]
+fn strong_read_ends_if_two_clocks_disagree_and_the_third_voter_is_silent() {
+    let mut scenario = start_multi_region_scenario();
+    set_expiring_gold(&mut scenario);
+    scenario.simulation.set_clock_offset(A, -HOUR_MS);
+    scenario.simulation.run_for(4 * SECOND);
+    scenario.simulation.partition_nodes(&[DISTANT_VOTER], LinkFault::Drop);
+    for _ in 0..20 {
+        assert_eq!(measure_gold_read(&mut scenario).0, 7);
+        scenario.simulation.run_for(200 * MILLISECOND);
+    }
+    scenario.finish();
 }
 
 #[test]
