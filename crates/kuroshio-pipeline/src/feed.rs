@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{
-    Change, ChangesResponse, FeedEvent, FeedPosition, HistoryId, Key, KeyRange, Response, Unknown,
-    UnknownReason,
+    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, HistoryId, Key, KeyRange, Response,
+    Unknown, UnknownReason,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
@@ -19,6 +19,7 @@ use crate::format::row::Row;
 use crate::gate::encode_result;
 use crate::request_export::FeedExport;
 use crate::result_meter::{ResultLimit, ResultMeter};
+use crate::state_reader::FeedBounds;
 
 /// The size that an event or a change counts toward the page, besides its key and value.
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
@@ -34,10 +35,14 @@ pub(crate) enum Selection {
 }
 
 impl Selection {
-    pub fn new(prefix: Option<&Key>) -> Self {
+    pub fn is_export(prefix: Option<&Key>) -> bool {
+        prefix.is_some_and(|prefix| *prefix == EXPORT_FEED_PREFIX)
+    }
+
+    fn new(prefix: Option<&Key>) -> Self {
         match prefix {
             None => Self::All,
-            Some(prefix) if *prefix == EXPORT_FEED_PREFIX => Self::Export(FeedExport::default()),
+            Some(_) if Self::is_export(prefix) => Self::Export(FeedExport::default()),
             Some(prefix) => Self::Range(KeyRange::from_prefix(prefix)),
         }
     }
@@ -110,6 +115,26 @@ pub(crate) struct FeedRead {
 }
 
 impl FeedRead {
+    /// Returns a read without unapplied records. `after` is the result of [`FeedBounds::find_page_start`].
+    pub fn new(
+        request: &ChangesRequest,
+        after: FeedPosition,
+        bounds: FeedBounds,
+        applied: FeedPosition,
+        limit: ResultLimit,
+    ) -> Self {
+        Self {
+            after,
+            last_sequence: bounds.last_sequence.min(after.sequence.saturating_add(request.limit.into())),
+            selection: Selection::new(request.prefix.as_ref()),
+            trimmed: bounds.trimmed,
+            applied,
+            unapplied_records: Vec::new(),
+            limit,
+            suspended: None,
+        }
+    }
+
     /// Returns the encoded `OperationResult`, or `None` if `after` belongs to another history. Continues after the last
     /// event, if an earlier call failed with `NotCached`.
     pub fn read_page(&mut self, view: StoreView<'_>) -> Result<Option<Bytes>, ReadError> {

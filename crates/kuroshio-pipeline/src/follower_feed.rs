@@ -1,4 +1,4 @@
-//! Serves feed pages on a follower, so that the subscribers of a busy database do not load its leader.
+//! Indexes a follower's unapplied events, so that the subscribers of a busy database do not load its leader.
 //!
 //! A committed event never changes, so any replica that has one may return it. A follower applies entries late, and
 //! therefore also takes events from its committed, unapplied entries, under the applier's epoch and predecessor test.
@@ -8,58 +8,27 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{ChangesRequest, DatabaseId, FeedPosition, ShardId, ShardReply};
-use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot};
+use kuroshio_proto::{ChangesRequest, DatabaseId};
+use kuroshio_storage::StorageError;
 
-use crate::feed::{FeedRead, Selection, get_first_required_sequence};
+use crate::feed::get_first_required_sequence;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchKind, DatabasePosition, decode_entry, iter_writes};
-use crate::format::layout::{KeySpace, Section, StoreView};
-use crate::job::convert_blocking_error;
-use crate::result_meter::ResultLimit;
-
-/// The polls that a follower may answer, in one or more consecutive states of a database.
-#[derive(Clone, Copy)]
-struct FeedBounds {
-    is_servable: bool,
-    revision: u64,
-    trimmed: FeedPosition,
-}
-
-impl FeedBounds {
-    fn new(Descriptor { header, contents, .. }: &Descriptor) -> Self {
-        Self {
-            is_servable: header.is_active()
-                && header.settings.load_id.is_none()
-                && header.conflicting_shard.is_none(),
-            revision: header.revision,
-            trimmed: contents.get_trimmed_position(),
-        }
-    }
-
-    fn intersect_with(&mut self, other: Self) {
-        self.is_servable &= other.is_servable;
-        self.revision = self.revision.min(other.revision);
-        self.trimmed = self.trimmed.max(other.trimmed);
-    }
-
-    fn contains_poll(self, after: u64, min_revision: u64) -> bool {
-        self.is_servable && self.revision >= min_revision && after >= self.trimmed.sequence
-    }
-}
+use crate::format::layout::Section;
+use crate::state_reader::FeedBounds;
 
 /// The feed records of a database's consecutive unapplied batches, which lead from `start` to `end`.
-pub struct UnappliedFeed {
+pub(crate) struct UnappliedFeed {
     start: DatabasePosition,
     end: DatabasePosition,
-    bounds: FeedBounds,
+    pub bounds: FeedBounds,
     /// Each with the sequence number of its last event, in ascending order.
-    records: Vec<(u64, Bytes)>,
+    pub records: Vec<(u64, Bytes)>,
 }
 
 impl UnappliedFeed {
     /// Returns whether one of the batches follows `position`. Otherwise the store already includes them all.
-    fn has_successor(&self, position: DatabasePosition) -> bool {
+    pub fn has_successor(&self, position: DatabasePosition) -> bool {
         (self.start.generation..=self.end.generation).contains(&position.generation)
             && (self.start.batch_count..self.end.batch_count).contains(&position.batch_count)
             && (self.start.sequence..=self.end.sequence).contains(&position.sequence)
@@ -83,7 +52,7 @@ impl FeedIndex {
             let (start, bounds) = (batch.predecessor, FeedBounds::new(&descriptor));
             let empty_feed = UnappliedFeed { start, end: start, bounds, records: Vec::new() };
             let feed = self.feeds.entry(batch.database).or_insert(empty_feed);
-            feed.bounds.intersect_with(bounds);
+            feed.bounds.append_bounds(bounds);
             feed.bounds.is_servable &= batch.kind == BatchKind::Ordinary && batch.predecessor == feed.end;
             feed.end = DatabasePosition::from(&descriptor);
             for write in iter_writes(batch.writes) {
@@ -97,61 +66,16 @@ impl FeedIndex {
     }
 
     /// Returns the batches of `database`, without the records that precede the position of `request`.
-    pub fn select_feed(&self, database: DatabaseId, request: &ChangesRequest) -> Option<UnappliedFeed> {
+    pub(crate) fn select_feed(
+        &self,
+        database: DatabaseId,
+        request: &ChangesRequest,
+    ) -> Option<UnappliedFeed> {
         let feed = self.feeds.get(&database)?;
         let first_sequence = get_first_required_sequence(request.get_position()?);
         let first_index = feed.records.partition_point(|&(last_sequence, _)| last_sequence < first_sequence);
         Some(UnappliedFeed { records: feed.records[first_index..].to_vec(), ..*feed })
     }
-}
-
-/// Returns a page with at least one event, or `None` if only the leader can answer `request`. `snapshot` includes every
-/// entry before those of the [`FeedIndex`] that selected `unapplied_feed`, and possibly more. May block on the disk.
-pub fn serve_follower_changes(
-    shard: ShardId,
-    snapshot: &dyn StoreSnapshot,
-    unapplied_feed: Option<UnappliedFeed>,
-    database: DatabaseId,
-    request: &ChangesRequest,
-    limit: ResultLimit,
-) -> Result<Option<ShardReply>, StorageError> {
-    let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-    let descriptor = Descriptor::load_record(view).map_err(convert_blocking_error)?;
-    let applied = descriptor.header.get_position();
-    let (mut bounds, mut committed_sequence) = (FeedBounds::new(&descriptor), applied.sequence);
-    let mut unapplied_records = Vec::new();
-    if let Some(feed) = unapplied_feed.filter(|feed| feed.has_successor(DatabasePosition::from(&descriptor)))
-    {
-        bounds.intersect_with(feed.bounds);
-        committed_sequence = feed.end.sequence;
-        let records = feed.records.into_iter().filter(|&(last_sequence, _)| last_sequence > applied.sequence);
-        unapplied_records.extend(records.map(|(_, record)| record));
-    }
-    let Some(after) =
-        request.get_position().filter(|after| bounds.contains_poll(after.sequence, request.min_revision))
-    else {
-        return Ok(None);
-    };
-    let selection = Selection::new(request.prefix.as_ref());
-    if matches!(selection, Selection::Export(_)) {
-        // The index has no request records.
-        committed_sequence = applied.sequence;
-    }
-    let last_sequence = committed_sequence.min(after.sequence.saturating_add(request.limit.into()));
-    if last_sequence <= after.sequence {
-        return Ok(None);
-    }
-    let mut read = FeedRead {
-        after,
-        last_sequence,
-        selection,
-        trimmed: bounds.trimmed,
-        applied,
-        unapplied_records,
-        limit,
-        suspended: None,
-    };
-    Ok(read.read_page(view).map_err(convert_blocking_error)?.map(ShardReply::Done))
 }
 
 #[cfg(test)]
@@ -160,9 +84,9 @@ mod tests {
     use kuroshio_storage::StateStore;
 
     use super::*;
-    use crate::PipelineConfig;
     use crate::tests::host::{Host, SHARD};
     use crate::tests::scenarios::{DATABASE, start_host};
+    use crate::{PipelineConfig, SnapshotRead};
 
     fn build_request(after: u64, limit: u32) -> ChangesRequest {
         ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, ..ChangesRequest::default() }
@@ -199,8 +123,13 @@ mod tests {
         for (raft_term, entry) in entries {
             index.add_entry(*raft_term, entry).unwrap();
         }
-        let feed = index.select_feed(DATABASE, request);
-        match serve_follower_changes(SHARD, &*snapshot, feed, DATABASE, request, limit).unwrap()? {
+        let mut read = SnapshotRead::from_operation(Operation::Changes(request.clone()), None).unwrap();
+        read.capture_unapplied_events(&index, DATABASE);
+        let std::task::Poll::Ready(reply) = read.read_slice(SHARD, &*snapshot, DATABASE, limit).unwrap()
+        else {
+            panic!("a feed page has one slice")
+        };
+        match reply? {
             ShardReply::Done(reply) => Some(codec::decode(&reply).unwrap()),
             reply => panic!("reply is {reply:?}, expected a result"),
         }

@@ -52,6 +52,7 @@ mod requests;
 mod resolved_batch;
 mod result_meter;
 mod sequencer;
+mod state_reader;
 #[cfg(test)]
 mod tests;
 mod write_set;
@@ -61,7 +62,7 @@ pub use applier::Applier;
 pub use budget::NodeBudget;
 pub use config::PipelineConfig;
 pub use fetch::build_prefetch;
-pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};
+pub use follower_feed::FeedIndex;
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{
     DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,
@@ -71,5 +72,5 @@ pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
 pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
-pub use read::{EventualRead, exceeds_revision};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};
+pub use state_reader::SnapshotRead;

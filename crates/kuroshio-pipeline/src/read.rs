@@ -8,27 +8,24 @@
 mod ranks;
 
 use std::ops::ControlFlow;
-use std::task::Poll;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::{
-    DatabaseId, ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken,
-    RankRead, RankResult, ReadRequest, ReadResponse, Response, ShardId, ShardReply, Unknown, UnknownReason,
-    Versionstamp,
+    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken, RankRead,
+    RankResult, ReadRequest, ReadResponse, Response, Unknown, UnknownReason, Versionstamp,
 };
-use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
+use kuroshio_storage::{Direction, ReadError, ReadMode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::ranks::{DESCENT_ROW_COUNT, RankError, RankReader};
 use crate::encoded_entries::{EncodedEntries, MAX_DECODED_ENTRY_BYTES};
 use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
-use crate::format::layout::{KeySpace, ScanAllowance, StoreView};
+use crate::format::layout::{ScanAllowance, StoreView};
 use crate::format::ranked_set::build_set_range;
 use crate::format::row::Row;
-use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
 use crate::result_meter::{ResultLimit, ResultMeter};
@@ -40,69 +37,6 @@ const INTERRUPTIONS_PER_SLICE: usize = 16;
 const SLICE_BYTES: usize = 2 * READ_PAGE_BYTES;
 /// The size that each visited row adds to its key and value in a slice.
 const ROW_COST_BYTES: usize = 256;
-
-/// Returns whether the revision of `database` in `snapshot` is above `max_revision`. It blocks.
-pub fn exceeds_revision(
-    shard: ShardId,
-    snapshot: &dyn StoreSnapshot,
-    database: DatabaseId,
-    max_revision: u64,
-) -> Result<bool, StorageError> {
-    let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-    Ok(Descriptor::load_record(view).map_err(convert_blocking_error)?.header.revision > max_revision)
-}
-
-/// An eventual read on a follower, with its progress.
-pub struct EventualRead {
-    request: ReadRequest,
-    suspended: Option<Box<CapturedRead>>,
-}
-
-impl EventualRead {
-    /// Returns a read that has not started.
-    pub fn new(request: ReadRequest) -> Self {
-        Self { request, suspended: None }
-    }
-
-    /// Returns the request.
-    pub fn get_request(&self) -> &ReadRequest {
-        &self.request
-    }
-
-    /// Reads one slice of the applied state in `snapshot`. It blocks. After `Pending`, call it again with the same snapshot.
-    ///
-    /// The reply is `None` if the database has not moved and is not active at `min_revision` or later in that state,
-    /// because only the leader can tell whether it exists. It is also `None` after one slice of expired rows, so that the
-    /// leader continues the read.
-    pub fn read_slice(
-        &mut self,
-        shard: ShardId,
-        snapshot: &dyn StoreSnapshot,
-        database: DatabaseId,
-        limit: ResultLimit,
-    ) -> Result<Poll<Option<ShardReply>>, StorageError> {
-        let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-        let request = &self.request;
-        let header = Descriptor::load_record(view).map_err(convert_blocking_error)?.header;
-        if !header.is_active_since(request.min_revision)
-            || !request.is_permitted_during(header.settings.load_id)
-            || header.conflicting_shard.is_some()
-        {
-            return Ok(Poll::Ready(header.get_forwarding().map(ShardReply::Moved)));
-        }
-        let mut read = match self.suspended.take() {
-            Some(read) => *read,
-            None => CapturedRead::without_overlay(request, &header, header.time_ms, limit),
-        };
-        let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
-        if read.is_suspended() {
-            self.suspended = Some(Box::new(read));
-            return Ok(Poll::Pending);
-        }
-        let reply = ShardReply::from_encoding(output.reply, output.reservation);
-        Ok(Poll::Ready((!output.is_interrupted).then_some(reply)))
-    }
-}
 
 /// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
 #[derive(Default)]

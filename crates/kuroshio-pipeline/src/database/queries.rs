@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{ChangesResponse, FeedPosition, RequestId, Response, ShardReply, UnknownReason};
+use kuroshio_proto::{ChangesResponse, RequestId, Response, ShardReply, UnknownReason};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -21,6 +21,7 @@ use crate::job::Task;
 use crate::read::ReadAttempt;
 use crate::requests::WaiterKind;
 use crate::sequencer::Input;
+use crate::state_reader::{FeedBounds, can_serve_read};
 
 /// The size of in-memory feed records whose decoding costs as much as one point read.
 const FEED_BYTES_PER_READ: usize = 1024;
@@ -116,13 +117,27 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let header = &self.committed.header;
+        match &query.kind {
+            QueryKind::Read { request, .. } if query.is_ready_read() && can_serve_read(header, request) => {
+                return self.start_read(query, attempt, context);
+            }
+            QueryKind::Changes { request, .. } => {
+                let bounds = FeedBounds::new(&self.committed);
+                if let Some(after) = bounds.find_page_start(request) {
+                    let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
+                    let read =
+                        FeedRead::new(request, after, bounds, self.applied.header.get_position(), limit);
+                    return self.read_feed(query, read, context);
+                }
+            }
+            _ => {}
+        }
         let trimmed_sequence = self.committed.contents.feed_trimmed_sequence;
         let is_active = header.is_active_since(match &query.kind {
             QueryKind::Read { request, .. } => request.min_revision,
             QueryKind::Changes { request, .. } => request.min_revision,
             _ => 0,
         });
-        let is_ready_read = query.is_ready_read();
         if let (Some(shard), QueryKind::Read { .. } | QueryKind::Changes { .. } | QueryKind::Lookup(..)) =
             (header.conflicting_shard, &query.kind)
         {
@@ -140,14 +155,7 @@ impl Database {
             {
                 encode_load_mismatch(true)
             }
-            QueryKind::Read { .. } if is_active && is_ready_read => {
-                return self.start_read(query, attempt, context);
-            }
             QueryKind::Changes { request, deadline_us, .. } if is_active => match request.get_position() {
-                Some(after) if (trimmed_sequence..header.sequence).contains(&after.sequence) => {
-                    let (limit, selection) = (request.limit, Selection::new(request.prefix.as_ref()));
-                    return self.read_feed(query, after, limit, selection, context);
-                }
                 Some(after) if !after.matches_position(header.get_position()) => {
                     encode_position_refusal(after, trimmed_sequence, header.sequence)
                 }
@@ -203,46 +211,30 @@ impl Database {
         Some(headers.find(|header| header.sequence > self.committed.header.sequence)?.time_ms)
     }
 
+    /// Adds the committed, unapplied records to `read`, and starts it.
     fn read_feed(
         &mut self,
         query: Query,
-        after: FeedPosition,
-        limit: u32,
-        mut selection: Selection,
+        mut read: FeedRead,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let last_sequence = self.committed.header.sequence.min(after.sequence.saturating_add(limit.into()));
-        let (applied, first_sequence) =
-            (self.applied.header.get_position(), get_first_required_sequence(after));
+        let (first_sequence, last_sequence) = (get_first_required_sequence(read.after), read.last_sequence);
         let batches = &self.evaluated_batches;
         let first_index = batches.partition_point(|batch| batch.descriptor.header.sequence < first_sequence);
         let last_index = batches.partition_point(|batch| batch.descriptor.header.sequence < last_sequence);
         let indexes = first_index..(last_index + 1).min(self.committed_batch_count);
-        if let Selection::Export(export) = &mut selection {
+        if let Selection::Export(export) = &mut read.selection {
             let requests = indexes.clone().flat_map(|index| &batches[index].requests);
             export.add_unapplied_requests(requests.map(|&index| &self.requests[index]));
         }
-        let unapplied_records: Vec<Bytes> = indexes
+        read.unapplied_records = indexes
             .map(|index| batches[index].feed_record.clone())
             .filter(|record| !record.is_empty())
             .collect();
-        let stored_event_count = applied.sequence.min(last_sequence).saturating_sub(after.sequence) as usize;
+        let stored_event_count =
+            self.applied.header.sequence.min(last_sequence).saturating_sub(read.after.sequence) as usize;
         let read_count = stored_event_count
-            + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
-        let QueryKind::Changes { request, .. } = &query.kind else {
-            unreachable!("the caller found a feed request")
-        };
-        let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
-        let read = FeedRead {
-            after,
-            last_sequence,
-            selection,
-            trimmed: self.committed.contents.get_trimmed_position(),
-            applied,
-            unapplied_records,
-            limit,
-            suspended: None,
-        };
+            + read.unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
         self.dispatch_task(Task::ReadFeed { query, read, reply: Bytes::new() }, Some(read_count), context)
     }
 

@@ -6,7 +6,7 @@ use kuroshio_storage::{StateStore, Table};
 
 use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, start_host};
-use crate::{EventualRead, PipelineConfig};
+use crate::{PipelineConfig, SnapshotRead};
 
 const BACKLOG_ROW_COUNT: u64 = 50_000;
 const MAX_TURN_ROW_COUNT: u64 = 8192;
@@ -151,7 +151,7 @@ fn follower_passes_one_slice_per_read_and_leaves_the_answer_to_the_leader_meanwh
     let is_answered = [(); 5].map(|()| {
         let (snapshot, limit) =
             (host.replica.store.take_snapshot(), host.budget.build_result_limit(NodeId(0), None));
-        let result = EventualRead::new(build_head_read()).read_slice(SHARD, &*snapshot, DATABASE, limit);
+        let result = SnapshotRead::from(build_head_read()).read_slice(SHARD, &*snapshot, DATABASE, limit);
         matches!(result.unwrap(), std::task::Poll::Ready(Some(_)))
     });
     assert_eq!(is_answered, [false, false, false, true, true]);

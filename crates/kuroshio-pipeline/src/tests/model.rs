@@ -24,7 +24,7 @@ use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::Section;
 use crate::format::row::Row;
-use crate::{EventualRead, NodeBudget, PipelineConfig};
+use crate::{NodeBudget, PipelineConfig, SnapshotRead};
 
 const STEP_COUNT: u64 = 1500;
 
@@ -354,7 +354,7 @@ impl Simulation {
     fn read_follower(&mut self) {
         let (database, request) = (self.choose_database(), self.generator.generate_read());
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
-        let result = EventualRead::new(request.clone()).read_slice(
+        let result = SnapshotRead::from(request.clone()).read_slice(
             SHARD,
             &*self.follower.store.take_snapshot(),
             database,

@@ -6,15 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 
-use kuroshio_pipeline::{
-    EventualRead, FeedIndex, ResultLimit, UnappliedFeed, build_prefetch, exceeds_revision,
-    serve_follower_changes,
-};
+use kuroshio_pipeline::{FeedIndex, ResultLimit, SnapshotRead, build_prefetch};
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, FencedRoute, Flow, Key, Operation, ReplyAddress, RequestClass, ShardId,
-    ShardReply, ShardRequest, codec,
+    DatabaseId, Flow, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest, codec,
 };
-use kuroshio_storage::{StorageError, StoreSnapshot};
+use kuroshio_storage::StoreSnapshot;
 
 use crate::Replica;
 use crate::context::Context;
@@ -29,64 +25,14 @@ const MAX_LONG_READ_COUNT: usize = 16;
 /// The batches after which a turn indexes no further entry.
 const INDEXED_BATCHES_PER_TURN: usize = 2048;
 
-/// A request that a follower may answer.
-enum FollowerRead {
-    Keys(EventualRead),
-    Changes(ChangesRequest, Option<UnappliedFeed>),
-}
-
-impl FollowerRead {
-    /// Returns the read in `operation`, if a follower may answer it.
-    fn from_operation(operation: Operation) -> Option<Self> {
-        match operation {
-            Operation::Read(read) if !read.get_freshness().requires_leader() => {
-                Some(Self::Keys(EventualRead::new(read)))
-            }
-            Operation::Changes(changes) => Some(Self::Changes(changes, None)),
-            _ => None,
-        }
-    }
-
-    /// Returns the keys of a read without ranges.
-    fn get_point_keys(&self) -> &[Key] {
-        match self {
-            Self::Keys(read) if read.get_request().has_only_keys() => &read.get_request().keys,
-            _ => &[],
-        }
-    }
-}
-
 struct QueuedRead {
     address: ReplyAddress,
-    route: FencedRoute,
-    read: FollowerRead,
+    database: DatabaseId,
+    read: SnapshotRead,
     limit: ResultLimit,
     deadline_us: u64,
     /// Whether it counts in `long_read_counts`.
     is_long: bool,
-}
-
-impl QueuedRead {
-    /// The reply is `None` if the leader must answer.
-    fn read_slice(
-        &mut self,
-        shard: ShardId,
-        view: &dyn StoreSnapshot,
-    ) -> Result<Poll<Option<ShardReply>>, StorageError> {
-        let (database, limit) = (self.route.route.database, self.limit.clone());
-        if let Some(max_revision) = self.route.max_revision
-            && exceeds_revision(shard, view, database, max_revision)?
-        {
-            // The leader sends the refusal.
-            return Ok(Poll::Ready(None));
-        }
-        match &mut self.read {
-            FollowerRead::Keys(read) => read.read_slice(shard, view, database, limit),
-            FollowerRead::Changes(changes, feed) => {
-                serve_follower_changes(shard, view, feed.take(), database, changes, limit).map(Poll::Ready)
-            }
-        }
-    }
 }
 
 /// The reads of a job, each with the result of its slice.
@@ -140,15 +86,15 @@ impl Replica {
             && self.follower_reads.unanswered_count < MAX_READ_COUNT
             && let Ok(operation) = codec::decode::<Operation>(&request.operation)
             && let max_result_bytes = operation.get_max_result_bytes()
-            && let Some(read) = FollowerRead::from_operation(operation)
+            && let Some(read) = SnapshotRead::from_operation(operation, request.max_revision)
         {
             self.follower_reads.unanswered_count += 1;
             let limit = self.context.budget.build_result_limit(address.node, max_result_bytes);
-            let route = request.get_fenced_route();
+            let database = request.route.database;
             let deadline_us = self.context.clock.now.monotonic_us + u64::from(request.timeout_ms) * 1000;
             self.follower_reads.queued.push(QueuedRead {
                 address,
-                route,
+                database,
                 read,
                 limit,
                 deadline_us,
@@ -169,26 +115,22 @@ impl Replica {
         if self.follower_reads.queued.is_empty() {
             return;
         }
-        let mut reads = std::mem::take(&mut self.follower_reads.queued);
+        let reads = std::mem::take(&mut self.follower_reads.queued);
         if !self.context.is_caught_up() {
             return reads.into_iter().for_each(|read| self.finish_follower_read(&read, None));
         }
         // The view is taken here, so that an install or a removal that begins later does not affect it.
         let view = self.context.store.handle.take_snapshot();
         let entries = &mut self.follower_reads.unapplied_entries;
-        if reads.iter().any(|queued| matches!(queued.read, FollowerRead::Changes(..))) {
+        if reads.iter().any(|queued| queued.read.is_feed_request()) {
             entries.index_committed_entries(&self.context);
-        }
-        for QueuedRead { route, read, .. } in &mut reads {
-            if let FollowerRead::Changes(changes, feed) = read {
-                *feed = entries.feed_index.select_feed(route.route.database, changes);
-            }
         }
         // The rows of one database may be cold, so its reads share no job with those of another. Feed pages are recent.
         let mut groups: BTreeMap<_, Vec<QueuedRead>> = BTreeMap::new();
-        for queued in reads {
-            let QueuedRead { route, read, .. } = &queued;
-            let database = matches!(read, FollowerRead::Keys(_)).then_some(route.route.database);
+        for mut queued in reads {
+            let read = &mut queued.read;
+            read.capture_unapplied_events(&entries.feed_index, queued.database);
+            let database = (!read.is_feed_request()).then_some(queued.database);
             groups.entry((database, read.get_point_keys().is_empty())).or_default().push(queued);
         }
         for ((database, is_scan), mut reads) in groups {
@@ -212,9 +154,9 @@ impl Replica {
         let view = prefetch.clone().map_or(view, |prefetch| prefetch);
         self.context.outbox.start_flow_job(JobKind::Read, flow, prefetch, None, move || {
             let mut results = Vec::with_capacity(reads.len());
-            for mut read in reads {
-                let result = read.read_slice(shard, &*view)?;
-                results.push((read, result));
+            for mut queued in reads {
+                let result = queued.read.read_slice(shard, &*view, queued.database, queued.limit.clone())?;
+                results.push((queued, result));
             }
             let view = results.iter().any(|(_, result)| result.is_pending()).then_some(view);
             Ok(Completion::ReadsServed(ServedReads { flow, view, results }))
@@ -236,7 +178,7 @@ impl Replica {
     }
 
     fn admit_long_read(&mut self, read: &mut QueuedRead) -> bool {
-        let read_count = self.follower_reads.long_read_counts.entry(read.route.route.database).or_default();
+        let read_count = self.follower_reads.long_read_counts.entry(read.database).or_default();
         if !read.is_long && *read_count < MAX_LONG_READ_COUNT {
             *read_count += 1;
             read.is_long = true;
@@ -249,7 +191,7 @@ impl Replica {
         let FollowerReads { unanswered_count, long_read_counts, .. } = &mut self.follower_reads;
         *unanswered_count = unanswered_count.checked_sub(1).expect("each read is answered once");
         if read.is_long {
-            long_read_counts.entry(read.route.route.database).and_modify(|read_count| *read_count -= 1);
+            long_read_counts.entry(read.database).and_modify(|read_count| *read_count -= 1);
             long_read_counts.retain(|_, read_count| *read_count > 0);
         }
         match reply {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, EventualRead, NodeBudget};
+use kuroshio_pipeline::{Applier, NodeBudget, SnapshotRead};
 use kuroshio_proto::{Consistency, DatabaseId, NodeId, ReadRequest, Response, ShardId, ShardReply};
 use kuroshio_routing::decode_result;
 use kuroshio_storage::{
@@ -80,7 +80,7 @@ impl ReferenceState {
         let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
         let reply =
-            EventualRead::new(request).read_slice(self.shard, &*self.store.take_snapshot(), database, limit);
+            SnapshotRead::from(request).read_slice(self.shard, &*self.store.take_snapshot(), database, limit);
         let std::task::Poll::Ready(Some(ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. })) =
             reply.expect("the reference store has no fault")
         else {
