@@ -35,7 +35,7 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 | Token ids and secrets | Random. A lost revocation is lost, and must be repeated |
 | Node, region and shard ids | Kept by the node that finds the mismatch. [Shard ids](../bugs/fixed/resumed-catalog-reuses-shard-id.md) are random. Region and [node ids](../bugs/fixed/resumed-catalog-reuses-node-id.md) repeat only if the cluster directory is old too |
 | Sequence numbers of a tenant | `--accept-data-loss` [skips them](../bugs/fixed/feed-position-survives-lost-commits.md). Otherwise they repeat, but positions and versionstamps [name their history](named-histories.md) |
-| A node that has not compared its copy yet | It uses lost routes for about a second, or while it is cut off, so a commit can reach [the unused copy of a lost move](../bugs/open/commit-reaches-copy-of-lost-move.md) |
+| A node that has not compared its copy yet | It uses lost routes for about a second, or while it is cut off, so a commit can reach [the target of a lost move](../bugs/fixed/commit-reaches-copy-of-lost-move.md) |
 | A lost record that a node knew only from a strong read, stored, and loaded after a restart | It stays until the next snapshot, if no other node finds a mismatch |
 | Disks from the middle of a move that later finished | The source serves gateways that have the old route |
 | A target that resumes from between a departure and a return | Both shards forward to each other, and the database is unavailable |
