@@ -1,0 +1,105 @@
+# Journal
+
+Each entry records a problem, the options that were tried with their figures, and what failed. Entries describe the code at their
+time; the [manual](../README.md#documentation) describes the present.
+
+## Bugs
+
+[`bugs/open`](bugs/open) has the cause of each [known issue](../docs/operating/known-issues.md), and [`bugs/fixed`](bugs/fixed) one file per
+fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md) and the [leads](bugs/leads.md).
+
+## Decisions
+
+- [Backup, restore and import](decisions/backup.md)
+- [Verifying every answer of a benchmark](decisions/bench-verifier.md)
+- [The catalog's tree of peers](decisions/catalog-tree.md)
+- [The catalog](decisions/catalog.md)
+- [The time in a node's own request ids](decisions/cluster-clock.md)
+- [Cold reads](decisions/cold-reads.md)
+- [Compaction, tombstones and sustained load](decisions/compaction.md)
+- [The reach of tokens and certificates](decisions/credentials.md)
+- [Removing dead members early](decisions/dead-members.md)
+- [Credits that follow the queue delay](decisions/delay-based-credits.md)
+- [One disk budget](decisions/disk-budget.md)
+- [Elections on saturated nodes](decisions/elections.md)
+- [The cost of wake-ups, and tail latency on one machine](decisions/event-coalescing.md)
+- [Passing expired rows and tombstones once](decisions/expired-rows.md)
+- [Failure domains](decisions/failure-domains.md)
+- [Feed pages on followers](decisions/feed-fan-out.md)
+- [One round trip per game action](decisions/game-operations.md)
+- [The batching stream and the SDK's retries](decisions/grpc-batching-stream.md)
+- [History segments](decisions/history-segments.md)
+- [Input that was ignored, and output that was rounded](decisions/ignored-input.md)
+- [Requests name their incarnation](decisions/incarnations.md)
+- [KV Connect at most once, and the cost of each client interface](decisions/kv-connect.md)
+- [Equal results on Kuroshio and on Deno's local store](decisions/kv-differential.md)
+- [Writes without a request id, behind proxies and from other runtimes](decisions/kv-resend-guard.md)
+- [A database larger than a disk: remote values against key ranges](decisions/large-databases.md)
+- [Large values beside small commits](decisions/large-values.md)
+- [A learner's log does not restrict its vote](decisions/learner-votes.md)
+- [Relocation of log entries](decisions/log-relocation.md)
+- [The shared log](decisions/log.md)
+- [Long steps on the event loops](decisions/long-steps.md)
+- [Continuing after a loss of commits](decisions/lost-history.md)
+- [Memory as a bound](decisions/memory.md)
+- [Timeouts for messages that are slower than any timeout](decisions/messages-in-transit.md)
+- [Online moves](decisions/moves.md)
+- [Feed positions and versionstamps name their history](decisions/named-histories.md)
+- [A node's time does not follow steps of its wall clock](decisions/node-clock.md)
+- [One node core](decisions/node-core.md)
+- [Operations](decisions/operations.md)
+- [The disk space of outcome records](decisions/outcome-records.md)
+- [Overload control at the gateway](decisions/overload-control.md)
+- [One path table](decisions/path-table.md)
+- [Evaluation: overlay, row cache and parallelism](decisions/pipeline-evaluation.md)
+- [Request, feed and expiry records](decisions/pipeline-records.md)
+- [Reading the published pipeline](decisions/pipeline.md)
+- [Placement](decisions/placement.md)
+- [Bounds of the time instead of one estimate](decisions/quorum-time.md)
+- [The restart rule](decisions/recovery.md)
+- [No replica resumes without evidence](decisions/remote-watermarks.md)
+- [Repair at the spare rate](decisions/repair.md)
+- [Replica roles and invariants](decisions/replica-roles.md)
+- [Two double failures need the operator](decisions/restart-limits.md)
+- [Routing](decisions/routing.md)
+- [Defaults that a warning covered for](decisions/safe-defaults.md)
+- [One scheduler in place of separate overload mechanisms](decisions/scheduler.md)
+- [Raft messages ahead of tenants' traffic](decisions/send-priorities.md)
+- [The leader's serial section](decisions/serial-section.md)
+- [Shards, and how they use Raft](decisions/shard-layout.md)
+- [Where the neighbors of an overloaded database wait](decisions/shared-path.md)
+- [CPU time in the simulator](decisions/simulated-cpu.md)
+- [The simulator's design](decisions/simulator.md)
+- [Slow event streams](decisions/slow-streams.md)
+- [Snapshots and catch-up](decisions/snapshots.md)
+- [The state store](decisions/state-store.md)
+- [Loosened tests in their strict form](decisions/strict-test-forms.md)
+- [The store's cost for many small databases](decisions/throughput-apply.md)
+- [The leader's loop on one busy database](decisions/throughput-leader-loop.md)
+- [Overload](decisions/throughput-overload.md)
+- [Ticks](decisions/tick.md)
+- [Binding tokens to one database, and confirming revocation](decisions/token-binding.md)
+- [Shards fence tokens](decisions/token-fences.md)
+- [Congestion control and failure detection between regions](decisions/transport-congestion.md)
+- [CPU cost of links between regions](decisions/transport-cpu.md)
+- [Redundancy between regions](decisions/transport-redundancy.md)
+- [Arguments and large integers in the TypeScript SDK](decisions/typescript-arguments.md)
+- [Batches in the TypeScript SDK](decisions/typescript-batching.md)
+- [The TypeScript SDK](decisions/typescript-sdk.md)
+- [Shards, paths and nodes that look alive](decisions/unreachable-parts.md)
+- [Recording JavaScript clients under faults](decisions/verify-javascript-clients.md)
+- [Lasting faults in `kuroshio verify`](decisions/verify-lasting-faults.md)
+- [Checking histories under faults](decisions/verify.md)
+- [Recognizing an earlier history](decisions/watermarks.md)
+
+## Measurements
+
+- [The baseline](measurements/baseline.md)
+- [400,000 purchases/s on one database](measurements/hot-database.md)
+- [The cost of a transaction's messages](measurements/message-cost.md)
+- [Node count, and the cost of an idle node](measurements/node-count.md)
+- [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
+- [Measuring the targets against the baseline](measurements/performance.md)
+- [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
+- [Scale on separate machines](measurements/scale.md)
+- [Runs of `kuroshio verify` before `08ba9a9b`](measurements/verify-runs.md)
