@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kuroshio_core::{CommitSample, CommitStatus};
-use kuroshio_placement::DatabaseSample;
-use kuroshio_proto::RegionId;
+use kuroshio_placement::{DatabaseSample, ShardSample};
+use kuroshio_proto::{RegionId, ShardId};
 use kuroshio_replica::{Job, JobKind, JobResult};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::capacity::DatabaseSize;
 
 const WINDOW_DURATION: Duration = Duration::from_secs(5);
 const MIN_LATENCY_US: u64 = 32;
@@ -62,6 +64,8 @@ struct History {
 pub(crate) struct DatabaseLoads {
     pub duration: Duration,
     pub samples: Vec<DatabaseSample>,
+    /// The largest database of each shard that the node leads.
+    pub largest_samples: BTreeMap<ShardId, DatabaseSample>,
     end_time: Option<Instant>,
 }
 
@@ -123,14 +127,24 @@ impl Activity {
     }
 
     /// Takes the samples of all shards that the node leads.
-    pub fn record_database_samples(&self, samples: impl Iterator<Item = DatabaseSample>) {
-        let mut samples: Vec<_> = samples.filter(|sample| !sample.database.is_system()).collect();
+    pub fn record_database_samples<'a>(&self, shards: impl Iterator<Item = &'a ShardSample>) {
+        let (mut samples, mut largest_samples) = (Vec::new(), BTreeMap::new());
+        for shard in shards {
+            let tenants = shard.databases.iter().copied().filter(|sample| !sample.database.is_system());
+            samples.extend(tenants.clone().filter(|sample| sample.request_count > 0));
+            let largest = tenants.max_by_key(DatabaseSize::compute_stored_bytes);
+            largest_samples.extend(largest.map(|sample| (shard.shard, sample)));
+        }
         samples.sort_unstable_by_key(|sample| std::cmp::Reverse(sample.request_count));
         let (now, mut loads) = (Instant::now(), self.database_loads.lock());
         // The first samples cover an unknown duration.
         samples.truncate(loads.end_time.map_or(0, |_| BUSIEST_DATABASE_COUNT));
-        *loads =
-            DatabaseLoads { duration: now - loads.end_time.unwrap_or(now), samples, end_time: Some(now) };
+        *loads = DatabaseLoads {
+            duration: now - loads.end_time.unwrap_or(now),
+            samples,
+            largest_samples,
+            end_time: Some(now),
+        };
     }
 
     pub async fn rotate_windows(&self) {

@@ -125,6 +125,7 @@ impl Node {
             detours: self.list_detour_reports(&topology),
             latencies: list_latency_reports(&topology, &window),
             databases: self.list_database_reports(),
+            largest_databases: self.list_largest_databases(),
         }
     }
 

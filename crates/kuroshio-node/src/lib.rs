@@ -12,6 +12,7 @@
 
 mod activity;
 mod admin;
+mod capacity;
 mod catalog_file;
 mod clock;
 mod config;
@@ -43,6 +44,7 @@ mod tick;
 mod watchdog;
 mod watermark_files;
 
+pub use capacity::DatabaseSize;
 pub use config::*;
 pub use credentials::CredentialsDigest;
 pub use data_directory::{DataDirectory, DiskOwner};

@@ -11,6 +11,7 @@ use kuroshio_proto::{RegionId, ShardId};
 use kuroshio_replica::MissingEvidence;
 use serde::{Deserialize, Serialize};
 
+use crate::capacity::{DatabaseSize, list_capacity_notices};
 use crate::clock::describe_lead;
 
 /// It exceeds the time between the first and the last answer of 1,000 nodes, of which some time out.
@@ -60,6 +61,8 @@ pub struct NodeStatus {
     pub cluster_shards: BTreeMap<String, Vec<String>>,
     /// The busiest databases that it leads.
     pub databases: Vec<DatabaseReport>,
+    /// The largest database of each shard that it leads, by shard.
+    pub largest_databases: BTreeMap<String, DatabaseSize>,
 }
 
 /// The space of a file system.
@@ -201,7 +204,8 @@ impl NodeAnswer {
 pub struct ClusterStatus {
     /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
     pub problems: Vec<String>,
-    /// The failures that the cluster cannot survive by the operator's choice, and the detours. They do not make it unhealthy.
+    /// The failures that the cluster cannot survive by the operator's choice, the detours, and the databases that are
+    /// about to outgrow a disk. They do not make it unhealthy.
     pub notices: Vec<String>,
     /// The regions with their configured round-trip times.
     pub regions: Vec<RegionSpec>,
@@ -327,6 +331,7 @@ impl ClusterStatus {
                 format!("{}: its requests to region {region} take a detour through {relay}", status.name)
             }));
         }
+        notices.extend(list_capacity_notices(&nodes));
         Self { problems, notices, regions, nodes }
     }
 }

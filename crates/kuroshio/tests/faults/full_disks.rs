@@ -295,3 +295,23 @@ async fn deleted_database_leaves_a_full_disk_that_is_the_source_of_a_snapshot() 
     fixture.delete_database(&neighbor).await;
     wait_until("the space of the database has returned", async || fixture.disk.measure_free_mib() > 80).await;
 }
+
+#[tokio::test]
+async fn status_names_a_database_before_it_outgrows_the_disk_of_a_follower() {
+    let Fixture { cluster, database, leader, follower, other, .. } = &Fixture::start(&[]).await;
+    let expected = format!("and {follower} can store at most");
+    let has_notice = async || {
+        let (_, status) = cluster.send_request(other, "GET", "/v1/cluster/status", None).await;
+        let mut notices = status["notices"].as_array().unwrap().iter().flat_map(|notice| notice.as_str());
+        notices.any(|notice| notice.contains(DATABASE_NAME) && notice.contains(&expected))
+    };
+    write_bundles(database, 0..1).await;
+    wait_until("the leader reports the size", async || {
+        cluster.read_status(leader).await.largest_databases.values().any(|size| size.stored_bytes > 0)
+    })
+    .await;
+    assert!(!has_notice().await);
+    // The rows and the feed each have 180 MB.
+    write_bundles(database, 1..190).await;
+    wait_until("the status names the database", has_notice).await;
+}
