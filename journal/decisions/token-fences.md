@@ -46,6 +46,8 @@ A revocation took about 0.1 s on an idle cluster, and now takes 6 s. A request b
   founded therefore checks that the log has not grown since the shard got its fences.
 - **Earlier releases recorded no fences.** An old copy from before the upgrade would pass every shard. The first start sets the floor to the catalog's sequence number.
 - **A poll outlives the lease** under which it began. A page with events is checked again at its delivery.
+- **So does an eventual read.** It needed the lease only when it was sent, so a cut-off gateway could deliver its result after the 200. The result now needs the lease too.
+  Without one, a single read waits for a renewal. A routed read of a batch answers `unavailable`, and its retry goes to the leader.
 - **Two tests proved nothing.** `kuroshio dev` serves `/metrics` without a token, so the known issue's test and the first new ones could never pass. They now use `/v1/node/status`.
   The test of a second process then passed on `08ba9a9b` too, until the first process was paused: it had learned of its replacement in a handshake.
 - **Process probes stay.** Revocations no longer use them. But a deletion still returns early once all nodes have reported, and a second process would take its node's messages.
@@ -58,6 +60,5 @@ A revocation took about 0.1 s on an idle cluster, and now takes 6 s. A request b
 - **A node that reaches no quorum** has equal inputs whether or not its admin token was retired after its image was taken, and an operator must be able to recover it.
   So that token still gets its status and metrics, and `force-recovery`.
 - **Admin tokens that earlier releases retired** left no hash to fence.
-- **An eventual read** needs the lease when it is sent to a follower. If its result is delayed, a gateway that is cut off from every leader can deliver it after the 200.
 - **An administrative change** whose first write precedes the fence is finished by the cluster, also after the 200.
 - **Between the first start after an upgrade and the arrival of the floor,** a disk from before an earlier release's revocation accepts that token.

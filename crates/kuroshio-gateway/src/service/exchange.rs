@@ -29,7 +29,9 @@ use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use super::authorization::deliver_error;
-use super::query::{QueryAttempts, bind_read, build_read_operation, can_be_large, is_probably_large};
+use super::query::{
+    QueryAttempts, bind_read, build_read_operation, can_be_large, is_leaderless_read, is_probably_large,
+};
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
 use super::task_set::TaskSet;
 use super::{
@@ -261,7 +263,7 @@ impl<C: EncodedCall> Exchange<C> {
                 .map_err(RequestError::from)
                 .and_then(|request| self.plan_dispatch(request, &mut previous_database))
             {
-                Ok(dispatch) => {
+                Ok((dispatch, needs_token_lease)) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
                         Dispatch::Routed(request) | Dispatch::LimitedRead(request) => (
                             ROUTED_OVERHEAD_BYTES,
@@ -286,6 +288,7 @@ impl<C: EncodedCall> Exchange<C> {
                         partition: dispatch.identify_database(&self.service.token_hasher),
                         charge: None,
                         is_write,
+                        needs_token_lease,
                         preferred_gateway,
                         credit_count: None,
                         limited_read,
@@ -318,11 +321,12 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     /// `previous_database` is that of the batch's previous call. Every thread would otherwise contend for a hot database's.
+    /// Also returns [`PendingRequest::needs_token_lease`].
     fn plan_dispatch(
         &self,
         request: DatabaseOperation,
         previous_database: &mut Option<(Arc<DatabaseRecord>, AuthorizedDatabase)>,
-    ) -> Result<Dispatch, RequestError> {
+    ) -> Result<(Dispatch, bool), RequestError> {
         if self.shutdown_signal.is_none() {
             return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
         }
@@ -344,15 +348,20 @@ impl<C: EncodedCall> Exchange<C> {
         let record = previous_database.as_ref().map(|(_, authorized)| *authorized).filter(|authorized| {
             binding.require_match(&self.session.grant, &database, authorized.get_incarnation()).is_ok()
         });
-        Ok(match (operation, record) {
+        let mut needs_token_lease = false;
+        let mut build_read_request = |route: FencedRoute, operation: Operation| {
+            needs_token_lease = is_leaderless_read(&operation);
+            ShardRequest::new(route, &operation)
+        };
+        let dispatch = match (operation, record) {
             (Operation::Describe, _) => Dispatch::Incarnation(database),
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
             (Operation::Read(read), Some(record)) if !can_be_large(&read) => Dispatch::Routed(
-                ShardRequest::new(record.route, &Operation::Read(bind_read(catalog, &record, read))),
+                build_read_request(record.route, Operation::Read(bind_read(catalog, &record, read))),
             ),
             (Operation::Read(read), Some(record)) if !is_probably_large(&read) => {
                 let operation = build_read_operation(catalog, &record, read);
-                Dispatch::LimitedRead(ShardRequest::new(record.route, &operation))
+                Dispatch::LimitedRead(build_read_request(record.route, operation))
             }
             (Operation::Read(read), _) => Dispatch::Read(Box::new((database, binding, read))),
             (operation, Some(record)) if has_request_id_check(&operation) => {
@@ -362,7 +371,8 @@ impl<C: EncodedCall> Exchange<C> {
             (operation, None) => {
                 Dispatch::Unresolved(Box::new(DatabaseOperation { database, incarnation, operation }))
             }
-        })
+        };
+        Ok((dispatch, needs_token_lease))
     }
 
     fn dispatch_requests(&mut self, requests: Vec<(u64, Dispatch)>, timeout: Duration) {
@@ -533,11 +543,15 @@ impl<C: EncodedCall> Exchange<C> {
         for (tag, request) in large_reads {
             self.spawn_large_read(tag, &request);
         }
+        let has_token_lease = || self.service.catalog.has_token_lease(Some(self.session.authentication));
         let replies = results.into_iter().map(|(request, result)| Reply {
             client_tag: request.client_tag,
             result: match self.service.catalog.resolve_fenced_result(result.into_result()) {
                 Err(RequestError::Unknown(refusal)) => {
                     Err(describe_discarded_result(refusal, request.is_repeated).into())
+                }
+                Ok(_) if request.needs_token_lease && !has_token_lease() => {
+                    Err(build_expired_lease_error().into())
                 }
                 result => result,
             },
@@ -550,6 +564,12 @@ impl<C: EncodedCall> Exchange<C> {
     fn restart_heartbeat_timer(&mut self) {
         self.heartbeat_timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
     }
+}
+
+/// Waiting for a renewal would delay the stream's other replies. [`bind_read`] sends the client's retry to the leader.
+fn build_expired_lease_error() -> Unknown {
+    let message = "this node cannot rule out that the token was revoked during the read";
+    Unknown::new(UnknownReason::Unavailable, message)
 }
 
 async fn run_kv_commit(

@@ -9,6 +9,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::Service;
+use super::route_changes::follow_route_changes;
 
 /// The latest confirmation, which the long polls of one tail share.
 #[derive(Default)]
@@ -25,6 +26,7 @@ impl FeedEnd {
     pub async fn fetch_position(
         &self,
         service: &Service,
+        name: &str,
         database: &AuthorizedDatabase,
         min_time: Instant,
     ) -> Result<FeedPosition, RequestError> {
@@ -33,15 +35,20 @@ impl FeedEnd {
             if let Some(confirmation) = latest.filter(|confirmation| confirmation.start_time > min_time) {
                 return Ok(confirmation.position);
             }
-            let (start_time, mut reservation) = (Instant::now(), service.budget.create_reservation(None));
-            let request = ChangesRequest {
-                after: None,
-                limit: 1,
-                wait_ms: 0,
-                prefix: None,
-                ..ChangesRequest::default()
+            let start_time = Instant::now();
+            let send_query = |database| async move {
+                let request = ChangesRequest {
+                    after: None,
+                    limit: 1,
+                    wait_ms: 0,
+                    prefix: None,
+                    ..ChangesRequest::default()
+                };
+                service.fetch_changes(&database, request, &mut service.budget.create_reservation(None)).await
             };
-            let position = service.fetch_changes(database, request, &mut reservation).await?.position;
+            let position = follow_route_changes(*database, || service.get_cached_route(name), send_query)
+                .await?
+                .position;
             *latest = Some(Confirmation { start_time, position });
             Ok(position)
         };

@@ -24,6 +24,7 @@ mod outcome_queue;
 mod page_stream;
 pub mod query;
 mod reply_queue;
+mod route_changes;
 mod session;
 mod stream_pages;
 mod submission;

@@ -83,6 +83,11 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
     request.compute_result_bound_bytes() > SMALL_RESULT_BYTES
 }
 
+/// Returns whether `operation` is a read that a follower may answer, whose result needs the token lease on arrival.
+pub(super) fn is_leaderless_read(operation: &Operation) -> bool {
+    matches!(operation, Operation::Read(request) if !request.get_freshness().requires_leader())
+}
+
 /// Returns `request` in a form that no replica answers from a deleted database.
 pub fn bind_read(catalog: &Catalog, database: &AuthorizedDatabase, mut request: ReadRequest) -> ReadRequest {
     if !request.get_freshness().requires_leader() && !catalog.has_read_lease(database) {
@@ -168,8 +173,13 @@ impl Service {
         let Delivery { result, credit_count, .. } =
             self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;
         attempts.credit_count = credit_count;
-        self.catalog
-            .resolve_fenced_result(convert_result(result.len(), move || decode_query_result(&result)).await)
+        let result = convert_result(result.len(), move || decode_query_result(&result)).await;
+        let response = self.catalog.resolve_fenced_result(result)?;
+        if is_leaderless_read(operation) {
+            let FencedRoute { route, authentication, .. } = attempts.route;
+            self.catalog.acquire_token_lease(authentication, Some(route.shard)).await?;
+        }
+        Ok(response)
     }
 
     /// Performs a validated query. Afterwards `reservation` has the size of the result.

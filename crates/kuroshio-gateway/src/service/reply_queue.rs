@@ -42,6 +42,8 @@ pub struct PendingRequest {
     pub charge: Option<PartitionCharge>,
     /// Whether it can have an effect.
     pub is_write: bool,
+    /// Whether it is a routed read that a follower may answer.
+    pub needs_token_lease: bool,
     /// The hint that its reply carries.
     pub preferred_gateway: Option<NodeId>,
     /// The credits that its result returns.

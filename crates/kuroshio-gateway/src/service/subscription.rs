@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::feed_tail::{EventWindow, STREAM_PAGE_EVENT_COUNT, SharedEvent};
+use super::route_changes::follow_route_changes;
 use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
 use super::{PageStream, Reservation, Service, Session};
 
@@ -250,7 +251,7 @@ impl Subscription {
             let feed_end = tail.borrow().feed_end.clone();
             let end = tokio::select! {
                 _ = tail.wait_for(|window| !window.is_behind(after)) => None,
-                end = Box::pin(feed_end.fetch_position(&self.service, &database, start_time)) => Some(end?),
+                end = Box::pin(feed_end.fetch_position(&self.service, &self.name, &database, start_time)) => Some(end?),
             };
             if end.is_some_and(|end| end.sequence > after.sequence || end.matches_position(after)) {
                 return Ok(Some(tail));
@@ -286,7 +287,8 @@ impl Subscription {
             // The database may have moved during the wait.
             let database = self.resolve_feed().await?;
             let feed_end = tail.borrow().feed_end.clone();
-            let end = Box::pin(feed_end.fetch_position(&self.service, &database, start_time)).await?;
+            let end =
+                Box::pin(feed_end.fetch_position(&self.service, &self.name, &database, start_time)).await?;
             page =
                 page.filter(|_| end.matches_position(after)).map(|page| FeedPage { position: end, ..page });
         }
@@ -311,9 +313,15 @@ impl Subscription {
         let request = ChangesRequest { limit: self.limit, wait_ms, ..ChangesRequest::default() }
             .with_position(self.after);
         let database = self.resolve_feed().await?;
-        let Self { service, session, pager, .. } = self;
-        let Some(pager) = pager else {
-            let page = service.fetch_page(session, &database, request).await?;
+        let (service, session, name) = (&self.service, &self.session, &self.name);
+        let Some(pager) = &mut self.pager else {
+            let start_time = Instant::now();
+            let send_query = |database| {
+                let wait_ms = wait_ms.saturating_sub(start_time.elapsed().as_millis() as u32);
+                let request = ChangesRequest { wait_ms, ..request.clone() };
+                async move { service.fetch_page(session, &database, request).await }
+            };
+            let page = follow_route_changes(database, || service.get_cached_route(name), send_query).await?;
             let is_short = page.is_short(self.limit);
             return Ok((page, is_short));
         };

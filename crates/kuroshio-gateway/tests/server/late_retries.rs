@@ -8,7 +8,7 @@ use kuroshio_proto::{Operation, UnknownReason};
 use crate::harness::*;
 use crate::successors::recreate_through_other_node;
 
-fn has_lease(TestGateway { catalog, .. }: &TestGateway) -> bool {
+pub fn has_lease(TestGateway { catalog, .. }: &TestGateway) -> bool {
     let record = catalog.get_cached_database("game").unwrap();
     catalog.has_read_lease(&catalog.authorize_database(&Grant::ClusterAdmin, &record).unwrap())
 }

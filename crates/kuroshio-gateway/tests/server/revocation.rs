@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::harness::*;
 use crate::kv_connect::encode_sum;
+use crate::late_retries::has_lease;
 use crate::local_cluster::NODE;
 
 fn build_post(gateway: &TestGateway, token: &str, path: &str) -> RequestBuilder {
@@ -109,6 +110,40 @@ async fn result_that_arrives_after_the_revocation_is_withheld() {
     assert_eq!(gateway.revoke_token(&token).await, 200);
     gateway.cluster.set_paused(false);
     assert_eq!(read.await.unwrap().0, 401);
+}
+
+#[tokio::test]
+async fn eventual_result_that_arrives_after_the_token_lease_has_expired_is_withheld() {
+    let gateway = TestGateway::start().await;
+    gateway.set_key(json!(["gold"]), "secret").await;
+    let token = gateway.create_token("game", "read").await;
+    let authentication = gateway.catalog.build_authentication(&Credential::from_token(&token));
+    let has_token_lease = || gateway.catalog.has_token_lease(Some(authentication));
+    wait_until("the node has both leases", async || has_lease(&gateway) && has_token_lease()).await;
+    gateway.cluster.set_paused(true);
+    let mut replies = Vec::new();
+    // A batch dispatches a read according to its `key_count`.
+    for (consistency, key_count) in
+        ["eventual", "strong"].into_iter().flat_map(|name| [(name, 1), (name, 20), (name, 128)])
+    {
+        let read = json!({"keys": vec![["gold"]; key_count], "consistency": consistency});
+        let call = json!({"database": "game", "read": read});
+        for (path, body) in [("/v1/databases/game/read", read), ("/v1/batch", call)] {
+            let request = build_post(&gateway, &token, path).body(body.to_string());
+            let reply = tokio::spawn(async move { request.send().await.unwrap().text().await.unwrap() });
+            replies.push((consistency, reply));
+        }
+    }
+    wait_until("the reads are routed", async || gateway.cluster.count_held_results() >= replies.len()).await;
+    gateway.cluster.state.lock().is_catalog_unavailable = true;
+    gateway.cluster.state.lock().are_tenants_unavailable = true;
+    wait_until("the token lease has expired", async || !has_token_lease()).await;
+    gateway.cluster.set_paused(false);
+    for (consistency, reply) in replies {
+        let reply = reply.await.unwrap();
+        assert_eq!(reply.contains("secret"), consistency == "strong", "{consistency}: {reply}");
+        assert_eq!(reply.contains("unavailable"), consistency == "eventual", "{consistency}: {reply}");
+    }
 }
 
 #[tokio::test]
