@@ -33,7 +33,7 @@ function interceptCommits(intercept: (index: number, send: () => Promise<Respons
 
 async function setClockOffset(url: string, offsetMs: number): Promise<void> {
   const headers = { authorization: `Bearer ${cluster.admin_token}` };
-  const body = JSON.stringify({ clock_offset_ms: offsetMs });
+  const body = JSON.stringify({ clock_offset_ms: offsetMs, resets_time: true });
   assert.equal((await fetch(`${url}/v1/node/faults`, { method: "PUT", headers, body })).status, 200);
 }
 

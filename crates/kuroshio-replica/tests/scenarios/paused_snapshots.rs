@@ -150,7 +150,13 @@ fn deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld() {
     cluster.run_for(5 * SECOND);
     let settings = DatabaseSettings { feed_retention_ms: 1, ..DatabaseSettings::default() };
     cluster.call_leader(&Operation::Configure { revision: 9, settings }).unwrap();
-    run_with_voter_space(&mut cluster, 30 * SECOND, 2 << 20);
+    let measure_store_bytes = |cluster: &Cluster| -> u64 {
+        cluster.list_store_items(2).iter().map(|(_, key, value)| (key.len() + value.len()) as u64).sum()
+    };
+    for _ in 0..30 {
+        let free_bytes = (2u64 << 20).checked_sub(measure_store_bytes(&cluster));
+        run_with_voter_space(&mut cluster, SECOND, free_bytes.expect("the voter has filled its disk"));
+    }
     assert!(
         cluster.list_store_items(2) == cluster.list_store_items(0),
         "the deletion has not reached the voter"

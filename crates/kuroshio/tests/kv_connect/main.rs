@@ -83,7 +83,7 @@ async fn gateway_with_a_wrong_clock_creates_a_database_and_commits_stock_writes(
     let cluster = TestCluster::start(CLUSTER_FLAGS).await;
     let node = &cluster.file.nodes[0];
     for offset_hours in [-2, -48, 2, 48i64] {
-        let faults = serde_json::json!({"clock_offset_ms": offset_hours * 3_600_000});
+        let faults = serde_json::json!({"clock_offset_ms": offset_hours * 3_600_000, "resets_time": true});
         let definition = serde_json::json!({"home_region": node.region});
         for (path, body) in [("/v1/node/faults", faults), ("/v1/databases/game", definition)] {
             let (status, reply) = cluster.send_request(&node.name, "PUT", path, Some(body)).await;
