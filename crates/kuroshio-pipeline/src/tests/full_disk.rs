@@ -136,6 +136,18 @@ fn range_deletion_on_a_low_disk_removes_only_the_expired_keys_of_its_ranges() {
 }
 
 #[test]
+fn partial_expiry_resumes_after_a_pause() {
+    let mut host = start_host_with_overdue_keys(NO_GROWTH_BYTES);
+    host.run_evaluation();
+    for (free_bytes, expected_row_count) in [(NO_POP_BYTES, 750), (NO_GROWTH_BYTES, 0)] {
+        host.set_free_disk_bytes(free_bytes, true);
+        host.advance_time(1000);
+        host.run_until_idle();
+        assert_eq!(host.replica.list_records(Table::Data).len(), expected_row_count);
+    }
+}
+
+#[test]
 fn strong_read_writes_nothing_to_a_disk_without_space_for_requests() {
     for is_follower_full in [false, true] {
         let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());

@@ -157,6 +157,7 @@ async fn installation_over_another_node_of_the_cluster_is_refused() {
     let (mut deployment, (port, _reservation)) =
         (Deployment::found_cluster(&["east", "west"], ""), reserve_base_port());
     deployment.start_cluster().await;
+    assert_committed(increment_counter(&deployment.create_database("game").await).await);
     assert_success(&deployment.run_in_directory("cluster", &format_addition(port)));
     deployment.stop_node(0).await;
     install_node(&deployment.resolve_path("cluster/nodes/added"), &deployment, 0);
