@@ -19,3 +19,40 @@ Both misses affect only latency.
 | Tests that permit no refusal shared the CPU with other clusters | They run alone |
 | A sleep stood for the commit of a removal | The test waits for the commit index first |
 | The memory limit, the 48 s of a differential round, and the need for a disk with a page cache | Unchanged, because they are what those tests check or need |
+
+## Review of the tests that changed after `08ba9a9b`
+
+This model-run review read the changed and removed tests, simulator, checker and verify rules, planted bugs and promises up to `0c78f151`.
+The reviewer wrote none of them.
+
+| Test | What it had lost | Restored form |
+|---|---|---|
+| `gateway_with_a_wrong_clock_creates_a_database_and_commits_stock_writes`, and the fast clock of `successor.test.ts` | The fault, because a node now ignores a step of its wall clock. The first test had no diff | `resets_time`. Both pass |
+| `deletion_of_half_of_a_shard_reaches_a_voter_whose_log_is_withheld` | Its free space returned every second | The store's size counts against it. It passes |
+| `throttled_expiry_resumes_after_a_pause` | It was removed with the throttle | `partial_expiry_resumes_after_a_pause`. It passes |
+| `installation_over_another_node_of_the_cluster_is_refused` | Its commit | It passes with the commit |
+| `repetition_of_a_lost_move_keeps_later_commits` | The default feed retention, with which a source can yield | It passes with the default. The trimmed feed is a second test |
+| The fixed seeds | About 1,200 instead of 1,480 ran the full fault schedule | 1,850 seeds instead of 1,500 |
+
+| Still weaker | Reason |
+|---|---|
+| Liveness in the random runs | A simulated operator confirms the restarted survivor of two voters, which resumed unaided before |
+| `assert_resumed` in `lost_quorum.rs` | A sole survivor commits only with a second voter |
+| `backup_that_spans_fast_clocks_restores_to_its_end`, `backup_of_a_copy_that_was_restored_during_a_clock_step_restores` | They pass for a step. After a start with the wrong time the restore is still refused, which other tests assert |
+| `copy_from_two_removed_nodes_authorizes_nothing` | The node still takes the copy |
+| `cluster_of_one_node_does_not_grow` | It forbids the situation of the test that it replaces |
+| `deleted_database_is_reported_as_pinned_until_the_snapshot_of_another_shard_ends` | It asserts the retention that was an expected failure. Only a full disk ends the snapshot |
+| `strong_reads_of_expiring_keys_share_few_bundles_on_an_exhausted_disk` | Removed. The space of those entries is bounded, but their rate is not |
+| The withheld logs of `paused_snapshots.rs` | Their margin is 1 MiB, and a node has at least 32. `full_disks.rs` uses real margins |
+| `node_without_any_space_stops_and_recovers_every_commit` | The running node now refuses writes, so only its start meets `ENOSPC` |
+
+Eleven of the removed scripts of known issues ran unchanged against the new code:
+
+| Result | Scripts |
+|---|---|
+| The bug is gone | `abandoned-snapshot-flushes-full-disk`, `backlog-refuses-deletes`, `foreign-file-refuses-removals`, `uncommitted-entries-fill-low-disk`, `keys-outlive-corrected-clocks`, `late-string-id-reaches-successor` |
+| It still shows, and [the guarantees](../../docs/concepts/guarantees.md) state it as a limit | `machine-image-passes-override` (one region), `feed-position-survives-lost-commits` (a bare sequence number), `revoked-token-in-isolated-region` |
+| The script was wrong | `replaced-machine-hides-successor` read `/metrics`, which `kuroshio dev` serves to any token. `/v1/node/status` answers 503 to the revoked one |
+| Its setup was too slow on a busy machine | `voter-snapshot-fills-disk` |
+
+`kb22-pause-then-kill` and `kb23-restart-beside-lost-node` became [limits](restart-limits.md) without a fix. They and `commit-reaches-copy-of-lost-move` were not run.

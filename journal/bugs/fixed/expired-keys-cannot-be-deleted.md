@@ -5,4 +5,4 @@
 - **Fix.** On a low disk, each `delete_range` lets its database remove 10,000 expired keys [of its range](empty-range-deletion-exhausts-disk.md), as many as it could have deleted itself. The disk throttle paces these runs.
   Resuming without a request would let small keys use up the space that deletes and pops need.
 - **Cost.** The space does not return unaided.
-- **Tests.** `each_range_deletion_on_a_low_disk_removes_up_to_10_000_expired_keys`, `throttled_expiry_resumes_after_a_pause`.
+- **Tests.** `each_range_deletion_on_a_low_disk_removes_up_to_10_000_expired_keys`, `partial_expiry_resumes_after_a_pause`.

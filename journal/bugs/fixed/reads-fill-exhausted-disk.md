@@ -7,4 +7,4 @@
 - **Rejected.** An answer without a committed time could be wrong. A refusal on every exhausted disk would also end these reads with a GiB free.
 - **Cost.** These reads wait for their database's turn, and can time out if many databases have them. Below the floor, a strong read fails until space
   returns if its keys or ranges include a key that has expired since the database's last commit. That is part of [another bug](foreign-file-refuses-removals.md).
-- **Tests.** `strong_reads_of_expiring_keys_share_few_bundles_on_an_exhausted_disk`, `strong_read_writes_nothing_to_a_disk_with_under_12_mib_free`.
+- **Tests.** Since the disk budget replaced the throttle: `strong_read_writes_only_while_the_free_space_permits_a_deletion`, `strong_read_writes_nothing_to_a_disk_without_space_for_requests`.

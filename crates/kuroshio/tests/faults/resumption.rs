@@ -310,12 +310,21 @@ async fn repetition_of_a_lost_recreation_keeps_the_rows() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repetition_of_a_lost_move_keeps_later_commits() {
+    assert_repeated_move_keeps_commits("").await;
+}
+
+/// Without the feed of a lost target, no source can yield to it.
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_of_a_lost_move_with_a_trimmed_feed_keeps_later_commits() {
+    assert_repeated_move_keeps_commits(" --feed-retention-ms 1").await;
+}
+
+async fn assert_repeated_move_keeps_commits(creation_flags: &str) {
     let mut scenario = Scenario::start(2, 0).await;
     // A third of the repetitions have the target of the lost move.
     let names: Vec<_> = (0..16).map(|index| format!("game-{index}")).collect();
-    // Without the feed of a lost target, no source can yield to it.
     for name in &names {
-        scenario.expect_success(&format!("db create {name} --home-region us-east --feed-retention-ms 1"));
+        scenario.expect_success(&format!("db create {name} --home-region us-east{creation_flags}"));
     }
     let move_database = async |scenario: &Scenario, name: &str| {
         let body = json!({"home_region": scenario.cluster.file.regions[1]});
