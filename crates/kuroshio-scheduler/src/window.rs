@@ -10,7 +10,9 @@
 //! - **Size.** The size is the requests in flight plus the credits. By Little's law the latency is proportional to it, which gives
 //!   the size that has the target delay. A delay that does not respond to the size is no queue of these requests, and becomes
 //!   part of the baseline.
-//! - **End.** The limit ends after one to two seconds without a delay above the target and without a refusal.
+//! - **End.** The limit ends after one to two seconds without a delay above the target and without a refusal. It also ends if the
+//!   answer rate collapses without a refusal. A latency that varies between rounds, such as that of a contended disk, is above
+//!   the target too briefly to enter the baseline, and would otherwise shrink the size to a few requests for as long as it varies.
 
 use crate::OVERLOAD_TIMEOUT_US;
 
@@ -45,6 +47,9 @@ const MAX_RETAINED_LATENCY_US: u64 = 1_000_000;
 const SPARE_REQUEST_COUNT: f64 = 1.0;
 /// The round trips that a limit lasts in addition, in which a size that refusals have emptied recovers.
 const REGROWTH_ROUND_TRIP_COUNT: u64 = 3;
+/// The answer rate has collapsed if its mean over this interval is below this fraction of the highest mean under the limit.
+const COLLAPSE_INTERVAL_US: u64 = 1_000_000;
+const COLLAPSED_RATE_FRACTION: f64 = 0.25;
 /// The time without an answer after which a delay is obsolete.
 const IDLE_TIMEOUT_US: u64 = 2_000_000;
 /// The time since the start of the latest round after which the requests are not being served.
@@ -96,8 +101,32 @@ struct Round {
     peak_in_flight_count: u32,
 }
 
+/// Compares the answer rates of the intervals of one limit.
+#[derive(Default)]
+struct CollapseDetector {
+    interval_us: u64,
+    answer_count: u32,
+    peak_answers_per_us: f64,
+}
+
+impl CollapseDetector {
+    /// Adds a round of `round_us` with `answer_count` answers. Returns whether it ends an interval with a collapsed rate.
+    fn record_round(&mut self, round_us: u64, answer_count: u32) -> bool {
+        // The bound on `round_us` keeps one stall from counting as a collapse.
+        self.interval_us += round_us.min(STALL_TIMEOUT_US);
+        self.answer_count += answer_count;
+        if self.interval_us < COLLAPSE_INTERVAL_US {
+            return false;
+        }
+        let answers_per_us = f64::from(self.answer_count) / self.interval_us as f64;
+        *self = Self { peak_answers_per_us: self.peak_answers_per_us.max(answers_per_us), ..Self::default() };
+        answers_per_us < COLLAPSED_RATE_FRACTION * self.peak_answers_per_us
+    }
+}
+
 #[derive(Default)]
 struct Limit {
+    collapse_detector: CollapseDetector,
     credit_count: u32,
     /// The earned part of the next credit.
     credit_fraction: f64,
@@ -262,6 +291,12 @@ impl RequestWindow {
         let Some(limit) = &mut self.limit else { return };
         if !limit.record_round(now_us, round, *baseline_us, target_delay_us) {
             *baseline_us = min_latency_us;
+        }
+        // If the capacity has really fallen, the rising delay starts a new limit, which has a lower peak rate.
+        if limit.collapse_detector.record_round(round_us, round.answer_count)
+            && limit.last_refusal_us.is_none_or(|refusal_us| now_us >= refusal_us + 2 * OVERLOAD_TIMEOUT_US)
+        {
+            self.limit = None;
         }
     }
 }
