@@ -66,3 +66,17 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | A healthy `status` for a shard without a replica | Not reproduced with empty disks |
 | A lost home region, two lost disks, a trimmed feed, unencrypted backups, a full disk (KB-6, 25, 7, 20, 31) | Documented limits |
 | A proxied Deno KV write; two removed nodes; the BoringSSL authority (KB-8, 16, 18) | Open: `removed-nodes-supply-catalog-copy`. Fixed: `proxied-kv-write-applies-twice`, `boringssl-authority-permits-any-address` |
+
+## Unresolved: `hot_counter_is_exact_through_repeated_failovers` on a saturated machine
+
+At `9fb101a4` it timed out once, after the third failover. Two calls had ended with the SDK's own `Overloaded`. Such a call ends
+the task that generates the load, so `wait_for_commits` then times out whether or not the cluster is healthy.
+
+- **Probable cause.** The test offers 30,000 calls/s, and its backlog can grow for 2 s or more before it reaches 60,000. The SDK ends
+  calls after `overload_timeout`, 700 ms of growth. With six clusters on four cores, 15 of 35 model-run trials had refused calls,
+  most within 7 s; some of the others were ended after 13 s. Metrics of another such failure showed idle routers and 10 ms fsyncs.
+- **Not excluded.** Those trials had 29 to 12,675 failed calls, not two. A call that waits for a credit until its `total_timeout`
+  of 120 s gets the same message. No trial stalled without a refusal.
+- **Not the remedy.** With the fix of `variable-latency-collapses-window`, 6 of 15 trials failed, and 9 of 20 without it.
+- **Not compared.** The SDK's throttle is that of `08ba9a9b`, but the failure rate of that release is unknown: its nodes refuse a
+  field of the current SDK's `DatabaseDefinition`. The path table, the disk budget and token fences were not bisected.
