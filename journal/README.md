@@ -103,4 +103,4 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Measuring the targets against the baseline](measurements/performance.md)
 - [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
 - [Scale on separate machines](measurements/scale.md)
-- [Runs of `kuroshio verify` before `08ba9a9b`](measurements/verify-runs.md)
+- [Runs of `kuroshio verify`](measurements/verify-runs.md)

@@ -57,3 +57,11 @@ Eleven of the removed scripts of known issues ran unchanged against the new code
 | Its setup was too slow on a busy machine | `voter-snapshot-fills-disk` |
 
 `kb22-pause-then-kill` and `kb23-restart-beside-lost-node` became [limits](restart-limits.md) without a fix. They and `commit-reaches-copy-of-lost-move` were not run.
+
+## Three further verdicts of that review
+
+- The new path scenarios got a request timeout of 10 s, and the one with 40% loss a reaction bound of 6 s. The aim of 3 s is missed there.
+- "One wrong clock does not keep a key" became a bound of about two round trips. The earlier promise was already false.
+- `skipped-fsync.patch` also accepts the log's own check, which ends nearly every run first. It no longer shows that the auditor catches the loss.
+
+After the review, `stale-read-after-pause.patch` was planted again, because a repeated read barrier made its lease loop for ever. Seed 1158 catches it.

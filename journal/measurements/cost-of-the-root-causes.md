@@ -51,3 +51,8 @@ Per transaction:
 - **One run of `leaderboard.toml` on `ed986dc6` printed no result before a timeout of 100 s.** Its flags were `--rate 10000 --warmup-s 5 --duration-s 10`.
   The workload first loads a million members into one ranked set. The phase that the run had reached was not recorded, so a slow preload and a hang are both possible.
 - `hot-document.toml` and `scripts/measure-faults.py` were not run.
+
+## The preload of the ranked set
+
+It is slow, and does not hang. In one run of a release build of `23c20f34` on a busy host, 9 nodes loaded the million members of `leaderboard.toml`
+in about 90 s. The workload then completed 2,030 of 2,031 transactions/s without a violation, at a commit p99 of RTT + 30 ms and 1,600 µs of CPU each.
