@@ -230,7 +230,10 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
         }
         Operation::Read(read) => estimate_read_cost_bytes(read),
         Operation::Changes(changes) => {
-            add_operation(REQUEST_OVERHEAD_BYTES, changes.prefix.as_ref().map_or(0, |key| key.len()))
+            let keys = changes.filter.get_keys().iter().chain(changes.filter.get_prefixes());
+            keys.chain(&changes.prefix)
+                .map(|key| key.len())
+                .fold(add_operation(REQUEST_OVERHEAD_BYTES, 0), add_operation)
         }
         Operation::Move { step: MoveStep::WriteChunk(chunk), .. } => {
             REQUEST_OVERHEAD_BYTES + chunk.writes.len()

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{
-    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, HistoryId, Key, KeyRange, Response,
+    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, FeedPosition, HistoryId, Key, Response,
     Unknown, UnknownReason,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
@@ -28,8 +28,7 @@ const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
 
 /// The changes that a page includes.
 pub(crate) enum Selection {
-    All,
-    Range(KeyRange),
+    Filter(FeedFilter),
     /// All, and the pseudo entries of exported request ids.
     Export(FeedExport),
 }
@@ -39,16 +38,15 @@ impl Selection {
         prefix.is_some_and(|prefix| *prefix == EXPORT_FEED_PREFIX)
     }
 
-    fn new(prefix: Option<&Key>) -> Self {
-        match prefix {
-            None => Self::All,
-            Some(_) if Self::is_export(prefix) => Self::Export(FeedExport::default()),
-            Some(prefix) => Self::Range(KeyRange::from_prefix(prefix)),
+    fn new(request: &ChangesRequest) -> Self {
+        match Self::is_export(request.prefix.as_ref()) {
+            true => Self::Export(FeedExport::default()),
+            false => Self::Filter(request.build_filter()),
         }
     }
 
     fn contains_key(&self, key: &[u8]) -> bool {
-        if let Self::Range(range) = self { range.contains_key(key) } else { true }
+        if let Self::Filter(filter) = self { filter.selects_key(key) } else { true }
     }
 }
 
@@ -126,7 +124,7 @@ impl FeedRead {
         Self {
             after,
             last_sequence: bounds.last_sequence.min(after.sequence.saturating_add(request.limit.into())),
-            selection: Selection::new(request.prefix.as_ref()),
+            selection: Selection::new(request),
             trimmed: bounds.trimmed,
             applied,
             unapplied_records: Vec::new(),
@@ -155,7 +153,11 @@ impl FeedRead {
         if self.has_foreign_start(&page) {
             return Ok(None);
         }
-        Ok(Some(page.meter.encode_response(Response::Changes(ChangesResponse::new(self.after, page.events)))))
+        let mut response = ChangesResponse::new(self.after, page.events);
+        if matches!(&self.selection, Selection::Filter(filter) if filter.omits_empty_events()) {
+            response.events.retain(|event| !event.changes.is_empty());
+        }
+        Ok(Some(page.meter.encode_response(Response::Changes(response))))
     }
 
     pub fn encode_refusal(&self) -> Bytes {

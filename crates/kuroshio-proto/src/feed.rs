@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::DEFAULT_FEED_EVENT_COUNT;
-use crate::{FeedPosition, HistoryId, Key, Value, Versionstamp};
+use crate::{FeedFilter, FeedPosition, HistoryId, Key, Value, Versionstamp};
 
 /// A request for one page of the change feed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +17,12 @@ pub struct ChangesRequest {
     pub limit: u32,
     /// The time to wait if there is no event after `after`.
     pub wait_ms: u32,
-    /// Omits the changes of keys that do not extend this tuple. It never omits an event.
+    /// Omits the changes of keys that do not extend this tuple. It counts as one more prefix of `filter`.
     pub prefix: Option<Key>,
+    /// Selects changes and events. Omitted events may count toward `limit`.
+    pub filter: FeedFilter,
+    /// Whether a follower is asked before the leader. Only nodes set it, for a busy feed.
+    pub prefers_follower: bool,
     /// See [`crate::ReadRequest::min_revision`].
     pub min_revision: u64,
     /// See [`crate::ReadRequest::max_result_bytes`].
@@ -33,6 +37,8 @@ impl Default for ChangesRequest {
             limit: DEFAULT_FEED_EVENT_COUNT,
             wait_ms: 0,
             prefix: None,
+            filter: FeedFilter::default(),
+            prefers_follower: false,
             min_revision: 0,
             max_result_bytes: None,
         }
@@ -45,6 +51,13 @@ impl ChangesRequest {
         Self { after: Some(sequence), history_id, ..self }
     }
 
+    /// Returns `filter` together with `prefix`.
+    pub fn build_filter(&self) -> FeedFilter {
+        let Self { prefix: Some(prefix), filter, .. } = self else { return self.filter.clone() };
+        let prefixes = filter.get_prefixes().iter().chain([prefix]).cloned().collect();
+        FeedFilter::new(filter.get_keys().to_vec(), prefixes, filter.omits_empty_events())
+    }
+
     /// Returns the exclusive start.
     pub fn get_position(&self) -> Option<FeedPosition> {
         Some(FeedPosition { sequence: self.after?, history_id: self.history_id })
@@ -54,7 +67,7 @@ impl ChangesRequest {
 /// One page of the change feed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangesResponse {
-    /// The events, with consecutive sequence numbers.
+    /// The events, with consecutive sequence numbers unless the filter omits some.
     pub events: Vec<FeedEvent>,
     /// The sequence number of `position`.
     pub next_after: u64,

@@ -62,6 +62,7 @@ impl ChangesRequest {
     pub fn validate_limits(&self) -> Result<(), InvalidRequest> {
         validate_integer("limit", self.limit, 1, MAX_FEED_EVENT_COUNT)?;
         validate_integer("wait_ms", self.wait_ms, 0, MAX_FEED_WAIT_MS)?;
+        self.filter.validate_limits()?;
         validate_size("prefix", self.prefix.as_ref().map_or(0, |prefix| prefix.len()), MAX_KEY_BYTES)
             .map(drop)
     }
@@ -167,7 +168,7 @@ fn validate_range(range: &KeyRange) -> SizeResult {
         + validate_size("range.end", range.end.len(), MAX_BOUND_BYTES)?)
 }
 
-fn validate_list<T>(
+pub(crate) fn validate_list<T>(
     field: &str,
     list: &[T],
     max_count: usize,

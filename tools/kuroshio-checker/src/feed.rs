@@ -1,10 +1,11 @@
 //! Merges the recorded feed pages into one sequence of events, and checks that they are gapless and agree.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, FeedEvent, KeyRange, Operation, Outcome, RequestError, Response,
-    UnknownReason,
+    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, KeyRange, Operation, Outcome,
+    RequestError, Response, UnknownReason,
 };
 
 use crate::positions::PositionIndex;
@@ -25,19 +26,18 @@ pub(crate) fn merge_feed_pages<'a>(
         }
     }
     // Unfiltered pages come first, because filtered ones are only compared with them.
-    pages.sort_by_key(|(_, request, _)| request.prefix.is_some());
+    pages.sort_by_key(|(_, request, _)| request.build_filter() != FeedFilter::default());
     let mut events = BTreeMap::new();
     for (call, request, page) in pages {
         check_page_bounds(call, request, page)?;
-        let filter = request.prefix.as_ref().map(KeyRange::from_prefix);
+        let filter = request.build_filter();
         for event in &page.events {
             let sequence = event.versionstamp.sequence;
-            if filter.is_none() {
+            if filter == FeedFilter::default() {
                 events.entry(sequence).or_insert(event);
             }
             let Some(&known) = events.get(&sequence) else { continue };
-            let expected_changes = (known.changes.iter())
-                .filter(|change| filter.as_ref().is_none_or(|range| range.contains_key(&change.key)));
+            let expected_changes = (known.changes.iter()).filter(|change| is_selected(request, change));
             require!(
                 (event.versionstamp, event.time_ms) == (known.versionstamp, known.time_ms)
                     && expected_changes.eq(&event.changes),
@@ -47,8 +47,42 @@ pub(crate) fn merge_feed_pages<'a>(
             );
             summary.feed_event_count += 1;
         }
+        if filter.omits_empty_events() {
+            check_omitted_events(call, request, page, &events)?;
+        }
     }
     Ok(events)
+}
+
+/// Does not use [`FeedFilter::selects_key`], which is under test.
+fn is_selected(request: &ChangesRequest, change: &Change) -> bool {
+    let mut prefixes = request.filter.get_prefixes().iter().chain(&request.prefix).peekable();
+    let keys = request.filter.get_keys();
+    (keys.is_empty() && prefixes.peek().is_none())
+        || keys.contains(&change.key)
+        || prefixes.any(|prefix| KeyRange::from_prefix(prefix).contains_key(&change.key))
+}
+
+/// Checks that `page` has exactly those of the `events` up to its position that have a selected change.
+fn check_omitted_events(
+    call: &Call,
+    request: &ChangesRequest,
+    page: &ChangesResponse,
+    events: &BTreeMap<u64, &FeedEvent>,
+) -> Result<(), Violation> {
+    let after = request.after.unwrap_or(page.next_after);
+    for (&sequence, known) in events.range((Bound::Excluded(after), Bound::Included(page.next_after))) {
+        let is_present =
+            page.events.binary_search_by_key(&sequence, |event| event.versionstamp.sequence).is_ok();
+        require!(
+            is_present == known.changes.iter().any(|change| is_selected(request, change)),
+            WrongFeed,
+            "{} {} the event {known:?}",
+            describe_call(call),
+            if is_present { "does not omit" } else { "omits" }
+        );
+    }
+    Ok(())
 }
 
 /// Checks every `FeedTrimmed` answer.
@@ -111,19 +145,26 @@ fn check_trimming(
 
 fn check_page_bounds(call: &Call, request: &ChangesRequest, page: &ChangesResponse) -> Result<(), Violation> {
     let after = request.after.unwrap_or(page.next_after);
-    for (event, expected_sequence) in page.events.iter().zip(after + 1..) {
+    let max_gap = if request.filter.omits_empty_events() { u64::MAX } else { 0 };
+    let is_next =
+        |sequence: u64, expected: u64| sequence.checked_sub(expected).is_some_and(|gap| gap <= max_gap);
+    let mut last_sequence = after;
+    for event in &page.events {
         require!(
-            event.versionstamp.sequence == expected_sequence,
+            is_next(event.versionstamp.sequence, last_sequence + 1),
             WrongFeed,
-            "{} has an event with sequence {}, expected {expected_sequence}",
+            "{} has an event with sequence {}, expected {}",
             describe_call(call),
-            event.versionstamp.sequence
+            event.versionstamp.sequence,
+            last_sequence + 1
         );
+        last_sequence = event.versionstamp.sequence;
     }
     let event_count = page.events.len() as u64;
     require!(
         event_count <= request.limit.into()
-            && [page.next_after, page.position.sequence] == [after + event_count; 2],
+            && page.next_after == page.position.sequence
+            && is_next(page.next_after, last_sequence),
         WrongFeed,
         "{} has {event_count} events and next_after {}",
         describe_call(call),
@@ -132,11 +173,12 @@ fn check_page_bounds(call: &Call, request: &ChangesRequest, page: &ChangesRespon
     Ok(())
 }
 
-/// Checks that a page without events misses none that was visible before its call started.
+/// Checks that a page that does not advance its position misses no event that was visible before its call started.
 pub(crate) fn check_empty_pages(history: &History, timeline: &Timeline) -> Result<(), Violation> {
     for call in &history.calls {
         if let Ok(Response::Changes(page)) = &call.result
             && page.events.is_empty()
+            && matches!(&call.operation, Operation::Changes(request) if request.after.is_none_or(|after| after == page.next_after))
             && let Some(observer) =
                 timeline.find_earlier_observer(page.next_after.saturating_add(1), call.start_us)
         {

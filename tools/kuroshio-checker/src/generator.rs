@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_VALUE_BYTES;
 use kuroshio_proto::{
-    Bounds, Bundle, ChangesRequest, Check, Consistency, CounterOperation, Entry, Expiry, Key, KeyRange,
-    Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId, Value,
-    Versionstamp, key,
+    Bounds, Bundle, ChangesRequest, Check, Consistency, CounterOperation, Entry, Expiry, FeedFilter, Key,
+    KeyRange, Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId,
+    Value, Versionstamp, key,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -317,6 +317,13 @@ impl Generator {
             prefix: self.random.random_ratio(1, 4).then(|| key!["counter"]),
             ..ChangesRequest::default()
         }
+    }
+
+    /// Returns a filter for some of the generated keys and queues.
+    pub fn generate_filter(&mut self) -> FeedFilter {
+        let keys = (0..self.random.random_range(0..4)).map(|_| self.generate_key("value")).collect();
+        let prefixes = (0..self.random.random_range(0..3)).map(|_| self.generate_queue()).collect();
+        FeedFilter::new(keys, prefixes, self.random.random_ratio(3, 4))
     }
 
     /// Returns a key of `family`, or rarely one of the other family, which causes type mismatches.

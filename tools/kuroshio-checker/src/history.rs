@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::limits::{MAX_FEED_EVENT_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
-    ChangesRequest, DatabaseSettings, Key, KeyRange, Operation, OperationResult, RangeRead, ReadRequest,
-    RequestError, RequestId, Response, UnknownReason,
+    ChangesRequest, DatabaseSettings, FeedFilter, Key, KeyRange, Operation, OperationResult, RangeRead,
+    ReadRequest, RequestError, RequestId, Response, UnknownReason,
 };
 
 use crate::ApplicationCall;
@@ -49,6 +49,9 @@ impl Call {
             Response::Read(response) => Some(response.sequence),
             Response::Changes(page) => match &self.operation {
                 Operation::Changes(ChangesRequest { after: None, .. }) => Some(page.next_after),
+                Operation::Changes(request) if request.filter.omits_empty_events() => {
+                    Some(page.next_after).filter(|&sequence| Some(sequence) > request.after)
+                }
                 _ => page.events.last().map(|event| event.versionstamp.sequence),
             },
             Response::Database(_)
@@ -310,7 +313,9 @@ impl History {
     /// Returns the sequence number up to which every event is recorded without a filter, or trimmed.
     fn find_contiguous_feed_end(&self) -> u64 {
         let get_interval = |call: &Call| match &call.operation {
-            Operation::Changes(ChangesRequest { after: Some(after), prefix: None, .. }) => {
+            Operation::Changes(ChangesRequest { after: Some(after), prefix: None, filter, .. })
+                if *filter == FeedFilter::default() =>
+            {
                 Some((*after, call.get_observed_sequence()?))
             }
             _ => None,

@@ -95,12 +95,12 @@ impl SerialServer {
 
     fn serve_changes(&self, request: &ChangesRequest) -> ChangesResponse {
         let after = request.after.unwrap_or(self.database.get_sequence());
-        let mut events: Vec<_> =
-            self.database.feed[after as usize..].iter().take(request.limit as usize).cloned().collect();
-        if let Some(prefix) = &request.prefix {
-            events.iter_mut().for_each(|event| event.changes.retain(|change| change.key.starts_with(prefix)));
-        }
-        ChangesResponse::new(self.database.get_position(after), events)
+        let filter = request.build_filter();
+        let events = self.database.feed[after as usize..].iter().take(request.limit as usize);
+        let events = events.map(|event| filter.copy_selected_changes(event)).collect();
+        let mut page = ChangesResponse::new(self.database.get_position(after), events);
+        page.events.retain(|event| filter.selects_event(event));
+        page
     }
 }
 

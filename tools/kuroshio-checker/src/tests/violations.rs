@@ -329,3 +329,21 @@ fn empty_page_must_not_miss_an_acknowledged_event() {
     assert_violation(&add_empty_page(1), RealTimeOrder);
     check_history(&add_empty_page(2)).unwrap();
 }
+
+#[test]
+fn filtered_page_must_have_exactly_the_selected_events() {
+    for (indexes, is_valid) in [(&[0, 2][..], true), (&[0], false), (&[], false), (&[0, 1, 2], false)] {
+        let history = build_corrupt_history(|history| {
+            let (filter, feed) = (FeedFilter::new(vec![key!["k", 1]], Vec::new(), true), get_feed(history));
+            let page = ChangesResponse {
+                events: indexes.iter().map(|&index| filter.copy_selected_changes(&feed[index])).collect(),
+                ..ChangesResponse::new(feed[2].get_position(), Vec::new())
+            };
+            let operation =
+                Operation::Changes(ChangesRequest { after: Some(0), filter, ..Default::default() });
+            history.calls.push(Call { operation, result: Ok(Response::Changes(page)), ..history.calls[6] });
+        });
+        let kind = check_history(&history).err().map(|violation| violation.kind);
+        assert_eq!(kind, (!is_valid).then_some(WrongFeed), "indexes are {indexes:?}");
+    }
+}
