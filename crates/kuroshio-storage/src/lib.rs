@@ -3,6 +3,7 @@
 mod file_system;
 mod gap_index;
 mod history;
+mod layered_snapshot;
 mod live_scan;
 mod log;
 mod log_writer;
@@ -16,6 +17,7 @@ mod write_pacer;
 pub use file_system::*;
 pub use gap_index::GapIndex;
 pub use history::*;
+pub use layered_snapshot::{LayeredSnapshot, RowLayer};
 pub use live_scan::*;
 pub use log::*;
 pub use log_writer::*;
