@@ -3,6 +3,7 @@
 //! A key is a tuple of a table's letter and the bytes of a name or big-endian id. A record's value is a
 //! format version, then the encoded [`Record`]. Counters are plain integer values. Nodes copy only those that a variant names.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kuroshio_proto::{
@@ -29,6 +30,7 @@ pub(crate) enum Table {
     Deletion = b'e',
     /// The versions that guard writes to the topology.
     Fence = b'f',
+    HotLeaders = b'h',
     /// The number of database ids allocated.
     IdCounter = b'i',
     Node = b'n',
@@ -99,6 +101,8 @@ pub enum Record {
     RetiredToken(String),
     /// An admin token that no node accepts, whatever its specification says.
     RetiredAdminToken(SecretId),
+    /// The hot shards of the region, each with the node that leads it.
+    HotLeaders(RegionId, BTreeMap<ShardId, NodeId>),
 }
 
 impl Record {
@@ -119,6 +123,7 @@ impl Record {
             Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
             Self::Shard(shard) => build_shard_key(shard.id),
             Self::RemovedNode(id) => Table::Node.build_key(id.0.to_be_bytes()),
+            Self::HotLeaders(region, _) => Table::HotLeaders.build_key(region.0.to_be_bytes()),
             Self::Fence(scope, _) => Table::Fence.build_key(codec::encode(scope)),
         }
     }

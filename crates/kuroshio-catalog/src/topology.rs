@@ -2,11 +2,11 @@
 //! health and load stay in the regions.
 
 mod domains;
+mod ingresses;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, ShardId};
-use kuroshio_routing::{GatewayAffinity, Router, get_first_ingress_index};
 use serde::{Deserialize, Serialize};
 
 pub use self::domains::*;
@@ -150,11 +150,10 @@ pub struct Topology {
     pub membership_version: u64,
     /// The number of changes that the controllers of each region have made.
     pub placement_versions: BTreeMap<RegionId, u64>,
+    /// The hot shards, each with the node that leads it. See [`Self::is_hot_leader`].
+    #[serde(default)]
+    pub hot_leaders: BTreeMap<ShardId, NodeId>,
 }
-
-/// In a smaller region, a hot database's leader would become the gateway of most of its local calls. Calls from other
-/// regions have their gateway there, so they only save a hop.
-const MIN_LOCAL_AFFINITY_NODE_COUNT: usize = 4;
 
 /// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
 pub const fn get_control_shard(region: RegionId) -> ShardId {
@@ -187,6 +186,10 @@ impl Topology {
             Record::Shard(shard) => drop(self.shards.insert(shard.id, ShardRecord::clone(shard))),
             Record::Fence(None, version) => self.membership_version = *version,
             Record::Fence(Some(region), version) => drop(self.placement_versions.insert(*region, *version)),
+            Record::HotLeaders(region, leaders) => {
+                self.hot_leaders.retain(|shard, _| shard.get_region() != *region);
+                self.hot_leaders.extend(leaders);
+            }
             Record::Database(_)
             | Record::Token(_)
             | Record::RevokedToken(_)
@@ -306,71 +309,6 @@ impl Topology {
             .filter(|shard| shard.survive == survive)
             .map(|shard| shard.id)
             .collect()
-    }
-
-    /// Returns the active nodes of `region`, or all if none is active. They alternate between the zones that have
-    /// further nodes.
-    pub(crate) fn list_ingress_nodes(&self, region: RegionId) -> Vec<NodeId> {
-        let has_active_node = self.iter_region_nodes(region).any(NodeRecord::is_active);
-        let mut zone_counts = BTreeMap::new();
-        let mut ranked_nodes = Vec::new();
-        for node in self.iter_region_nodes(region).filter(|node| node.is_active() || !has_active_node) {
-            let zone_count = zone_counts.entry(&node.spec.zone).or_insert(0);
-            ranked_nodes.push((*zone_count, &node.spec.zone, node.spec.id));
-            *zone_count += 1;
-        }
-        ranked_nodes.sort_unstable();
-        ranked_nodes.into_iter().map(|(_, _, id)| id).collect()
-    }
-
-    /// Like [`Self::list_ingress_nodes`], and the first ingress of `gateway` is followed by one node of each other zone. So
-    /// the loss of a zone leaves it an ingress, whatever the sizes of the zones.
-    fn order_ingress_nodes(&self, region: RegionId, gateway: NodeId) -> Vec<NodeId> {
-        let mut nodes = self.list_ingress_nodes(region);
-        let first_index = get_first_ingress_index(gateway, nodes.len());
-        nodes.rotate_left(first_index);
-        let mut zones = BTreeSet::new();
-        let (mut nodes, further_nodes): (Vec<_>, Vec<_>) =
-            nodes.into_iter().partition(|node| zones.insert(&self.nodes[node].spec.zone));
-        nodes.extend(further_nodes);
-        nodes.rotate_right(first_index);
-        nodes
-    }
-
-    /// Tells the `router` of `node` about the regions and shards. Returns the peers that need a warm link.
-    pub fn configure_router<C>(&self, node: NodeId, router: &mut Router<C>) -> BTreeSet<NodeId> {
-        let local_region = node.get_region();
-        let mut warm_peers = BTreeSet::new();
-        for &region in self.regions.keys() {
-            for &other in self.regions.keys() {
-                router.set_region_rtt(region, other, (self.get_rtt_ms(region, other) * 1000.0) as u64);
-            }
-            warm_peers.extend(router.set_region(region, &self.order_ingress_nodes(region, node)));
-        }
-        for shard in self.shards.values() {
-            if shard.id.get_region() == local_region || shard.spans_regions() {
-                router.set_shard_members(shard.id, &shard.iter_nodes().collect::<Vec<_>>());
-            }
-        }
-        warm_peers
-    }
-
-    /// Returns the gateways that the clients of `node` should prefer. A dedicated shard has none, because its
-    /// database may be too hot for one gateway.
-    pub fn build_gateway_affinity(&self, node: NodeId) -> GatewayAffinity {
-        let mut affinity = GatewayAffinity::new(node);
-        let local_nodes = self.list_ingress_nodes(node.get_region());
-        for &region in self.regions.keys() {
-            let home_nodes = self.list_ingress_nodes(region);
-            let min_node_count = if region == node.get_region() { MIN_LOCAL_AFFINITY_NODE_COUNT } else { 2 };
-            if home_nodes.len() >= min_node_count {
-                let shards = self.iter_region_shards(region);
-                let shards = shards.filter(|shard| shard.purpose == ShardPurpose::Shared);
-                let leaders = shards.filter_map(|shard| Some((shard.id, *shard.members.first()?)));
-                affinity.add_shards(leaders, &home_nodes, &local_nodes);
-            }
-        }
-        affinity
     }
 }
 

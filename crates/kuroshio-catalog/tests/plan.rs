@@ -121,6 +121,45 @@ fn every_gateway_has_an_ingress_in_each_of_three_unequal_zones() {
 }
 
 #[test]
+fn hot_leader_is_no_first_ingress_and_no_preferred_gateway() {
+    let mut topology = Topology::from_spec(&plan_test_cluster(4, 6, 3));
+    let route = Route { shard: ShardId::new(RegionId(0), 2), database: DatabaseId(100) };
+    let leader = topology.shards[&route.shard].members[0];
+    let list_first_ingresses = |topology: &Topology| -> Vec<_> {
+        let find_first_ingress = |&gateway: &NodeId| {
+            let mut router = Router::new(gateway, RouterConfig::default(), 0);
+            topology.configure_router(gateway, &mut router);
+            router.submit_request(Now::default(), (), ShardRequest::new(route, &Operation::Describe), 1);
+            match router.take_outputs()[..] {
+                [RouterOutput::Send(ingress, _)] => ingress,
+                _ => panic!("expected one message from gateway {gateway}"),
+            }
+        };
+        topology
+            .nodes
+            .keys()
+            .filter(|node| node.get_region() != RegionId(0))
+            .map(find_first_ingress)
+            .collect()
+    };
+    let is_preferred_gateway = |topology: &Topology| {
+        let affinity = topology.build_gateway_affinity(leader);
+        topology.shards.keys().any(|&shard| affinity.choose_gateway(Route { shard, ..route }) == Some(leader))
+    };
+    let previous_ingresses = list_first_ingresses(&topology);
+    assert!(is_preferred_gateway(&topology));
+
+    topology.hot_leaders.insert(route.shard, leader);
+    let mut substitutes = BTreeSet::new();
+    for (previous, current) in previous_ingresses.into_iter().zip(list_first_ingresses(&topology)) {
+        assert_eq!(current != previous, previous == leader, "ingress {previous} became {current}");
+        substitutes.extend((previous == leader).then_some(current));
+    }
+    assert_eq!(substitutes.len(), 3);
+    assert!(!is_preferred_gateway(&topology));
+}
+
+#[test]
 fn shards_of_a_small_region_have_a_preferred_gateway_only_in_other_regions() {
     let topology = Topology::from_spec(&plan_test_cluster(3, 3, 3));
     let node = NodeId::new(RegionId(0), 0);
