@@ -16,6 +16,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The catalog](decisions/catalog.md)
 - [The time in a node's own request ids](decisions/cluster-clock.md)
 - [Cold reads](decisions/cold-reads.md)
+- [Cold writes](decisions/cold-writes.md)
 - [Compaction, tombstones and sustained load](decisions/compaction.md)
 - [The reach of tokens and certificates](decisions/credentials.md)
 - [Removing dead members early](decisions/dead-members.md)

@@ -1,7 +1,8 @@
 //! Compiles the C++ halves of the modules in `SOURCE_PATHS` against the headers of the RocksDB that is linked.
 
 fn main() {
-    const SOURCE_PATHS: [&str; 3] = ["src/blob_files.cc", "src/file_reads.cc", "src/write_pacing.cc"];
+    const SOURCE_PATHS: [&str; 4] =
+        ["src/blob_files.cc", "src/file_reads.cc", "src/hot_rows.cc", "src/write_pacing.cc"];
     let rocksdb_directory = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
     for path in SOURCE_PATHS {
         println!("cargo::rerun-if-changed={path}");

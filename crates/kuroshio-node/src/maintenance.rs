@@ -146,7 +146,8 @@ impl Node {
                 measure_file_system(&self.config, &self.directory, self.store.measure_space()?)?;
             anyhow::Ok(space)
         })?;
-        if let Err(error) = self.store.rocksdb.reserve_compaction_space() {
+        let rocksdb = &self.store.rocksdb;
+        if let Err(error) = rocksdb.reserve_compaction_space().and_then(|()| rocksdb.update_filter_layout()) {
             tracing::warn!(%error, "cannot pause or resume the compactions");
         }
         let DiskSpace { free_bytes, compaction_bytes, .. } = space;

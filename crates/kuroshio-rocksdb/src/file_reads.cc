@@ -1,5 +1,5 @@
 // A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`, and reports the syncs of
-// manifests to `manifest.rs`. The C API has no such extension point.
+// manifests to `manifest.rs` and finished table files to `hot_rows.rs`. The C API has no such extension point.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -26,6 +26,7 @@ struct FileCallbacks {
   void (*read_ahead)(int descriptor, size_t size_bytes, uint64_t offset);
   // Returns 0 or an error number.
   int (*handle_manifest_sync)(const char* path);
+  void (*handle_table_close)(const char* path);
 };
 
 namespace {
@@ -102,6 +103,22 @@ class ManifestFile final : public FSWritableFileOwnerWrapper {
   const FileCallbacks callbacks_;
 };
 
+class OutputTableFile final : public FSWritableFileOwnerWrapper {
+ public:
+  OutputTableFile(std::string path, std::unique_ptr<FSWritableFile> file, FileCallbacks callbacks)
+      : FSWritableFileOwnerWrapper(std::move(file)), path_(std::move(path)), callbacks_(callbacks) {}
+
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override {
+    IOStatus status = target()->Close(options, context);
+    callbacks_.handle_table_close(path_.c_str());
+    return status;
+  }
+
+ private:
+  const std::string path_;
+  const FileCallbacks callbacks_;
+};
+
 class TableFileSystem final : public FileSystemWrapper {
  public:
   explicit TableFileSystem(FileCallbacks callbacks) : FileSystemWrapper(FileSystem::Default()), callbacks_(callbacks) {}
@@ -123,6 +140,8 @@ class TableFileSystem final : public FileSystemWrapper {
     IOStatus status = target()->NewWritableFile(path, options, file, context);
     if (status.ok() && path.substr(path.rfind('/') + 1).starts_with("MANIFEST-")) {
       *file = std::make_unique<ManifestFile>(path, std::move(*file), callbacks_);
+    } else if (status.ok() && path.ends_with(".sst")) {
+      *file = std::make_unique<OutputTableFile>(path, std::move(*file), callbacks_);
     }
     return status;
   }

@@ -15,6 +15,7 @@ use librocksdb_sys::rocksdb_env_t;
 use rocksdb::Env;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 
+use crate::hot_rows::handle_table_close;
 use crate::manifest::handle_manifest_sync;
 
 const BLOB_READ_AHEAD_BYTES: u64 = 256 << 10;
@@ -44,6 +45,7 @@ struct FileCallbacks {
     read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64) -> isize,
     read_ahead: extern "C" fn(c_int, usize, u64),
     handle_manifest_sync: unsafe extern "C" fn(*const c_char) -> c_int,
+    handle_table_close: unsafe extern "C" fn(*const c_char),
 }
 
 unsafe extern "C" {
@@ -60,6 +62,7 @@ pub(crate) fn get_environment() -> Env {
             read_file,
             read_ahead,
             handle_manifest_sync,
+            handle_table_close,
         }))
     }
 }
@@ -95,7 +98,7 @@ extern "C" fn handle_blob_read(descriptor: c_int, start_offset: u64, end_offset:
     }
 }
 
-fn start_read(descriptor: c_int, size_bytes: usize, offset: u64) {
+pub(crate) fn start_read(descriptor: c_int, size_bytes: usize, offset: u64) {
     // SAFETY: `posix_fadvise` takes no pointer.
     unsafe { libc::posix_fadvise(descriptor, offset as i64, size_bytes as i64, libc::POSIX_FADV_WILLNEED) };
 }

@@ -10,6 +10,7 @@ mod file_format;
 mod file_reads;
 mod flush_listener;
 mod garbage;
+mod hot_rows;
 mod manifest;
 mod options;
 mod reclamation;

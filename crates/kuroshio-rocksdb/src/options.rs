@@ -9,19 +9,22 @@ use std::path::Path;
 
 use kuroshio_storage::{StorageError, Table};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompactionStyle,
-    DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, Env, LogLevel, Options, WriteBufferManager,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, ColumnFamilyDescriptor,
+    DBCompactionStyle, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, Env, LogLevel, Options,
+    WriteBufferManager,
 };
 
 use crate::blob_files::enable_blob_files;
 use crate::error::convert_error;
 use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
 use crate::file_reads::get_environment;
+use crate::hot_rows::observe_written_rows;
 
 const MIN_MEMORY_BYTES: usize = 8 << 20;
 const MAX_BACKGROUND_THREAD_COUNT: usize = 256;
 /// A block of this size fits in a page, with its trailer.
 const PAGE_BLOCK_BYTES: usize = 4096 - 8;
+pub(crate) const FILTER_BITS_PER_KEY: u64 = 10;
 const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
@@ -162,6 +165,7 @@ impl RocksOptions {
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_memtable_whole_key_filtering(true);
             enable_blob_files(&mut options, cache);
+            observe_written_rows(&mut options);
         }
         match table {
             Table::Replica | Table::Metadata | Table::Data => {
@@ -213,9 +217,11 @@ fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {
     // With partitions, a cache miss loads 4 KiB of a file's index or filter instead of all of it.
     options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     options.set_pin_top_level_index_and_filter(true);
+    // `RocksStore::update_filter_layout` bounds the size of the filters without partitions.
+    options.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
     if table != Table::History {
         options.set_block_size(PAGE_BLOCK_BYTES);
-        options.set_bloom_filter(10.0, false);
+        options.set_bloom_filter(FILTER_BITS_PER_KEY as f64, false);
         options.set_partition_filters(true);
     }
     options

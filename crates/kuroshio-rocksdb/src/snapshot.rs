@@ -14,6 +14,7 @@ use self_cell::self_cell;
 
 use crate::error::convert_read_error;
 use crate::file_reads::{IS_IN_LONG_SCAN, run_lookup};
+use crate::hot_rows::record_row_read;
 use crate::reclamation::Reclamation;
 use crate::store::get_family;
 
@@ -22,6 +23,9 @@ use crate::store::get_family;
 const MAX_CACHED_SKIP_COUNT: u64 = 4096;
 /// A forward scan reads ahead in blob files after values of this size, and a `Bulk` one from its start.
 const LONG_SCAN_BYTES: usize = 512 << 10;
+/// A scan counts toward the hot rows once per block, and only in its first blocks.
+const SAMPLE_INTERVAL_BYTES: usize = 4 << 10;
+const MAX_SAMPLED_BYTES: usize = 128 << 10;
 
 /// Returns the number of tombstones that the iterators of this thread pass during `move_iterator`.
 fn count_passed_tombstones(move_iterator: impl FnOnce()) -> u64 {
@@ -93,6 +97,16 @@ impl RocksSnapshot {
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         let mut iterator = database.raw_iterator_cf_opt(get_family(database, table), options);
+        let mut sampled_bytes: usize = 0;
+        let mut sample_row = |key: &[u8], value: &[u8]| {
+            if table == Table::Data && mode != ReadMode::Bulk && sampled_bytes < MAX_SAMPLED_BYTES {
+                let sample_offset = sampled_bytes.next_multiple_of(SAMPLE_INTERVAL_BYTES);
+                sampled_bytes += key.len() + value.len();
+                if sample_offset < sampled_bytes {
+                    record_row_read(key);
+                }
+            }
+        };
         let mut visited_bytes = 0;
         let mut record_value = |value_bytes| {
             visited_bytes += value_bytes;
@@ -106,6 +120,7 @@ impl RocksSnapshot {
                 Direction::Reverse => iterator.seek_to_last(),
             }
             while let Some((key, value)) = iterator.item() {
+                sample_row(key, value);
                 if visitor(key, value).is_break() {
                     break;
                 }
@@ -135,7 +150,11 @@ impl StoreSnapshot for RocksSnapshot {
         let (database, state) = (self.borrow_owner(), self.borrow_dependent());
         let options = state.point_options[mode as usize].get_or_init(|| state.build_read_options(mode));
         let value = database.get_pinned_cf_opt(get_family(database, table), key, options);
-        Ok(value.map_err(convert_read_error)?.map(|value| Bytes::copy_from_slice(&value)))
+        let value = value.map_err(convert_read_error)?;
+        if table == Table::Data && mode != ReadMode::Bulk && value.is_some() {
+            record_row_read(key);
+        }
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn advance_lookup(&self, key: &[u8], step: LookupStep) -> Result<Option<Bytes>, ReadError> {

@@ -1,6 +1,7 @@
 //! Opens the database, writes to it and flushes it.
 
 mod compaction_space;
+mod filter_layout;
 mod format_version;
 mod unverified;
 
@@ -20,6 +21,7 @@ use rocksdb::{
 };
 
 use self::compaction_space::CompactionState;
+use self::filter_layout::FilterLayout;
 use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::file_format::check_directory;
@@ -56,6 +58,7 @@ pub struct RocksStore {
     flush_listener: Arc<FlushListener>,
     budget: Arc<DiskBudget>,
     compaction_states: Mutex<[CompactionState; Table::ALL.len()]>,
+    filter_layout: Mutex<FilterLayout>,
     pub(crate) pacers: Arc<StorePacers>,
 }
 
@@ -99,11 +102,13 @@ impl RocksStore {
             flush_listener,
             compaction_states: Mutex::new(Table::ALL.map(|_| CompactionState::new(&budget))),
             budget,
+            filter_layout: Mutex::new(FilterLayout::new(options.memory_bytes)),
             pacers,
         };
         store.check_format_version()?;
         store.load_pending_deletions()?;
         store.reserve_compaction_space()?;
+        store.update_filter_layout()?;
         Ok(store)
     }
 }

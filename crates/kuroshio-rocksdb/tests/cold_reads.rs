@@ -27,15 +27,19 @@ fn build_value(index: u32) -> Bytes {
     [&index.to_be_bytes()[..], &vec![FILL_BYTE; 64 + index as usize * 37 % 448]].concat().into()
 }
 
+fn write_rows(store: &RocksStore, indexes: impl IntoIterator<Item = u32>, build_row: impl Fn(u32) -> Bytes) {
+    let mut batch = WriteBatch::default();
+    for index in indexes {
+        batch.put_key(Table::Data, &build_key(index), &build_row(index));
+    }
+    store.write_batch(&batch).unwrap();
+}
+
 /// Returns a store whose even keys have rows, and their table file.
 fn create_store() -> (tempfile::TempDir, PathBuf) {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
-    let mut batch = WriteBatch::default();
-    for index in (0..2 * ROW_COUNT).step_by(2) {
-        batch.put_key(Table::Data, &build_key(index), &build_value(index));
-    }
-    store.write_batch(&batch).unwrap();
+    write_rows(&store, (0..2 * ROW_COUNT).step_by(2), build_value);
     store.flush_writes().unwrap();
     let paths = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
     let table_path = paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
@@ -204,4 +208,60 @@ fn cold_scan_waits_for_the_read_window() {
         let scan = limiter.run_limited(|| perform_file_read(-1, 0, 1 << 30, start_scan_with_full_window));
         assert_eq!(scan.join().unwrap(), ROW_COUNT);
     });
+}
+
+#[test]
+fn only_rows_that_were_read_twice_are_in_the_page_cache_after_a_flush() {
+    // Other tests of the process read the lower indexes.
+    const FIRST_INDEX: u32 = 1 << 30;
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
+    write_rows(&store, FIRST_INDEX..FIRST_INDEX + 10 * ROW_COUNT, build_value);
+    let [hot_keys, cold_keys] = [0, 500].map(|offset| -> Vec<_> {
+        (FIRST_INDEX + offset..FIRST_INDEX + 10 * ROW_COUNT).step_by(1000).map(build_key).collect()
+    });
+    for key in [&hot_keys, &hot_keys, &cold_keys].into_iter().flatten() {
+        assert!(store.take_snapshot().get_value(Table::Data, key, ReadMode::CachedOnly).unwrap().is_some());
+    }
+    store.flush_writes().unwrap();
+    // The kernel counts the disk reads of this thread.
+    let read_disk_bytes = || -> usize {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    };
+    let [hot_miss_count, cold_miss_count] = [hot_keys, cold_keys].map(|keys| {
+        let is_miss = |key: &&Vec<u8>| {
+            let previous_bytes = read_disk_bytes();
+            assert!(store.take_snapshot().get_value(Table::Data, key, ReadMode::Blocking).unwrap().is_some());
+            read_disk_bytes() > previous_bytes
+        };
+        keys.iter().filter(is_miss).count()
+    });
+    // The reads of other tests take a few slots.
+    assert!(hot_miss_count < 20 && cold_miss_count > 180, "{hot_miss_count} and {cold_miss_count} of 200");
+}
+
+#[test]
+fn filters_are_pinned_only_while_they_fit_in_their_share_of_the_cache() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let options = RocksOptions { memory_bytes: 8 << 20, ..Default::default() };
+    let store = RocksStore::open(directory.path(), options).unwrap();
+    let is_next_filter_whole = |value: &'static [u8]| {
+        store.flush_writes().unwrap();
+        store.update_filter_layout().unwrap();
+        write_rows(&store, [u32::MAX - value.len() as u32], |_| Bytes::from_static(value));
+        store.flush_writes().unwrap();
+        let contains_bytes =
+            |content: &[u8], part: &[u8]| content.windows(part.len()).any(|other| other == part);
+        // A compaction may replace the file during a pass.
+        let paths = std::iter::repeat_with(|| directory.path().read_dir().unwrap()).flatten();
+        let mut contents = paths.flat_map(|entry| fs::read(entry?.path()));
+        contains_bytes(&contents.find(|content| contains_bytes(content, value)).unwrap(), b"fullfilter.")
+    };
+    assert!(is_next_filter_whole(b"first marked value"));
+    // 2 MiB hold the filters of 1.68 million rows.
+    for start in (0..1_700_000).step_by(10_000) {
+        write_rows(&store, start..start + 10_000, |_| Bytes::new());
+    }
+    assert!(!is_next_filter_whole(b"second marked value"));
 }
