@@ -4,7 +4,7 @@ use std::num::NonZeroU8;
 
 use kuroshio_proto::{DiskId, NodeId};
 use kuroshio_replica::ReplicaConfig;
-use kuroshio_routing::RouterConfig;
+use kuroshio_routing::{ReadOffloadConfig, RouterConfig};
 
 /// The settings of a [`NodeCore`](crate::NodeCore). Start from [`CoreConfig::new`].
 pub struct CoreConfig {
@@ -16,6 +16,8 @@ pub struct CoreConfig {
     pub seed: u64,
     /// The settings of the routers. They share `max_pending_bytes`.
     pub router: RouterConfig,
+    /// The thresholds of followers' reads and read replicas.
+    pub read_offload: ReadOffloadConfig,
     /// The number of routers, each with its own lock. One per event loop is enough.
     pub router_count: NonZeroU8,
     /// The memory that the replicas divide, or `None` if each keeps the limits of its configuration.
@@ -32,6 +34,7 @@ impl CoreConfig {
             disk,
             seed,
             router: RouterConfig::default(),
+            read_offload: ReadOffloadConfig::default(),
             router_count: NonZeroU8::MIN,
             replica_memory_bytes: None,
             adjust_replica_config: Box::new(|_| {}),

@@ -285,6 +285,7 @@ impl NodeCore {
                         ShardId::eq,
                     );
                 }
+                RouterOutput::KeepReadReplica(_) => {}
                 RouterOutput::LeaderQuery(shard) => {
                     self.send_shard_input(
                         shard,

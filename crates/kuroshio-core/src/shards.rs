@@ -125,8 +125,12 @@ impl NodeCore {
         *self.view.lock() = view.clone();
         let topology = &view.topology;
         let mut warm_peers = BTreeSet::new();
+        let active_nodes =
+            topology.iter_region_nodes(self.config.node.get_region()).filter(|node| node.is_active());
+        let read_replica_candidates = Vec::from_iter(active_nodes.map(|node| node.spec.id));
         self.update_all_routers(now, outputs, |router, _| {
             router.set_knows_removed_nodes(view.is_from_catalog);
+            router.configure_read_offload(self.config.read_offload, read_replica_candidates.clone());
             warm_peers = topology.configure_router(self.config.node, router);
         });
         let open_shards = self.shards.load_full();

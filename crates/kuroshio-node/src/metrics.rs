@@ -166,6 +166,8 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_counter "router_submitted_requests" "Requests of this node's clients" = router.submitted_count;
         add_counter "router_relayed_requests" "Requests handled as an ingress" = router.relayed_count;
         add_counter "router_detoured_requests" "Requests answered through a detour" = router.detoured_count;
+        add_counter "router_offloaded_reads" "Reads that a follower or a read replica of a busy database answered" = router.offloaded_read_count;
+        add_counter "router_returned_reads" "Reads that such a server refused or answered late" = router.returned_read_count;
         add_counter "router_probes" "Probes of peers that are slow, silent or their alternatives" = router.probe_count;
         add_counter "router_retransmissions" "Requests sent again" = router.retransmitted_count;
         add_counter "router_refusals" "Requests refused for lack of memory" = router.refused_count;

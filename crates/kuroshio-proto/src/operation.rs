@@ -299,6 +299,9 @@ pub struct ShardRequest {
     pub timeout_ms: u32,
     /// Whether a follower may answer.
     pub allows_follower: bool,
+    /// Whether this is a read of a tenant's rows. While the database is busy, a router sends it to a follower or a read replica,
+    /// with `allows_follower`.
+    pub allows_read_server: bool,
     /// The time for which the shard may hold the request by design, which delays retransmission.
     pub wait_ms: u32,
     /// The encoded [`Operation`].
@@ -314,6 +317,7 @@ impl ShardRequest {
             Operation::Changes(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };
+        let allows_read_server = allows_follower && !route.database.is_system();
         let (class, operation) =
             (RequestClass::from_operation(route.database, operation), codec::encode(operation));
         Self {
@@ -323,6 +327,7 @@ impl ShardRequest {
             class,
             timeout_ms: u32::MAX,
             allows_follower,
+            allows_read_server,
             wait_ms,
             operation,
         }
@@ -368,7 +373,7 @@ impl ShardRequest {
         };
         self.route.shard = shard;
         // A follower cannot hold the request until the activation.
-        self.allows_follower = false;
+        (self.allows_follower, self.allows_read_server) = (false, false);
         self.operation = codec::encode(&Operation::Forwarded { generation, operation });
     }
 

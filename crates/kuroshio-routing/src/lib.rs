@@ -16,6 +16,8 @@ mod envelope;
 mod leader_table;
 mod message;
 mod path_table;
+mod read_meter;
+mod read_planner;
 mod retry_budget;
 mod router;
 mod timer_queue;
@@ -26,6 +28,8 @@ pub use client::*;
 pub use envelope::*;
 pub use message::*;
 pub use path_table::{Detour, get_first_ingress_index};
+pub use read_meter::READ_REPORT_INTERVAL_US;
+pub use read_planner::{ReadOffloadConfig, ReadReplicaState};
 pub use router::*;
 
 /// A hash map whose iteration order depends only on its history, as the simulator requires.

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use kuroshio_proto::codec;
 use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
-    Authentication, Forwarding, MessagePriority, NodeId, RegionId, RequestClass, Route, ShardId, ShardReply,
-    ShardRequest,
+    Forwarding, MessagePriority, NodeId, RegionId, Route, ShardId, ShardReply, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
+use crate::read_planner::{PlannedReplica, ReadReport};
 
-/// An upper bound on the size of every header but `Group`.
+/// An upper bound on the size of every header but `Group` and `ReadServers`.
 const HEADER_CAPACITY_BYTES: usize = 72;
 /// The size above which a request that waits by design is a bulk transfer.
 const BULK_REQUEST_BYTES: usize = 128 * 1024;
@@ -61,17 +61,11 @@ pub(crate) struct RelayReport {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Header {
-    /// The payload is the operation. Without `relay`, it is for the receiver's own replica.
+    /// The payload is the operation, which `request` lacks. Without `relay`, it is for the receiver's own replica.
     Request {
         token: u64,
         relay: Option<Relay>,
-        route: Route,
-        max_revision: Option<u64>,
-        authentication: Option<Authentication>,
-        class: RequestClass,
-        timeout_ms: u32,
-        allows_follower: bool,
-        wait_ms: u32,
+        request: ShardRequest,
     },
     /// The payload is the result.
     Done {
@@ -101,6 +95,10 @@ pub(crate) enum Header {
     CancelResult {
         token: u64,
     },
+    /// For the router of the leader's node.
+    ReadReport(Route, ReadReport),
+    /// States that the database is busy with reads.
+    ReadServers(Route, Vec<PlannedReplica>),
 }
 
 impl Header {
@@ -176,9 +174,10 @@ impl RouterMessage {
     /// Returns what the message concerns.
     pub fn get_subject(&self) -> Subject {
         match self.0 {
-            Header::Request { route: Route { shard, .. }, .. } | Header::QueryGroup(shard) => {
-                Subject::Shard(shard)
-            }
+            Header::Request { request: ShardRequest { route, .. }, .. }
+            | Header::ReadReport(route, _)
+            | Header::ReadServers(route, _) => Subject::Shard(route.shard),
+            Header::QueryGroup(shard) => Subject::Shard(shard),
             Header::Done { token, .. }
             | Header::NotLeader { token, .. }
             | Header::Moved { token, .. }
@@ -192,32 +191,13 @@ impl RouterMessage {
 }
 
 pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> OutgoingMessage {
-    let ShardRequest {
-        route,
-        max_revision,
-        authentication,
-        class,
-        timeout_ms,
-        allows_follower,
-        wait_ms,
-        ref operation,
-    } = *request;
-    let content = Header::Request {
-        token,
-        relay,
-        route,
-        max_revision,
-        authentication,
-        class,
-        timeout_ms,
-        allows_follower,
-        wait_ms,
-    }
-    .encode_message(operation);
+    let header =
+        Header::Request { token, relay, request: ShardRequest { operation: Bytes::new(), ..*request } };
+    let content = header.encode_message(&request.operation);
     // A large request that waits by design, such as a chunk of a move, tolerates delay.
-    let priority = match wait_ms > 0 && content.len() > BULK_REQUEST_BYTES {
+    let priority = match request.wait_ms > 0 && content.len() > BULK_REQUEST_BYTES {
         true => MessagePriority::Bulk,
-        false => choose_priority(route.shard, content.len()),
+        false => choose_priority(request.route.shard, content.len()),
     };
     OutgoingMessage { priority, is_result: false, content }
 }

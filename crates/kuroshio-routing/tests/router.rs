@@ -134,6 +134,7 @@ impl Network {
             for output in outputs {
                 let now = self.now;
                 match output {
+                    RouterOutput::KeepReadReplica(route) => panic!("{route:?} is not busy"),
                     RouterOutput::Send(peer, message) => self.send_message(node, peer, message.content),
                     RouterOutput::Request(address, request) => {
                         let reply = self.answer_request(node, request);

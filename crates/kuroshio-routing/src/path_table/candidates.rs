@@ -70,7 +70,7 @@ impl PathTable {
         candidates
     }
 
-    fn build_candidate(&self, hop: Hop) -> Candidate {
+    pub(super) fn build_candidate(&self, hop: Hop) -> Candidate {
         Candidate {
             hop,
             has_failed: self.has_failed(hop.get_node()),
@@ -161,7 +161,7 @@ impl PathTable {
         shard: &ShardState,
         request: &PathRequest,
     ) -> Candidates {
-        let mut candidates = Candidates::new();
+        let mut candidates = self.list_read_servers(now_us, shard, request);
         let mut add_replica = |node: NodeId| {
             if node != self.node || shard.local_view.is_some() {
                 candidates.push(self.build_candidate(Hop::Replica(node)));

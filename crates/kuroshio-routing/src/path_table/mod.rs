@@ -7,7 +7,8 @@
 //! | Latency | Results, which state how long the relay held the request, and probes | Decides among working hops |
 //!
 //! Results measure the hop in use, so a healthy path needs no probes. [`candidates`] lists the hops of a request in the order
-//! of preference, [`ranking`] chooses one, [`detours`] adds those of other regions, and [`probes`] measures the unused ones.
+//! of preference, [`ranking`] chooses one, [`detours`] adds those of other regions, [`read_servers`] those of a busy
+//! database, and [`probes`] measures the unused ones.
 
 mod candidates;
 mod detours;
@@ -15,16 +16,18 @@ mod latency;
 mod peer;
 mod probes;
 mod ranking;
+mod read_servers;
 mod shard_paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_proto::{NodeId, RegionId};
+use kuroshio_proto::{NodeId, RegionId, Route};
 
 pub(crate) use self::candidates::{PathRequest, RelayScope};
 pub use self::detours::Detour;
 use self::detours::DetourReport;
 use self::peer::PeerState;
+use self::read_servers::BusyDatabase;
 pub(crate) use self::shard_paths::ShardPaths;
 use crate::message::Probe;
 use crate::{DeterministicMap, RouterConfig};
@@ -63,6 +66,7 @@ pub(crate) struct PathTable {
     unsent_probes: Vec<(NodeId, Probe)>,
     /// The time of the latest result through each detour.
     used_detours: BTreeMap<Detour, u64>,
+    busy_databases: DeterministicMap<Route, BusyDatabase>,
 }
 
 /// Returns the index, among the `node_count` nodes of another region, of the ingress that `gateway` uses first.
@@ -82,6 +86,7 @@ impl PathTable {
             next_check_us: None,
             unsent_probes: Vec::new(),
             used_detours: BTreeMap::new(),
+            busy_databases: DeterministicMap::default(),
         }
     }
 

@@ -51,7 +51,10 @@ impl<C> Router<C> {
             return;
         }
         let Some(Relay { hop_count, .. }) = relay else {
-            if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some()) {
+            if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some())
+                || (request.allows_follower
+                    && self.paths.find_read_server(request.route, self.node).is_some())
+            {
                 self.outputs.push(RouterOutput::Request(address, request));
             } else {
                 self.send_header(address.node, &Header::NotLeader { token: address.token, leader: None });
@@ -141,6 +144,7 @@ impl<C> Router<C> {
             scope,
             target: Target::Queued,
             attempts: Attempts::default(),
+            read_server: None,
             deferral: None,
             resend_at_us: 0,
             check_at_us: u64::MAX,
@@ -191,6 +195,7 @@ impl<C> Router<C> {
 
     /// Removes the pending request `token`, and returns `result` to its origin.
     pub(super) fn finish_request(&mut self, now_us: u64, token: u64, leader: Option<NodeId>, result: Bytes) {
+        self.release_read_server(now_us, token, false);
         let mut pending = self.pending.remove(&token).expect("the request is pending");
         self.outputs.extend(pending.withdraw_request(token));
         self.memory.release_charge(&pending.request, &pending.charge);

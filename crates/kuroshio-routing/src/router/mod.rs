@@ -5,6 +5,7 @@ mod deferral;
 mod late_answers;
 mod leaders;
 mod memory;
+mod read_offload;
 mod replies;
 mod scheduling;
 mod silence;
@@ -18,8 +19,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_proto::{
-    NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown, UnknownReason,
-    codec,
+    NodeId, Now, OperationResult, RegionId, ReplyAddress, Route, ShardId, ShardRequest, Unknown,
+    UnknownReason, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ use crate::attempts::{Attempts, Hop};
 use crate::leader_table::LeaderTable;
 use crate::message::{Header, MessageId, OutgoingMessage, RouterMessage};
 use crate::path_table::{Detour, PathTable, RelayScope};
+use crate::read_meter::ReadMeter;
+use crate::read_planner::{ReadOffloadConfig, ReadPlanner};
 use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
@@ -92,6 +95,8 @@ pub enum RouterOutput<C> {
     Request(ReplyAddress, ShardRequest),
     /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
     LeaderQuery(ShardId),
+    /// Start a read replica of the database on this node, or extend its life.
+    KeepReadReplica(Route),
     /// Give the encoded `OperationResult` to the caller, with its [`credit_count`](crate::Delivery::credit_count).
     Result(C, Bytes, Option<u8>),
 }
@@ -105,6 +110,10 @@ pub struct RouterMetrics {
     pub relayed_count: u64,
     /// Requests that were answered through a [`Detour`].
     pub detoured_count: u64,
+    /// Reads that a read server answered in place of the leader.
+    pub offloaded_read_count: u64,
+    /// Reads that a read server refused, or did not answer in time.
+    pub returned_read_count: u64,
     /// Probes sent.
     pub probe_count: u64,
     /// Transmissions after the first of a request.
@@ -125,6 +134,8 @@ impl std::iter::Sum for RouterMetrics {
             submitted_count: sum.submitted_count + addend.submitted_count,
             relayed_count: sum.relayed_count + addend.relayed_count,
             detoured_count: sum.detoured_count + addend.detoured_count,
+            offloaded_read_count: sum.offloaded_read_count + addend.offloaded_read_count,
+            returned_read_count: sum.returned_read_count + addend.returned_read_count,
             probe_count: sum.probe_count + addend.probe_count,
             retransmitted_count: sum.retransmitted_count + addend.retransmitted_count,
             refused_count: sum.refused_count + addend.refused_count,
@@ -169,6 +180,8 @@ struct Pending<C> {
     wait_end_us: u64,
     target: Target,
     attempts: Attempts,
+    /// The node of `target`, while the request counts among the unanswered reads of that read server.
+    read_server: Option<NodeId>,
     deferral: Option<Deferral>,
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.
@@ -196,6 +209,10 @@ pub struct Router<C> {
     stages: Stages,
     shards: LeaderTable,
     paths: PathTable,
+    read_offload: ReadOffloadConfig,
+    read_meter: ReadMeter,
+    read_planner: ReadPlanner,
+    read_replica_candidates: Vec<NodeId>,
     outputs: Vec<RouterOutput<C>>,
     metrics: RouterMetrics,
 }
@@ -218,7 +235,7 @@ impl<C> Router<C> {
     /// Creates the router of `node`. `first_token` must be random on every start: it keeps a late reply to the
     /// previous process from matching a request of this one.
     pub fn new(node: NodeId, config: RouterConfig, first_token: u64) -> Self {
-        Self {
+        let mut router = Self {
             node,
             memory: PendingMemory::new(config.max_pending_bytes),
             paths: PathTable::new(node, &config),
@@ -233,9 +250,15 @@ impl<C> Router<C> {
             retry_budget: RetryBudget::default(),
             stages: Stages::default(),
             shards: LeaderTable::default(),
+            read_offload: ReadOffloadConfig::default(),
+            read_meter: ReadMeter::default(),
+            read_planner: ReadPlanner::default(),
+            read_replica_candidates: Vec::new(),
             outputs: Vec::new(),
             metrics: RouterMetrics::default(),
-        }
+        };
+        router.read_meter.set_resolution(router.get_min_reported_work());
+        router
     }
 
     /// Sets the `nodes` of `region`, and returns those to which the host should keep a warm link.
@@ -280,30 +303,11 @@ impl<C> Router<C> {
             self.paths.get_peer(sender).record_answer(now_us);
         }
         match header {
-            Header::Request { relay, route, .. }
+            Header::Request { relay, request: ShardRequest { route, .. }, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
-            Header::Ping(_) if !self.knows_removed_nodes => {}
-            Header::Request {
-                token,
-                relay,
-                route,
-                max_revision,
-                authentication,
-                class,
-                timeout_ms,
-                allows_follower,
-                wait_ms,
-            } => {
-                let request = ShardRequest {
-                    route,
-                    max_revision,
-                    authentication,
-                    class,
-                    timeout_ms,
-                    allows_follower,
-                    wait_ms,
-                    operation: payload,
-                };
+            Header::Ping(_) | Header::ReadServers(..) if !self.knows_removed_nodes => {}
+            Header::Request { token, relay, request } => {
+                let request = ShardRequest { operation: payload, ..request };
                 self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);
             }
             Header::Done { token, report } => self.handle_result(now_us, sender, token, report, payload),
@@ -315,6 +319,8 @@ impl<C> Router<C> {
             }
             Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
+            Header::ReadReport(route, report) => self.handle_read_report(now_us, sender, route, report),
+            Header::ReadServers(route, replicas) => self.handle_read_servers(now_us, route, &replicas),
             Header::Ping(probe) => {
                 let onward_path =
                     probe.destination.and_then(|region| self.paths.report_onward_path(now_us, region));

@@ -82,6 +82,9 @@ impl<C> Router<C> {
             self.memory.silences.record_error(token, request);
         }
         let known_leader = state.leader;
+        if request.allows_read_server && is_ok_result(&result) {
+            self.record_read_result(now_us, sender, token, &result);
+        }
         if decode_refusal(&result).is_some() {
             let pending = self.pending.get_mut(&token).expect("found above");
             pending.attempts.settle_transmission(sender);
@@ -161,11 +164,11 @@ impl<C> Router<C> {
     }
 
     pub(super) fn handle_moved(&mut self, now_us: u64, sender: NodeId, token: u64, forwarding: Forwarding) {
-        let Some(pending) =
-            self.pending.get_mut(&token).filter(|pending| pending.target == Target::from_replica(sender))
-        else {
+        if self.pending.get(&token).is_none_or(|pending| pending.target != Target::from_replica(sender)) {
             return;
-        };
+        }
+        self.release_read_server(now_us, token, false);
+        let pending = self.pending.get_mut(&token).expect("found above");
         self.memory.silences.record_answer(&pending.request);
         pending.request.follow_forwarding(forwarding);
         self.outputs.extend(pending.withdraw_request(token));

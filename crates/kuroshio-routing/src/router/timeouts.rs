@@ -132,8 +132,9 @@ impl<C> Router<C> {
             }
         }
         self.record_overdue_request(now_us, token);
+        let is_read_server_silent = self.is_read_server_silent(now_us, token);
         let state = self.paths.get_peer(hop.get_node());
-        let is_lost = state.has_failed() && matches!(hop, Hop::Relay(_));
+        let is_lost = is_read_server_silent || (state.has_failed() && matches!(hop, Hop::Relay(_)));
         if is_lost || (!state.is_link_full() && self.retry_budget.try_acquire_retry(now_us, request_bytes)) {
             self.send_request(now_us, token);
         } else {

@@ -1,6 +1,6 @@
 //! Chooses the target of a request and sends it.
 
-use kuroshio_proto::{NodeId, ReplyAddress, RequestClass, ShardId, ShardRequest};
+use kuroshio_proto::{NodeId, ReplyAddress, RequestClass, Route, ShardId, ShardRequest};
 
 use super::{
     OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router, RouterOutput, Target,
@@ -88,6 +88,7 @@ impl<C> Router<C> {
     }
 
     pub(super) fn transmit_request(&mut self, now_us: u64, token: u64, target: Target) {
+        self.release_read_server(now_us, token, false);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
         // The request outlives its deadline only for a transfer that has begun.
         if pending.deadline_us < now_us && pending.attempts.may_take_effect() {
@@ -101,7 +102,8 @@ impl<C> Router<C> {
         let timeout_ms = pending.deadline_us.saturating_sub(now_us).div_ceil(1000);
         pending.request.timeout_ms = u32::try_from(timeout_ms).unwrap_or(u32::MAX);
         pending.request.limit_wait(pending.wait_end_us.saturating_sub(now_us).div_ceil(1000) as u32);
-        let shard = pending.request.route.shard;
+        let route @ Route { shard, .. } = pending.request.route;
+        let is_new_read = pending.request.allows_read_server && pending.attempts.count_transmissions() == 0;
         let hop = match target {
             Target::Queued => unreachable!("target is Queued, which only the stages set"),
             Target::Parked => return self.park_request(now_us, token),
@@ -110,16 +112,29 @@ impl<C> Router<C> {
         let rtt_us = self.get_path_rtt_us(shard, hop);
         let state = self.shards.entry(shard).or_default();
         let replaces_leader = matches!(hop, Hop::Relay(_)) && state.is_direct(self.node, shard);
+        let read_server = match hop {
+            Hop::Replica(peer) if is_new_read && state.leader != Some(peer) => {
+                self.paths.find_read_server(route, peer)
+            }
+            _ => None,
+        };
+        let read_timeout_us = read_server
+            .map(|server| server.start_read())
+            .map(|timeout_us| timeout_us + self.get_barrier_rtt_us(route));
+        let state = &self.shards[&shard];
         let pending = self.pending.get_mut(&token).expect("found above");
+        pending.read_server = read_timeout_us.map(|_| hop.get_node());
         let is_follower_poll = pending.request.class == RequestClass::Feed
             && matches!(hop, Hop::Replica(peer) if state.leader != Some(peer));
-        let follower_request =
-            is_follower_poll.then(|| ShardRequest { allows_follower: true, ..pending.request.clone() });
+        let follower_request = (is_follower_poll || read_timeout_us.is_some())
+            .then(|| ShardRequest { allows_follower: true, ..pending.request.clone() });
         let request = follower_request.as_ref().unwrap_or(&pending.request);
         let wait_us = u64::from(request.wait_ms) * 1000;
         let (peer, relay, base_timeout_us, hold_us) = match hop {
             Hop::Replica(peer) if is_follower_poll => (peer, None, DIRECT_RESEND_US / 2, 0),
-            Hop::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),
+            Hop::Replica(peer) if request.allows_follower => {
+                (peer, None, read_timeout_us.unwrap_or(RELAY_MARGIN_US), 0)
+            }
             Hop::Replica(peer) if peer.get_region() == self.node.get_region() => {
                 (peer, None, DIRECT_RESEND_US, wait_us)
             }

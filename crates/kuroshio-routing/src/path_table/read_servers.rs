@@ -1,0 +1,154 @@
+//! The part of the path table that concerns one database which is busy with reads.
+//!
+//! Its *read servers* are the followers in this region and its read replicas. The router's own node is preferred, because a result
+//! of another one passes through it anyway. The others are ranked by their latency and their unanswered reads.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use kuroshio_proto::{NodeId, Route};
+
+use super::PathTable;
+use super::candidates::PathRequest;
+use super::ranking::{Candidate, Candidates};
+use crate::attempts::Hop;
+use crate::leader_table::ShardState;
+use crate::read_planner::PlannedReplica;
+
+/// The time for which the leader's router is believed that a database is busy.
+const HINT_LIFETIME_US: u64 = 3_000_000;
+/// The time beyond a server's usual latency after which the leader gets the read.
+const LATE_READ_US: u64 = 50_000;
+/// A server that has answered nothing while a read became late gets none for as long as it has been silent, up to this time.
+const MAX_SUSPENSION_US: u64 = 1_000_000;
+/// The weight of a latency's previous samples against a new one.
+const SMOOTHING_FACTOR: u64 = 16;
+/// The resolution in which latencies are compared, so that the unanswered reads decide among fast servers.
+const LATENCY_STEP_US: u64 = 2_000;
+
+/// What this router has measured about the reads of one database on one node.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadServer {
+    unanswered_count: u64,
+    latency_us: u64,
+    has_new_sample: bool,
+    answered_us: u64,
+    /// It stays set until the next answer.
+    suspension_end_us: Option<u64>,
+}
+
+impl ReadServer {
+    /// After a suspension, the server gets one read at a time.
+    fn accepts_read(&self, now_us: u64) -> bool {
+        self.suspension_end_us.is_none_or(|end_us| end_us <= now_us && self.unanswered_count == 0)
+    }
+
+    /// Records a transmission, and returns its timeout without the round trip of a read barrier.
+    pub fn start_read(&mut self) -> u64 {
+        self.unanswered_count += 1;
+        LATE_READ_US + self.latency_us.min(LATE_READ_US)
+    }
+
+    /// Records that a read no longer waits for this server. A refusal counts as a late answer.
+    pub fn finish_read(&mut self, latency_us: u64, is_answered: bool) {
+        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+        let latency_us = if is_answered { latency_us } else { latency_us.max(LATE_READ_US) };
+        self.latency_us = (self.latency_us * (SMOOTHING_FACTOR - 1) + latency_us) / SMOOTHING_FACTOR;
+        self.has_new_sample = true;
+    }
+
+    pub fn record_answer(&mut self, now_us: u64) {
+        (self.answered_us, self.suspension_end_us) = (now_us, None);
+    }
+
+    /// Records that the read of `sent_us` is overdue. Returns whether the server is suspended.
+    pub fn record_overdue_read(&mut self, now_us: u64, sent_us: u64) -> bool {
+        if self.answered_us < sent_us.midpoint(now_us) {
+            self.suspension_end_us = Some(now_us + (now_us - self.answered_us).min(MAX_SUSPENSION_US));
+        }
+        self.suspension_end_us.is_some()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct BusyDatabase {
+    end_us: u64,
+    servers: Vec<(NodeId, ReadServer)>,
+}
+
+impl PathTable {
+    /// Records that the database at `route` is busy. `members` are the nodes with a replica of its shard.
+    pub fn set_read_servers(
+        &mut self,
+        now_us: u64,
+        route: Route,
+        members: &[NodeId],
+        replicas: &[PlannedReplica],
+    ) {
+        let database = self.busy_databases.entry(route).or_default();
+        let members = members.iter().copied().filter(|node| node.get_region() == self.node.get_region());
+        let nodes =
+            members.chain(replicas.iter().filter(|replica| replica.is_serving).map(|replica| replica.node));
+        let renew_server = |node| {
+            let known = database.servers.iter().find(|&&(other, _)| other == node);
+            let server = known.map(|&(_, server)| server).unwrap_or_default();
+            // An avoided server gets no reads that could show its recovery.
+            let latency_us = if server.has_new_sample { server.latency_us } else { server.latency_us / 2 };
+            (node, ReadServer { latency_us, has_new_sample: false, ..server })
+        };
+        let servers = nodes.map(renew_server).collect();
+        *database = BusyDatabase { end_us: now_us + HINT_LIFETIME_US, servers };
+    }
+
+    /// Forgets the databases that are no longer busy.
+    pub fn remove_expired_read_servers(&mut self, now_us: u64) {
+        self.busy_databases.retain(|_, database| now_us < database.end_us);
+    }
+
+    pub fn has_read_servers(&self, route: Route) -> bool {
+        self.busy_databases.contains_key(&route)
+    }
+
+    pub fn find_read_server(&mut self, route: Route, node: NodeId) -> Option<&mut ReadServer> {
+        let servers = &mut self.busy_databases.get_mut(&route)?.servers;
+        servers.iter_mut().find(|(other, _)| *other == node).map(|(_, server)| server)
+    }
+
+    /// Returns this node if it is a read server for `request`, and the best other one.
+    pub(super) fn list_read_servers(
+        &mut self,
+        now_us: u64,
+        shard: &ShardState,
+        request: &PathRequest,
+    ) -> Candidates {
+        let is_new_read = request.request.allows_read_server && request.attempts.count_transmissions() == 0;
+        let database = is_new_read.then(|| self.busy_databases.get(&request.request.route)).flatten();
+        let Some(BusyDatabase { servers, .. }) = database.filter(|database| now_us < database.end_us) else {
+            return Candidates::new();
+        };
+        let mut failed_nodes = Vec::new();
+        let (mut local, mut best) = (None, None);
+        let get_cost = |(node, server): &(NodeId, ReadServer)| {
+            let tiebreaker = FixedState::default().hash_one((request.token, node));
+            ((server.latency_us / LATENCY_STEP_US + 1) * (server.unanswered_count + 1), tiebreaker)
+        };
+        for entry @ &(node, _) in
+            servers.iter().filter(|(node, server)| shard.leader != Some(*node) && server.accepts_read(now_us))
+        {
+            if node == self.node {
+                local = Some(entry);
+            } else if self.has_failed(node) {
+                failed_nodes.push(node);
+            } else if best.is_none_or(|best| get_cost(entry) < get_cost(best)) {
+                best = Some(entry);
+            }
+        }
+        let build_candidate = |&(node, server): &(NodeId, ReadServer)| Candidate {
+            latency_us: Some(server.latency_us),
+            ..self.build_candidate(Hop::Replica(node))
+        };
+        let candidates = local.into_iter().chain(best).map(build_candidate).collect();
+        failed_nodes.into_iter().for_each(|node| self.monitor_peer(now_us, node));
+        candidates
+    }
+}
