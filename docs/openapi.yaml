@@ -180,7 +180,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/Definition"]
                 type: object
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, incarnation, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms]
+                required: [moving_to, move_count, revision, incarnation, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
@@ -193,6 +193,7 @@ paths:
                   request_bytes: {type: [integer, "null"]}
                   max_request_bytes: {type: integer, format: int64}
                   feed_bytes: {type: [integer, "null"]}
+                  purge_count: {type: [integer, "null"], description: The purges that have rows left to remove.}
                   effective_feed_retention_ms: {type: [integer, "null"], description: "`feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves"}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -740,7 +741,7 @@ components:
         - additionalProperties: false
           required: [op, range]
           properties:
-            op: {const: delete_range}
+            op: {enum: [delete_range, purge_range]}
             range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
         - additionalProperties: false
           required: [op, key, amount]

@@ -254,7 +254,7 @@ test("season reset", async () => {
   }
   await assert.rejects(deleteSeason(game, 1n), /check_failed/);
   assert.equal(await expectTrips(1, () => endSeason(game, 1n)), true);
-  await expectTrips(12, () => deleteSeason(game, 1n));
+  await expectTrips(1, () => deleteSeason(game, 1n));
   assert.deepEqual(await collectItems(game.listEntries({ prefix: ["points", 1n] })), []);
 });
 

@@ -1,11 +1,9 @@
 /**
  * Season reset: 1 round trip, whatever the size of the season. Keys contain their season, and every write checks that
- * it is the current one, so the reset is a single counter. Cleanup takes 1 round trip per 1,000 keys, plus 1.
+ * it is the current one, so the reset is a single counter. Cleanup takes 1 round trip too.
  */
 
 import { BundleBuilder, requireCommitted, type Database } from "@kuroshio/client";
-
-const CLEANUP_KEY_COUNT = 1000;
 
 /** Seasons count from 0. */
 function checkSeason(season: bigint) {
@@ -29,13 +27,8 @@ export async function endSeason(game: Database, season: bigint): Promise<boolean
   return true;
 }
 
-/** Removes the points of a season that has ended. One `deleteRange` would stop at 10,000 keys. */
+/** Removes the points of a season that has ended. A `deleteRange` would stop at 10,000 keys. */
 export async function deleteSeason(game: Database, season: bigint): Promise<void> {
-  const bundle = new BundleBuilder()
-    .checkAtLeast(["season"], season + 1n)
-    .popEntries(["points", season], CLEANUP_KEY_COUNT, { minCount: 0 });
-  let deletedCount;
-  do {
-    deletedCount = requireCommitted(await game.commit(bundle)).results[0].entries.length;
-  } while (deletedCount === CLEANUP_KEY_COUNT);
+  const bundle = new BundleBuilder().checkAtLeast(["season"], season + 1n).purgeRange({ prefix: ["points", season] });
+  requireCommitted(await game.commit(bundle));
 }

@@ -268,6 +268,18 @@ impl Load {
         self.send_full_batch().await
     }
 
+    /// Purges the keys of `range` that earlier calls have written.
+    pub async fn purge_range(&mut self, range: KeyRange) -> Result<()> {
+        self.flush_writes().await?;
+        self.pending_bytes = MUTATION_COST_BYTES + range.get_size_bytes();
+        // The load's counter must remain.
+        let (count_key, KeyRange { start, end }) = (&self.sender.count_key, range);
+        let lower = KeyRange { start: start.clone(), end: count_key.min(&end).clone() };
+        let upper = KeyRange { start: start.max(count_key.get_successor()), end };
+        self.mutations.extend([lower, upper].map(|range| Mutation::PurgeRange { range }));
+        self.flush_writes().await
+    }
+
     /// Queues a record of `request_id` with `outcome`.
     pub async fn restore_request(&mut self, request_id: RequestId, outcome: &ExportedOutcome) -> Result<()> {
         let record = Vec::from(codec::encode(outcome));

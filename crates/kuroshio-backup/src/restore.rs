@@ -1,7 +1,8 @@
 //! Loads the snapshot of a backup into a new database, and replays its feed up to the chosen point.
 //!
 //! Only the last change of a key matters, so the feed is merged in windows of bounded size, and each window is
-//! written concurrently. No client sees the states in between.
+//! written concurrently. No client sees the states in between. The pages lack the keys of earlier purges, and
+//! a purge in the feed is repeated before its window is written.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::{ProgressBar, start_byte_progress};
-use kuroshio_proto::transfer::{ExportedOutcome, HORIZON_MARGIN_MS, parse_request_key};
+use kuroshio_proto::transfer::{ExportedOutcome, HORIZON_MARGIN_MS, parse_purge_change, parse_request_key};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 
 use crate::feed_reader::validate_succession;
@@ -187,6 +188,16 @@ impl Restore {
                 point = point.max(Point::from(&event));
                 horizon_ms = horizon_ms.max(compute_event_horizon_ms(&event));
                 for change in event.changes {
+                    if let Some(range) = parse_purge_change(&change).filter(|range| !range.is_empty()) {
+                        let purged_changes = window
+                            .extract_if(range.start.clone()..range.end.clone(), |key, _| {
+                                parse_request_key(key).is_none()
+                            });
+                        window_bytes -=
+                            purged_changes.map(|(_, change)| measure_change(&change)).sum::<usize>();
+                        self.load.purge_range(range).await?;
+                        continue;
+                    }
                     window_bytes += measure_change(&change);
                     window_bytes -=
                         window.insert(change.key.clone(), change).as_ref().map_or(0, measure_change);

@@ -395,6 +395,8 @@ pub struct DatabaseDescription {
     pub request_bytes: Option<u64>,
     /// The size that counts toward `max_feed_bytes`, if a leader answered.
     pub feed_bytes: Option<u64>,
+    /// The purges that have rows left to remove, if a leader answered.
+    pub purge_count: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
     /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if no leader answered.

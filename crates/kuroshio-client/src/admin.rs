@@ -61,6 +61,8 @@ pub struct DatabaseDescription {
     pub max_request_bytes: u64,
     /// The size that counts toward `max_feed_bytes`, if a leader answered.
     pub feed_bytes: Option<u64>,
+    /// The purges that have rows left to remove, if a leader answered.
+    pub purge_count: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
     /// The home region that an unfinished move leads to.
@@ -224,6 +226,7 @@ impl Client {
             request_bytes,
             max_request_bytes,
             feed_bytes,
+            purge_count,
             effective_feed_retention_ms,
             moving_to,
             move_count,
@@ -245,6 +248,7 @@ impl Client {
             request_bytes,
             max_request_bytes,
             feed_bytes,
+            purge_count,
             effective_feed_retention_ms,
             moving_to,
             move_count,

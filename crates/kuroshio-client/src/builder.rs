@@ -99,6 +99,11 @@ impl BundleBuilder {
         self.append_mutation(Mutation::DeleteRange { range })
     }
 
+    /// Makes every key in `range` absent, however many there are. The feed and the database's size show their removal later.
+    pub fn purge_range(self, range: KeyRange) -> Self {
+        self.append_mutation(Mutation::PurgeRange { range })
+    }
+
     /// Adds `amount` to a counter. The result is its new value.
     pub fn add_to_counter(self, key: Key, amount: i64) -> Self {
         self.update_counter(key, CounterOperation::Add(amount, Bounds::default()), None)

@@ -102,6 +102,7 @@ impl From<Mutation> for v1::Mutation {
             Mutation::Set { key, value, expiry } => Kind::Set(build_write(key, value, expiry)),
             Mutation::Delete { key } => Kind::Delete(key.0),
             Mutation::DeleteRange { range } => Kind::DeleteRange(range.into()),
+            Mutation::PurgeRange { range } => Kind::PurgeRange(range.into()),
             Mutation::Counter { key, operation, expiry } => Kind::Counter(v1::CounterUpdate {
                 key: key.0,
                 expiry: expiry.map(Into::into),
@@ -149,6 +150,7 @@ impl TryFrom<v1::Mutation> for Mutation {
             }
             Kind::Delete(key) => Self::Delete { key: Key(key) },
             Kind::DeleteRange(range) => Self::DeleteRange { range: parse_range(Some(range))? },
+            Kind::PurgeRange(range) => Self::PurgeRange { range: parse_range(Some(range))? },
             Kind::Counter(update) => Self::Counter {
                 key: Key(update.key),
                 operation: require_field(update.operation, "operation")?.into(),

@@ -53,6 +53,7 @@ fn build_full_bundle() -> Bundle {
         Mutation::Set { key: key.clone(), value: "é".into(), expiry: Some(Expiry::AfterMs(5)) },
         Mutation::Set { key: key.clone(), value: Value::from_json_text("[1]").unwrap(), expiry: None },
         Mutation::Delete { key: key.clone() },
+        Mutation::PurgeRange { range: range.clone() },
         Mutation::DeleteRange { range },
         Mutation::Push { prefix: key.clone(), value: vec![].into(), expiry: Some(Expiry::AtMs(0)) },
         Mutation::SetVersionstamped {

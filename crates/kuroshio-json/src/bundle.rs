@@ -132,6 +132,10 @@ impl FromJson for Mutation {
                 object.check_field_names(&["op", "range"])?;
                 Ok(Self::DeleteRange { range: object.parse_required("range")? })
             }
+            "purge_range" => {
+                object.check_field_names(&["op", "range"])?;
+                Ok(Self::PurgeRange { range: object.parse_required("range")? })
+            }
             "add" => {
                 object.check_field_names(&["op", "key", "amount", "min", "max", "clamp", "ttl_ms"])?;
                 let bounds = Bounds {
@@ -186,7 +190,7 @@ Ok(Self::Pop { prefix, count, min_count,
                 })
             }
             _ => Err(operation_name.describe_mismatch(
-                "set, delete, delete_range, add, min, max, push, pop, claim, patch, set_score or remove_score",
+                "set, delete, delete_range, purge_range, add, min, max, push, pop, claim, patch, set_score or remove_score",
             )),
         }
     }

@@ -50,6 +50,8 @@ pub(crate) struct Context {
     /// Likewise, the overlays of deleted and moved databases.
     pub released_overlays: Vec<Overlay>,
     pub schedule: Schedule,
+    /// The monotonic time up to which the runs of purges are reserved.
+    pub next_purge_us: u64,
     pub early_trims: EarlyTrims,
     pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
     pub ready_jobs: VecDeque<PipelineJob>,

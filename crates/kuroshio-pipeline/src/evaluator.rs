@@ -6,6 +6,7 @@
 
 mod claim;
 mod patch;
+mod purge;
 mod ranked_set;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use kuroshio_proto::{
 use self::claim::Leases;
 use self::ranked_set::visit_score_accesses;
 use crate::bundle_writes::{BundleWrites, RowWrite};
+use crate::format::purge::PurgeSet;
 use crate::format::ranked_set::Position;
 use crate::format::request_record::RequestRecord;
 use crate::format::row::{Row, RowValue};
@@ -34,7 +36,7 @@ use crate::record_upload::evaluate_record_upload;
 pub(crate) enum Work {
     Bundle(Bundle),
     Cancellation,
-    /// A system bundle, which removes those of the keys that are past their deadline.
+    /// A system bundle, which removes those of the keys that are past their deadline or purged.
     Expiry(Vec<Key>),
 }
 
@@ -77,7 +79,7 @@ pub(crate) struct ScanWork {
     pub slice_row_count: usize,
     /// The visited rows, live or not.
     pub row_count: usize,
-    /// The expired rows of the source that were visited. The caller hides them, so that each is visited once.
+    /// The expired and purged rows of the source that were visited. The caller hides them, so that each is visited once.
     pub expired_keys: Vec<Key>,
 }
 
@@ -194,6 +196,7 @@ impl Work {
                     visit_score_accesses(prefix, member, None, &mut visitor)
                 }
                 Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
+                Mutation::PurgeRange { .. } => {}
                 Mutation::Claim { prefix, count, .. } => {
                     visitor(access_range(Leases::new(prefix).build_range(0, u64::MAX), *count, true));
                     visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
@@ -210,6 +213,7 @@ impl Work {
     pub fn evaluate_work(
         &self,
         source: &impl RowSource,
+        purges: &PurgeSet,
         versionstamp: Versionstamp,
         time: BatchTime,
         scan_work: &mut ScanWork,
@@ -222,6 +226,7 @@ impl Work {
         }
         let mut transaction = Transaction {
             source,
+            purges,
             versionstamp,
             time,
             writes: BundleWrites::new(batch_writes),
@@ -291,6 +296,8 @@ impl Abort {
 /// The source with the writes of the earlier mutations of the same bundle on top.
 struct Transaction<'a, S> {
     source: &'a S,
+    /// Those of earlier bundles. The bundle's own are in `cleared_ranges`.
+    purges: &'a PurgeSet,
     versionstamp: Versionstamp,
     time: BatchTime,
     writes: BundleWrites<'a>,
@@ -300,7 +307,7 @@ struct Transaction<'a, S> {
     scan_work: &'a mut ScanWork,
     /// Once it is not empty the result is void, and evaluation continues only to find what else is missing.
     missing: Missing,
-    /// The ranges in which `writes` replaces every live row of the source.
+    /// The ranges in which only `writes` has live rows.
     cleared_ranges: RangeSet,
     /// The keys of the live rows in `writes`. Built by the first range operation.
     live_written_keys: Option<BTreeSet<Key>>,
@@ -334,7 +341,7 @@ impl<S: RowSource> Transaction<'_, S> {
 
     fn remove_overdue_keys(&mut self, keys: &[Key]) -> Result<(), Abort> {
         for key in keys {
-            if self.get_stored_row(key)?.is_some_and(|row| !row.is_live_at(self.time.commit_ms)) {
+            if self.get_stored_row(key)?.is_some_and(|row| !self.is_row_live(key, row)) {
                 self.write_row(key, None)?;
             }
         }
@@ -393,6 +400,7 @@ impl<S: RowSource> Transaction<'_, S> {
                 self.clear_range(&rows, listed_range)?;
                 Ok(MutationResult::Empty)
             }
+            Mutation::PurgeRange { range } => self.purge_range(range).map(|()| MutationResult::Empty),
             Mutation::Counter { key, operation, expiry } => {
                 let row = self.get_live_row(key)?;
                 let counter =
@@ -522,7 +530,7 @@ impl<S: RowSource> Transaction<'_, S> {
         self.get_live_row(key)?.map_or(Ok(()), |_| Err(RejectionReason::KeyExists.into()))
     }
 
-    /// Returns the row of `key` even if it is past its deadline.
+    /// Returns the row of `key` even if it is past its deadline or purged.
     fn get_stored_row(&self, key: &Key) -> Result<Option<&Row>, Abort> {
         match self.writes.get_row(key) {
             Some(row) => Ok(row),
@@ -531,7 +539,7 @@ impl<S: RowSource> Transaction<'_, S> {
     }
 
     fn get_live_row(&self, key: &Key) -> Result<Option<&Row>, Abort> {
-        Ok(self.get_stored_row(key)?.filter(|row| row.is_live_at(self.time.commit_ms)))
+        Ok(self.get_stored_row(key)?.filter(|row| self.is_row_live(key, row)))
     }
 
     /// Returns the first `limit` live rows of `range`, and the part of `range` that has no others. It stops one row
@@ -585,7 +593,7 @@ impl<S: RowSource> Transaction<'_, S> {
                     break 'scan;
                 }
                 self.scan_work.row_count += 1;
-                if !row.is_live_at(time_ms) {
+                if !row.is_live_at(time_ms) || self.purges.contains_row(key, row) {
                     self.scan_work.expired_keys.push(key.clone());
                     if self.scan_work.expired_keys.len() > self.scan_work.slice_row_count {
                         return Err(Abort::Missing(Missing::default()));

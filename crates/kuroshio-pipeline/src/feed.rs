@@ -9,7 +9,7 @@ use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{
     Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, FeedPosition, HistoryId, Key, Response,
-    Unknown, UnknownReason,
+    Unknown, UnknownReason, Value,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
@@ -29,7 +29,7 @@ const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
 /// The changes that a page includes.
 pub(crate) enum Selection {
     Filter(FeedFilter),
-    /// All, and the pseudo entries of exported request ids.
+    /// All, the pseudo changes of purges, and the pseudo entries of exported request ids.
     Export(FeedExport),
 }
 
@@ -251,6 +251,13 @@ impl FeedRead {
                 Ok(())
             })?;
             let mut event_bytes = ELEMENT_OVERHEAD_BYTES;
+            if matches!(self.selection, Selection::Export(_)) {
+                for &(key, end) in &reader.purges {
+                    event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + end.len();
+                    let value = Some(Value::from(end.to_vec()));
+                    changes.insert(0, Change { key: Key::copy_from_slice(key), value, expires_at_ms: None });
+                }
+            }
             if let (Selection::Export(export), Some(request)) = (&self.selection, reader.request) {
                 let (key, value) = export.load_request_entry(request, versionstamp.sequence, view)?;
                 event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + value.get_size_bytes();

@@ -13,6 +13,7 @@ use kuroshio_storage::{Direction, Prefetch, ReadError, StoreSnapshot};
 
 use crate::evaluator::{Missing, RangeAccess};
 use crate::format::layout::{KeySpace, ScanAllowance, Section, StoreView};
+use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
 use crate::overlay::{Overlay, SLOT_OVERHEAD_BYTES};
 
@@ -30,7 +31,7 @@ pub(crate) struct FetchOptions {
     pub is_required: bool,
     /// No bundle with an earlier commit time is evaluated any more.
     pub time_ms: u64,
-    /// Whether the applied state may hold rows that are expired at `time_ms`.
+    /// Whether the applied state may hold rows that are purged, or expired at `time_ms`.
     pub has_expired_rows: bool,
     /// The memory of the requested rows. Each range gets the key of one row in any case.
     pub max_bytes: usize,
@@ -46,6 +47,8 @@ pub(crate) struct Fetch {
     ranges: Vec<RangeAccess>,
     /// Its `max_bytes` is the share of `keys`, and of each range.
     options: FetchOptions,
+    /// Those of the evaluated state. Only `ranges` need them.
+    pub purges: PurgeSet,
     key_rows: Vec<Option<Row>>,
     key_value_bytes: usize,
     /// The scanned part of each range, with its live rows.
@@ -129,14 +132,19 @@ impl Fetch {
             }
             self.key_rows.push(row);
         }
-        let allowance = ScanAllowance::new(time_ms, 1);
+        let purges = self.purges.clone();
+        let allowance = ScanAllowance::new(time_ms, &purges, 1);
         while self.range_rows.len() < self.ranges.len() {
             self.read_next_range(view, &allowance)?;
         }
         Ok(())
     }
 
-    fn read_next_range(&mut self, view: StoreView<'_>, allowance: &ScanAllowance) -> Result<(), ReadError> {
+    fn read_next_range(
+        &mut self,
+        view: StoreView<'_>,
+        allowance: &ScanAllowance<'_>,
+    ) -> Result<(), ReadError> {
         let RangeAccess { range, row_count, needs_values } = &self.ranges[self.range_rows.len()];
         let PartialRange { rows, size_bytes, max_bytes } = &mut self.partial_range;
         let max_bytes = max_bytes.get_or_insert(self.options.max_bytes);

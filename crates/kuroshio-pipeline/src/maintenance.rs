@@ -1,10 +1,12 @@
-//! Expiry and trimming: when a database needs them, and what they remove.
+//! Expiry, purges and trimming: when a database needs them, and what they remove.
 //!
 //! A descriptor implies the time of its database's next maintenance run. One ordered [`Schedule`] per shard
 //! holds those times, and a new leader rebuilds it from the descriptors, so an idle database has no timer.
 //! A run scans a snapshot from the floors in the descriptor, which skips the tombstones of earlier runs.
-//! Overdue keys then become system bundles, and old records become one range deletion per section, which takes no number.
+//! Overdue and purged keys then become system bundles, and old records become one range deletion per section, which takes no number.
 //! Trimming reads only the index of the history.
+
+mod purge;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
@@ -20,6 +22,7 @@ use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
+use crate::format::purge::{PurgeId, PurgeProgress};
 use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
 use crate::format::row::Row;
 
@@ -60,17 +63,24 @@ fn compute_trim_time_ms(database: DatabaseId, oldest_time_ms: Option<u64>, reten
 }
 
 impl Descriptor {
-    /// Returns the quorum time at which the next maintenance run is due. No key is removed before `min_expiry_time_ms`.
-    pub fn get_maintenance_time_ms(&self, database: DatabaseId, min_expiry_time_ms: u64) -> Option<u64> {
+    /// Returns the quorum time at which the next maintenance run is due. No overdue key is removed before
+    /// `min_expiry_time_ms`, and an unfinished purge continues at `purge_time_ms`.
+    pub fn get_maintenance_time_ms(
+        &self,
+        database: DatabaseId,
+        min_expiry_time_ms: u64,
+        purge_time_ms: u64,
+    ) -> Option<u64> {
         if self.header.is_sealed() {
             return None;
         }
-        let trim_time_ms =
-            select_earliest(self.get_feed_trim_time_ms(database), self.get_request_trim_time_ms(database));
-        select_earliest(
+        let times_ms = [
+            self.get_feed_trim_time_ms(database),
+            self.get_request_trim_time_ms(database),
             self.get_expiry_time_ms().map(|time_ms| time_ms.max(min_expiry_time_ms)),
-            trim_time_ms,
-        )
+            (!self.contents.purges.is_empty()).then_some(purge_time_ms),
+        ];
+        times_ms.into_iter().flatten().min()
     }
 
     fn get_expiry_time_ms(&self) -> Option<u64> {
@@ -111,6 +121,7 @@ pub(crate) struct TrimPlan {
     pub horizon_ms: u64,
     trimmed_feed_bytes: u64,
     trimmed_request_bytes: u64,
+    purge_progress: Vec<(PurgeId, PurgeProgress)>,
     /// The floors after the deletions, as far as the snapshot shows them.
     contents: Contents,
 }
@@ -119,6 +130,7 @@ impl TrimPlan {
     /// Updates `contents`. `later` holds the lower bounds of what the plan's snapshot may lack.
     pub fn update_contents(&self, contents: &mut Contents, later: &Floors) {
         let planned = &self.contents;
+        self.purge_progress.iter().for_each(|(id, progress)| contents.purges.record_progress(*id, progress));
         contents.feed_bytes -= self.trimmed_feed_bytes;
         contents.set_trimmed_position(planned.get_trimmed_position());
         contents.feed_early_trim_time_ms = planned.feed_early_trim_time_ms;
@@ -158,10 +170,13 @@ pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     pub time_ms: u64,
     pub max_overdue_key_count: usize,
+    /// The rows and index records of purges that the scan visits.
+    pub max_purge_row_count: usize,
     /// The scan replaces it with its remainder.
     pub expiry_grant: Option<ExpiryGrant>,
+    /// Includes the purged keys.
     pub overdue_keys: Vec<Key>,
-    /// Whether further keys are overdue.
+    /// Whether further keys are overdue or purged.
     pub has_expiry_backlog: bool,
     pub plan: TrimPlan,
 }
@@ -178,12 +193,14 @@ impl MaintenanceScan {
             horizon_ms: 0,
             trimmed_feed_bytes: 0,
             trimmed_request_bytes: 0,
+            purge_progress: Vec::new(),
             contents,
         };
         Self {
             applied,
             time_ms,
             max_overdue_key_count,
+            max_purge_row_count: 0,
             expiry_grant: None,
             overdue_keys: Vec::new(),
             has_expiry_backlog: false,
@@ -199,6 +216,7 @@ impl MaintenanceScan {
         } else if self.max_overdue_key_count > 0 && is_due(self.applied.get_expiry_time_ms()) {
             self.scan_deadlines(view)?;
         }
+        self.scan_purges(view)?;
         if is_due(self.applied.get_feed_trim_time_ms(database)) {
             self.scan_feed(view)?;
         }
@@ -374,7 +392,7 @@ impl ScheduleScan {
             let time_ms = if descriptor.header.is_moving() {
                 Some(0)
             } else {
-                descriptor.get_maintenance_time_ms(database, 0)
+                descriptor.get_maintenance_time_ms(database, 0, 0)
             };
             self.due_times.extend(time_ms.map(|time_ms| (database, time_ms)));
             Ok(Continue(()))

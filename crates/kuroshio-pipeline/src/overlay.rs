@@ -24,6 +24,7 @@ use crate::budget::release_bytes;
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
 use crate::format::descriptor::Header;
+use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
 use crate::key_map::{InlineKey, KeyMap};
 use crate::read::{CaptureCost, RangeOverlay};
@@ -185,9 +186,14 @@ impl Overlay {
         written_keys.len()
     }
 
-    /// Hides `keys`, whose rows are expired for every later bundle, from range operations.
+    /// Hides `keys`, whose rows are expired or purged for every later bundle, from range operations.
     pub fn hide_expired_keys(&mut self, keys: &[Key]) {
         keys.iter().for_each(|key| self.coverage.remove_expired_key(key));
+    }
+
+    /// Reverses [`Self::hide_expired_keys`] for `key`, which is about to get a live row.
+    pub fn reveal_key(&mut self, key: &Key) {
+        self.coverage.update_key(key, true);
     }
 
     /// Caches an entry that was just read at the committed sequence number.
@@ -271,6 +277,7 @@ impl Overlay {
         &mut self,
         read: &RangeRead,
         committed: &Header,
+        purges: &PurgeSet,
         cost: &mut CaptureCost,
     ) -> Option<RangeOverlay> {
         let mut rows = Vec::new();
@@ -296,7 +303,10 @@ impl Overlay {
                 self.get_committed_row(key, committed.sequence)
             };
             rows.extend(row.map(|row| (key.clone(), row.cloned())));
-            if row.flatten().is_some_and(|row| row.is_live_at(committed.time_ms)) {
+            if row
+                .flatten()
+                .is_some_and(|row| row.is_live_at(committed.time_ms) && !purges.contains_row(key, row))
+            {
                 cost.live_row_count += 1;
             } else {
                 cost.passed_row_count += 1;

@@ -92,6 +92,7 @@ impl Pipeline {
             released_values: Vec::new(),
             released_overlays: Vec::new(),
             schedule: Schedule::default(),
+            next_purge_us: 0,
             early_trims: Default::default(),
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),

@@ -24,6 +24,7 @@ use crate::encoded_entries::{EncodedEntries, MAX_DECODED_ENTRY_BYTES};
 use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{ScanAllowance, StoreView};
+use crate::format::purge::PurgeSet;
 use crate::format::ranked_set::build_set_range;
 use crate::format::row::Row;
 use crate::overlay::Overlay;
@@ -83,6 +84,7 @@ pub(crate) struct ReadAttempt {
 /// The in-memory state that one read needs.
 pub(crate) struct CapturedRead {
     position: FeedPosition,
+    purges: PurgeSet,
     /// A live row with a deadline at or before this time is overdue.
     current_time_ms: u64,
     /// One element per point key; `None` if the snapshot provides the row.
@@ -110,15 +112,16 @@ pub(crate) struct ReadOutput {
 }
 
 impl CapturedRead {
-    /// Returns a read of a snapshot whose state has `header`.
+    /// Returns a read of a snapshot whose state has `descriptor`.
     pub fn without_overlay(
         request: &ReadRequest,
-        header: &Header,
+        descriptor: &Descriptor,
         current_time_ms: u64,
         limit: ResultLimit,
     ) -> Self {
         Self {
-            position: header.get_position(),
+            position: descriptor.header.get_position(),
+            purges: descriptor.contents.purges.clone(),
             current_time_ms,
             limit,
             key_rows: vec![None; request.keys.len()],
@@ -144,10 +147,10 @@ impl CapturedRead {
                 reverse: false,
                 count_only: true,
             };
-            overlay.capture_range(&set_read, committed, cost).filter(Vec::is_empty)?;
+            overlay.capture_range(&set_read, committed, &self.purges, cost).filter(Vec::is_empty)?;
         }
         for (read, rows) in request.ranges.iter().zip(&mut self.range_overlays) {
-            *rows = overlay.capture_range(read, committed, cost)?;
+            *rows = overlay.capture_range(read, committed, &self.purges, cost)?;
         }
         for (key, row) in request.keys.iter().zip(&mut self.key_rows) {
             *row = overlay.get_committed_row(key, committed.sequence).map(|row| row.cloned());
@@ -200,17 +203,18 @@ impl CapturedRead {
             return Ok(ReadOutput { reply, ..ReadOutput::default() });
         }
         let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
-        let position = if self.attempt.is_applied_state_current {
-            Descriptor::load_record(view)?.header.get_position()
-        } else {
-            self.position
-        };
+        if self.attempt.is_applied_state_current {
+            let Descriptor { header, contents, .. } = Descriptor::load_record(view)?;
+            (self.position, self.purges) = (header.get_position(), contents.purges);
+        }
+        let position = self.position;
         let (sequence, time_ms) = (position.sequence, position.history_id.time_ms);
         let mut execution = match self.suspended.take() {
             Some(execution) => *execution,
             None => Execution {
                 time_ms,
                 current_time_ms: self.current_time_ms,
+                purges: self.purges.clone(),
                 remaining_bytes: page_bytes,
                 slice_bytes: 0,
                 overdue_keys: Vec::new(),
@@ -275,6 +279,7 @@ impl CapturedRead {
         }
         let allowance = ScanAllowance::new(
             execution.time_ms,
+            &self.purges,
             1 + self.attempt.interruption_count / INTERRUPTIONS_PER_SLICE,
         );
         for (read, overlay) in request.ranges.iter().zip(&self.range_overlays).skip(execution.ranges.len()) {
@@ -283,7 +288,7 @@ impl CapturedRead {
             };
             execution.ranges.push(result);
         }
-        let mut rank_reader = RankReader::new(view, execution.time_ms);
+        let mut rank_reader = RankReader::new(view, execution.time_ms, &self.purges);
         for read in &request.ranks[execution.ranks.len()..] {
             if execution.meter.is_refused() || execution.slice_bytes > SLICE_BYTES {
                 return Ok(execution.meter.is_refused());
@@ -310,6 +315,7 @@ struct PartialRange {
 struct Execution {
     time_ms: u64,
     current_time_ms: u64,
+    purges: PurgeSet,
     remaining_bytes: usize,
     /// The size of the visited rows of this slice. The row that takes it above `SLICE_BYTES` starts the next one.
     slice_bytes: usize,
@@ -324,8 +330,12 @@ struct Execution {
 }
 
 impl Execution {
+    fn is_row_live(&self, key: &Key, row: &Row) -> bool {
+        row.is_live_at(self.time_ms) && !self.purges.contains_row(key, row)
+    }
+
     fn test_liveness(&mut self, key: &Key, row: &Row) -> bool {
-        let is_live = row.is_live_at(self.time_ms);
+        let is_live = self.is_row_live(key, row);
         if is_live && !row.is_live_at(self.current_time_ms) && self.overdue_keys.len() < MAX_MUTATION_COUNT {
             self.overdue_keys.push(key.clone());
         }
@@ -362,14 +372,14 @@ impl Execution {
         read: &RangeRead,
         overlay: &RangeOverlay,
         view: StoreView<'_>,
-        allowance: &ScanAllowance,
+        allowance: &ScanAllowance<'_>,
     ) -> Result<Option<RangeResult>, ReadError> {
         let (_, unread) = split_range(read, self.partial_range.last_key.clone());
         let overlay = &overlay[overlay.iter().take_while(|(key, _)| !unread.contains_key(key)).count()..];
         let flow =
             scan_merged_rows(&RangeRead { range: unread, ..*read }, overlay, view, allowance, |key, row| {
                 // Only a live row advances `last_key`.
-                if row.is_live_at(self.time_ms) {
+                if self.is_row_live(key, row) {
                     self.slice_bytes += ROW_COST_BYTES + key.len() + row.get_value_bytes();
                 }
                 if self.slice_bytes > SLICE_BYTES {
@@ -429,7 +439,7 @@ fn scan_merged_rows(
     read: &RangeRead,
     overlay: &[(Key, Option<Row>)],
     view: StoreView<'_>,
-    allowance: &ScanAllowance,
+    allowance: &ScanAllowance<'_>,
     mut visitor: impl FnMut(&Key, &Row) -> ControlFlow<()>,
 ) -> Result<Option<ControlFlow<()>>, ReadError> {
     let direction = if read.reverse { Direction::Reverse } else { Direction::Forward };

@@ -32,6 +32,7 @@ const GUARANTEED_RECORD_BYTES: u64 =
 pub(crate) struct RecordUsage<'a> {
     pub committed: &'a Contents,
     pub evaluated: &'a Contents,
+    pub evaluated_sequence: u64,
     /// The sum of [`compute_max_record_bytes`] over the stamped requests that `evaluated` lacks.
     pub reserved_bytes: u64,
     /// The same sum of [`compute_max_row_bytes`]. These rows may take the free space below the size quota.

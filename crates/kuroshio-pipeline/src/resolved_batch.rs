@@ -9,7 +9,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{
-    BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec, prefetch_later_element,
+    BundleHash, KeyRange, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
+    prefetch_later_element,
 };
 use smallvec::SmallVec;
 
@@ -51,6 +52,7 @@ impl EventRequest {
 
 /// The result of one sequence number.
 struct Event {
+    purge_count: usize,
     write_count: usize,
     request: Option<EventRequest>,
 }
@@ -62,6 +64,9 @@ pub(crate) struct ResolvedBatch {
     min_exported_time_ms: u64,
     /// The writes of all events, in sequence order.
     pub row_writes: Vec<RowWrite>,
+    /// The purged ranges of all events, and the number of those that belong to the next one.
+    purges: Vec<KeyRange>,
+    next_purge_count: usize,
     /// The encoded writes other than the feed record and the request records.
     pub other_writes: Vec<u8>,
     /// Held so that the thread that encodes the batch frees them.
@@ -96,6 +101,8 @@ impl ResolvedBatch {
                 time_ms + HORIZON_MARGIN_MS
             },
             row_writes: Vec::with_capacity(2 * bundle_count),
+            purges: Vec::new(),
+            next_purge_count: 0,
             other_writes: Vec::new(),
             finished_bundles: Vec::new(),
             events: Vec::with_capacity(bundle_count),
@@ -120,6 +127,12 @@ impl ResolvedBatch {
 
     pub fn count_events(&self) -> usize {
         self.events.len()
+    }
+
+    /// Adds a purge of `range` to the next event.
+    pub fn add_purge(&mut self, range: KeyRange) {
+        self.purges.push(range);
+        self.next_purge_count += 1;
     }
 
     /// Adds the event of a system bundle, which made the last `write_count` of `row_writes`.
@@ -163,10 +176,12 @@ impl ResolvedBatch {
     fn add_event(&mut self, write_count: usize, request: Option<EventRequest>) {
         let exported_id =
             request.as_ref().and_then(|request| request.get_exported_id(self.min_exported_time_ms));
+        let purge_count = std::mem::take(&mut self.next_purge_count);
+        let purges = &self.purges[self.purges.len() - purge_count..];
         self.event_bytes +=
-            measure_event(exported_id, &self.row_writes[self.row_writes.len() - write_count..]);
+            measure_event(exported_id, purges, &self.row_writes[self.row_writes.len() - write_count..]);
         self.events.last().into_iter().for_each(prefetch_later_element);
-        self.events.push(Event { write_count, request });
+        self.events.push(Event { purge_count, write_count, request });
     }
 
     /// Returns a lower bound of [`Self::measure_writes`] in constant time.
@@ -216,12 +231,13 @@ impl ResolvedBatch {
         let range =
             append_put_header(Section::Feed, &last_sequence.to_be_bytes(), self.measure_feed_record(), entry);
         append_feed_header(self.first_versionstamp, self.time_ms, entry);
-        let mut later_writes = &mut self.row_writes[..];
-        for Event { write_count, request } in &self.events {
+        let (mut later_writes, mut later_purges) = (&mut self.row_writes[..], &self.purges[..]);
+        for Event { purge_count, write_count, request } in &self.events {
             let writes = later_writes.split_off_mut(..*write_count).expect("every event added its writes");
             writes.sort_unstable_by(|first, second| first.0.cmp(&second.0));
             append_event(
                 request.as_ref().and_then(|request| request.get_exported_id(self.min_exported_time_ms)),
+                later_purges.split_off(..*purge_count).expect("every event added its purges"),
                 writes,
                 entry,
             );

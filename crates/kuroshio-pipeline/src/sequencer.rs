@@ -114,6 +114,11 @@ pub(crate) enum Refusal {
     RateLimited {
         max_commits_per_s: u32,
     },
+    /// With the purges of the bundle, the unfinished ones would have these totals.
+    TooManyPurges {
+        purge_count: usize,
+        size_bytes: usize,
+    },
     RequestIdQuotaExceeded {
         growth_bytes: u64,
         max_size_bytes: u64,
@@ -179,6 +184,8 @@ pub(crate) struct Sequencer {
     is_paused: bool,
     /// The theoretical arrival time of the generic cell rate algorithm.
     rate_time_ns: u64,
+    /// The sequence number and the size of each stamped purge that may not be evaluated yet.
+    stamped_purges: Vec<(u64, usize)>,
 }
 
 impl Sequencer {

@@ -136,9 +136,7 @@ impl SnapshotRead {
             return Ok(Poll::Ready(None));
         }
         let result = match &mut self.kind {
-            ReadKind::Rows { request, suspended } => {
-                read_rows(view, &applied.header, request, suspended, limit)
-            }
+            ReadKind::Rows { request, suspended } => read_rows(view, &applied, request, suspended, limit),
             ReadKind::Feed { request, unapplied } => {
                 read_feed_page(view, &applied, request, unapplied.take(), limit).map(Poll::Ready)
             }
@@ -149,17 +147,18 @@ impl SnapshotRead {
 
 fn read_rows(
     view: StoreView<'_>,
-    header: &Header,
+    descriptor: &Descriptor,
     request: &ReadRequest,
     suspended: &mut Option<Box<CapturedRead>>,
     limit: ResultLimit,
 ) -> Result<Poll<Option<ShardReply>>, ReadError> {
+    let header = &descriptor.header;
     if !can_serve_read(header, request) {
         return Ok(Poll::Ready(header.get_forwarding().map(ShardReply::Moved)));
     }
     let mut read = match suspended.take() {
         Some(read) => *read,
-        None => CapturedRead::without_overlay(request, header, header.time_ms, limit),
+        None => CapturedRead::without_overlay(request, descriptor, header.time_ms, limit),
     };
     let output = read.execute_read(request, view)?;
     if read.is_suspended() {

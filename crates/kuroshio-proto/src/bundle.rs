@@ -46,6 +46,14 @@ impl Bundle {
         })
     }
 
+    /// Iterates over the ranges of the purges, each with the index of its mutation.
+    pub fn iter_purges(&self) -> impl Iterator<Item = (usize, &KeyRange)> {
+        self.mutations.iter().enumerate().filter_map(|(index, mutation)| match mutation {
+            Mutation::PurgeRange { range } => Some((index, range)),
+            _ => None,
+        })
+    }
+
     /// Iterates over the expiries of the mutations, and of their leases.
     pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
         self.mutations.iter().filter_map(|mutation| match mutation {
@@ -56,6 +64,7 @@ impl Bundle {
             Mutation::Claim { lease_ms, .. } => Some(Expiry::AfterMs(*lease_ms)),
             Mutation::Delete { .. }
             | Mutation::DeleteRange { .. }
+            | Mutation::PurgeRange { .. }
             | Mutation::Pop { .. }
             | Mutation::Patch { .. }
             | Mutation::SetScore { .. }
@@ -243,5 +252,10 @@ pub enum Mutation {
         min_count: u32,
         /// The time for which no other claim takes them. It starts like a time to live.
         lease_ms: u64,
+    },
+    /// Makes every key in a range absent, however many there are. Later system bundles remove their rows.
+    PurgeRange {
+        /// The purged range.
+        range: KeyRange,
     },
 }

@@ -78,8 +78,9 @@ impl Mutation {
             Self::Delete { key } => Footprint::from_request(key.len(), Deletes),
             Self::DeleteRange { range } => Footprint {
                 max_feed_bytes: MAX_RANGE_KEY_BYTES,
-                ..Footprint::from_request(range.start.len() + range.end.len(), Deletes)
+                ..Footprint::from_request(range.get_size_bytes(), Deletes)
             },
+            Self::PurgeRange { range } => Footprint::from_request(range.get_size_bytes(), Deletes),
             Self::Counter { key, .. } => Footprint::from_request(key.len(), Grows),
             Self::Push { prefix, value, .. } | Self::SetVersionstamped { prefix, value, .. } => Footprint {
                 max_result_bytes: MAX_KEY_BYTES + MAX_ELEMENT_BYTES,

@@ -58,6 +58,17 @@ impl KeyRange {
         &*self.start <= key && key < &*self.end
     }
 
+    /// Returns the size of both bounds.
+    pub fn get_size_bytes(&self) -> usize {
+        self.start.len() + self.end.len()
+    }
+
+    /// Returns the keys that lie in both ranges, if there are any.
+    pub fn intersect_range(&self, other: &Self) -> Option<Self> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| Self { start: start.clone(), end: end.clone() })
+    }
+
     /// Returns whether no key can lie in the range.
     pub fn is_empty(&self) -> bool {
         self.start >= self.end

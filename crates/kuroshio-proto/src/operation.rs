@@ -179,6 +179,8 @@ pub struct DatabaseStatus {
     pub feed_bytes: u64,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves.
     pub effective_feed_retention_ms: u64,
+    /// The purges that have rows left to remove.
+    pub purge_count: u64,
     /// The revision of the latest `Configure` or `Delete`.
     pub revision: u64,
     /// The number of moves begun.

@@ -8,6 +8,9 @@
 //! of the commit time or of the clocks. While the commit time leads the clocks by more than that, the feed exports every
 //! id. The key is the byte 0xFF, which begins no tuple, and then the id. The value is its [`ExportedOutcome`].
 //!
+//! **A purge** is exported as a pseudo change, before the other changes of its event. The key is the byte 0xFE, which begins
+//! no tuple either, and then the start of the range. The value is its end.
+//!
 //! **A record upload** is a bundle of a load whose first mutation sets the load key. It writes no key, and makes an
 //! [`ExportedOutcome`] the record of its request id. The encoding is cut into `bytes` values: first those of the keys in its
 //! further checks, which earlier bundles have written if one bundle is too small, and then those of its mutations.
@@ -16,8 +19,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, Check, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, ReadRequest, Value,
-    codec,
+    Bundle, BundleHash, Change, Check, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, ReadRequest,
+    Value, codec,
 };
 
 /// The tuple part `"$load"`, and the tag of a string part.
@@ -28,13 +31,14 @@ const UNKNOWN_OUTCOME_KEY_SUFFIX: &[u8] = b"\x02$unknown\x00";
 /// The tuple part `"$count"`.
 const BUNDLE_COUNT_KEY_SUFFIX: &[u8] = b"\x02$count\x00";
 const REQUEST_KEY_TAG: u8 = 0xff;
+const PURGE_KEY_TAG: u8 = 0xfe;
 /// The high 16 bits of a load id that encodes a [`LoadEnd`].
 const LOAD_END_TAG: u64 = 0xffff;
 
 /// The end of a load expires all earlier UUIDv7s. A restore ends at least this long after the restored point, which
 /// covers the UUIDv7s that are not exported.
 pub const HORIZON_MARGIN_MS: u64 = 2000;
-/// As the `prefix` of a feed request, it selects all changes and the pseudo entry of each exported request id.
+/// As the `prefix` of a feed request, it selects all changes, the purges and the exported request ids.
 pub const EXPORT_FEED_PREFIX: Key = Key(Bytes::from_static(b"\x02$export\x00"));
 /// A read of only this range, or of its remainder, returns the pseudo entries of the exported request ids. Its
 /// `sequence` is that of the applied state, which can trail the committed state. The digest of its token is the
@@ -172,6 +176,23 @@ pub fn build_request_entry(id_text: &[u8], outcome: &ExportedOutcome) -> (Key, V
 /// Returns the text of the request id if `key` is that of a pseudo entry.
 pub fn parse_request_key(key: &[u8]) -> Option<&[u8]> {
     key.strip_prefix(&[REQUEST_KEY_TAG])
+}
+
+/// Returns the key of the pseudo change of a purge of `range`.
+pub fn build_purge_key(range: &KeyRange) -> Key {
+    Key([&[PURGE_KEY_TAG], &range.start[..]].concat().into())
+}
+
+/// Returns the start of the purged range if `key` is that of a pseudo change.
+pub fn parse_purge_key(key: &[u8]) -> Option<&[u8]> {
+    key.strip_prefix(&[PURGE_KEY_TAG])
+}
+
+/// Returns the purged range if `change` is a pseudo change.
+pub fn parse_purge_change(change: &Change) -> Option<KeyRange> {
+    let start = Key::copy_from_slice(parse_purge_key(&change.key)?);
+    let Some(Value::Bytes(end)) = &change.value else { return None };
+    Some(KeyRange { start, end: Key::copy_from_slice(end) })
 }
 
 impl Bundle {

@@ -55,6 +55,8 @@ export interface DatabaseDescription extends DatabaseRecord {
   maxRequestBytes: Integer;
   /** The size that counts toward `maxFeedBytes`. */
   feedBytes: Integer | null;
+  /** The purges that have rows left to remove. */
+  purgeCount: Integer | null;
   /** `feedRetentionMs`, or the shorter time that `maxFeedBytes` leaves. */
   effectiveFeedRetentionMs: Integer | null;
 }
@@ -107,6 +109,7 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   request_bytes: WireInteger | null;
   max_request_bytes: WireInteger;
   feed_bytes: WireInteger | null;
+  purge_count: WireInteger | null;
   effective_feed_retention_ms: WireInteger | null;
 }
 
@@ -195,6 +198,7 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     requestBytes: reply.request_bytes === null ? null : decodeInteger(reply.request_bytes),
     maxRequestBytes: decodeInteger(reply.max_request_bytes),
     feedBytes: reply.feed_bytes === null ? null : decodeInteger(reply.feed_bytes),
+    purgeCount: reply.purge_count === null ? null : decodeInteger(reply.purge_count),
     effectiveFeedRetentionMs:
       reply.effective_feed_retention_ms === null ? null : decodeInteger(reply.effective_feed_retention_ms),
   };

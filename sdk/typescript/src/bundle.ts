@@ -172,6 +172,12 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     return this.#appendMutation(JSON.stringify({ op: "delete_range", range: encodeRange("range", range) }));
   }
 
+  /** Makes every key of `range` absent, however many there are. The feed and `sizeBytes` show their removal later. */
+  purgeRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
+    checkArgumentCount("purgeRange", arguments.length, 1);
+    return this.#appendMutation(JSON.stringify({ op: "purge_range", range: encodeRange("range", range) }));
+  }
+
   /** Adds `amount` to a counter, which is 0 if absent. The result is its new value. */
   addToCounter(key: Key, amount: Integer, options?: AddOptions): BundleBuilder<[...Results, { value: bigint }]> {
     checkArgumentCount("addToCounter", arguments.length, 3);

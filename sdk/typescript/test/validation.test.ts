@@ -106,6 +106,7 @@ test("every method refuses a surplus argument and an argument of another type", 
     checkRangeUnchanged: ["AQ"],
     checkCountAtMost: [RANGE, 0],
     popEntries: [KEY, 1, { minCount: 0, into: KEY }],
+    purgeRange: [RANGE],
     claimEntries: [KEY, 1, { leaseMs: 1, minCount: 0 }],
     acknowledgeEntry: [{ key: KEY, versionstamp: "0".repeat(20) }],
     patchDocument: [

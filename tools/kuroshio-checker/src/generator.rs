@@ -21,6 +21,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::lifetimes::list_outcome_entries;
 use crate::model::claim::parse_lease_key;
+use crate::purges::build_purge_marker_key;
 
 const RECENT_ITEM_COUNT: usize = 16;
 const OLD_REQUEST_COUNT: usize = 256;
@@ -31,7 +32,7 @@ const QUEUE_COUNT: u32 = 3;
 pub struct GeneratorOptions {
     /// The number of counters, and also of other keys. Fewer keys mean more contention. It is at least 1.
     pub key_count: u32,
-    /// The longest time to live. With `None` no key expires, so every sequence number must belong to a request.
+    /// The longest time to live. With `None` no key expires or is purged, so every sequence number must belong to a request.
     pub max_ttl_ms: Option<u64>,
     /// The sequence number at which the database was created.
     pub initial_sequence: u64,
@@ -175,12 +176,31 @@ impl Generator {
             let checks = vec![Check::Versionstamp { key: key.clone(), expected: Some(versionstamp) }];
             return Bundle { checks, mutations: vec![Mutation::Delete { key }] };
         }
+        if self.random.random_ratio(1, 40) && self.options.max_ttl_ms.is_some() {
+            return self.generate_purge();
+        }
         let check_count = [0, 0, 0, 1, 1, 2][self.random.random_range(0..6)];
         let mutation_count = [0, 1, 1, 1, 1, 2, 2, 2, 3, 5][self.random.random_range(0..10)];
         Bundle {
             checks: (0..check_count).map(|_| self.generate_check()).collect(),
             mutations: (0..mutation_count).map(|_| self.generate_mutation()).collect(),
         }
+    }
+
+    /// Returns any bundle with one more mutation, which is a purge, and with its [marker](crate::purges).
+    fn generate_purge(&mut self) -> Bundle {
+        let mut bundle = self.generate_bundle();
+        let range = if self.random.random_ratio(1, 4) {
+            KeyRange::from_prefix(&key!["board"])
+        } else {
+            self.generate_range()
+        };
+        bundle
+            .mutations
+            .insert(self.random.random_range(0..=bundle.mutations.len()), Mutation::PurgeRange { range });
+        let value = Value::from(self.random.random::<[u8; 12]>().to_vec());
+        bundle.mutations.push(Mutation::Set { key: build_purge_marker_key(), value, expiry: None });
+        bundle
     }
 
     fn generate_check(&mut self) -> Check {

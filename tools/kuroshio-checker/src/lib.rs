@@ -29,6 +29,7 @@ mod matching;
 mod model;
 mod observations;
 mod positions;
+mod purges;
 mod reads;
 mod replay;
 mod report;

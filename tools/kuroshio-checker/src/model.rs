@@ -1,10 +1,11 @@
 //! The serial model of one database: an ordered map, and the specified meaning of each check and mutation.
 //!
-//! The map holds what a consumer of the feed would hold, so an expired key stays in it until the feed removes
+//! The map holds what a consumer of the feed would hold, so an expired or purged key stays in it until the feed removes
 //! it. Checks, mutations and reads see only the keys that are live at the commit time.
 
 pub(crate) mod claim;
 mod patch;
+mod purge;
 mod ranked_set;
 
 use std::collections::BTreeMap;
@@ -29,8 +30,10 @@ pub(crate) struct DeadlineTimes {
 /// The state of one database at one sequence number.
 #[derive(Debug, Clone, Default)]
 pub struct Model {
-    /// The stored entries, including those that have expired and are not removed yet.
+    /// The stored entries, including those that are expired or purged, and not removed yet.
     pub entries: BTreeMap<Key, Entry>,
+    /// The versionstamp that each purged key of `entries` had at its purge.
+    purged_versions: BTreeMap<Key, Versionstamp>,
     /// The content that each range token described when it was read. The server's digest is opaque.
     token_contents: BTreeMap<(Key, Key, [u8; 16]), u64>,
     /// The commit time of the current sequence number.
@@ -40,6 +43,7 @@ pub struct Model {
 impl Model {
     fn is_live(&self, entry: &Entry) -> bool {
         entry.expires_at_ms.is_none_or(|deadline_ms| deadline_ms > self.time_ms)
+            && self.purged_versions.get(&entry.key) != Some(&entry.versionstamp)
     }
 
     /// Returns the entry of `key` if it is live.
@@ -83,6 +87,9 @@ impl Model {
         };
         let (outcome, writes) = self.evaluate_bundle(bundle, versionstamp);
         let changes = convert_to_changes(writes);
+        if matches!(outcome, Outcome::Committed(_)) {
+            self.purge_ranges(bundle);
+        }
         self.apply_changes(&changes, versionstamp);
         (outcome, changes)
     }
@@ -117,7 +124,13 @@ impl Model {
         if !failed_checks.is_empty() {
             return reject_bundle(RejectionReason::CheckFailed, None, failed_checks);
         }
-        let mut transaction = Transaction { model: self, versionstamp, times, writes: Writes::new() };
+        let mut transaction = Transaction {
+            model: self,
+            versionstamp,
+            times,
+            writes: Writes::new(),
+            purged_ranges: Vec::new(),
+        };
         let mut results = Vec::new();
         for (index, mutation) in (0..).zip(&bundle.mutations) {
             match transaction.apply_mutation(index, mutation) {
@@ -175,6 +188,7 @@ impl Model {
 
     pub(crate) fn apply_changes(&mut self, changes: &[Change], versionstamp: Versionstamp) {
         for Change { key, value, expires_at_ms } in changes.iter().cloned() {
+            self.purged_versions.remove(&key);
             match value {
                 Some(value) => {
                     self.entries.insert(key.clone(), Entry { key, value, versionstamp, expires_at_ms })
@@ -205,12 +219,14 @@ struct Transaction<'a> {
     versionstamp: Versionstamp,
     times: DeadlineTimes,
     writes: Writes,
+    purged_ranges: Vec<KeyRange>,
 }
 
 impl Transaction<'_> {
     fn get_entry(&self, key: &Key) -> Option<&Entry> {
         match self.writes.get(key) {
             Some(written) => written.as_ref().filter(|entry| self.model.is_live(entry)),
+            None if self.purged_ranges.iter().any(|range| range.contains_key(key)) => None,
             None => self.model.get_entry(key),
         }
     }
@@ -275,6 +291,7 @@ impl Transaction<'_> {
                 }
             }
             Mutation::DeleteRange { range } => self.remove_entries(&self.list_entries(range)),
+            Mutation::PurgeRange { range } => self.purge_range(range),
             Mutation::Counter { key, operation, expiry } => {
                 let entry = self.get_entry(key);
                 let value = Value::Int(compute_counter(extract_counter(entry)?, *operation)?);

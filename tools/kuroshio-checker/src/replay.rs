@@ -1,13 +1,13 @@
 //! Replays a history on the model, one sequence number at a time.
 //!
 //! A number that a known outcome names must reproduce that outcome and its feed event. Any other number must
-//! be a system bundle, which only removes expired keys, the seal of a move, or the only effect of an
+//! be a system bundle, which only removes expired or purged keys, the seal of a move, or the only effect of an
 //! unresolved request.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{
-    Change, Consistency, FeedEvent, Key, Operation, Outcome, ReadRequest, ReadResponse, Rejection,
+    Bundle, Change, Consistency, FeedEvent, Key, Operation, Outcome, ReadRequest, ReadResponse, Rejection,
     RejectionReason, Response, Versionstamp,
 };
 
@@ -18,6 +18,7 @@ use crate::matching::Matching;
 use crate::model::{Model, Writes, convert_to_changes};
 use crate::observations::Observations;
 use crate::positions::PositionIndex;
+use crate::purges::index_marked_purges;
 use crate::reads::compare_read;
 use crate::report::{build_violation, require};
 use crate::requests::{Request, RequestIndex};
@@ -80,6 +81,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         ),
         summary,
     };
+    let purges = index_marked_purges(history, &events);
     let trimmed_sequence = history.find_trimmed_sequence();
     // The numbers that an accepted loss skips are too many to visit.
     let shown_sequences = history.has_accepted_loss.then(|| {
@@ -112,7 +114,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
             (Some(request), _) => replay.replay_request(request, event)?,
             (None, Some(event)) => match commits.remove(&sequence) {
                 Some(write) => replay.replay_application_commit(write, event)?,
-                None => replay.replay_unclaimed_event(event)?,
+                None => replay.replay_unclaimed_event(event, purges.get(&sequence).copied())?,
             },
             (None, None) => {}
         }
@@ -189,7 +191,7 @@ struct Replay<'a> {
     observations: Observations<'a>,
     /// The latest start of a replayed request. No later sequence number was durable before it.
     latest_start_us: u64,
-    /// Until a key has had a deadline, the server has no cause for a system bundle.
+    /// Until a key has had a deadline or was purged, the server has no cause for a system bundle.
     has_used_expiry: bool,
     term: Option<u16>,
     terms: TermIndex<'a>,
@@ -282,6 +284,9 @@ impl Replay<'_> {
         let (call, evaluation) = result?;
         self.lifetimes.check_evaluation(&evaluation, call.start_us, self.get_visible_us(sequence))?;
         self.order_request(request.find_start_us())?;
+        if let (Operation::Commit { bundle, .. }, Outcome::Committed(_)) = (&call.operation, outcome) {
+            self.purge_ranges(bundle);
+        }
         match event {
             Some(event) => self.apply_changes(&event.changes, versionstamp),
             None => self.apply_changes(&convert_to_changes(evaluation.writes), versionstamp),
@@ -370,7 +375,8 @@ impl Replay<'_> {
         }
     }
 
-    fn replay_unclaimed_event(&mut self, event: &FeedEvent) -> Result<(), Violation> {
+    /// `purge` is the bundle whose marker `event` has.
+    fn replay_unclaimed_event(&mut self, event: &FeedEvent, purge: Option<&Bundle>) -> Result<(), Violation> {
         if self.has_used_expiry && self.model.find_wrong_change(&Writes::new(), &event.changes).is_none() {
             self.summary.system_bundle_count += 1;
         } else {
@@ -393,8 +399,14 @@ impl Replay<'_> {
                 "{event:?} belongs to no request: a bundle applied twice, or a key was removed before its deadline"
             );
         }
+        purge.into_iter().for_each(|bundle| self.purge_ranges(bundle));
         self.apply_changes(&event.changes, event.versionstamp);
         Ok(())
+    }
+
+    fn purge_ranges(&mut self, bundle: &Bundle) {
+        self.model.purge_ranges(bundle);
+        self.has_used_expiry |= self.model.count_purged_keys() > 0;
     }
 
     fn apply_changes(&mut self, changes: &[Change], versionstamp: Versionstamp) {

@@ -4,6 +4,7 @@ use kuroshio_proto::{Entry, Key, KeyRange, ReadResponse};
 
 use crate::feed::merge_feed_pages;
 use crate::model::Model;
+use crate::purges::index_marked_purges;
 use crate::report::require;
 use crate::{History, Summary, Violation};
 
@@ -15,7 +16,10 @@ pub fn check_restored_state(
     restored: &ReadResponse,
 ) -> Result<(), Violation> {
     let mut model = Model::default();
-    for (_, event) in merge_feed_pages(history, &mut Summary::default())?.range(..=sequence) {
+    let events = merge_feed_pages(history, &mut Summary::default())?;
+    let purges = index_marked_purges(history, &events);
+    for (sequence, event) in events.range(..=sequence) {
+        purges.get(sequence).into_iter().for_each(|bundle| model.purge_ranges(bundle));
         model.apply_changes(&event.changes, event.versionstamp);
         model.time_ms = event.time_ms;
     }

@@ -92,6 +92,7 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
         Mutation::DeleteRange { range } => {
             (json!({"op": "delete_range", "range": format_range(range)}), None)
         }
+        Mutation::PurgeRange { range } => (json!({"op": "purge_range", "range": format_range(range)}), None),
         Mutation::Counter { key, operation, expiry } => {
             let (name, amount, bounds) = match *operation {
                 CounterOperation::Add(amount, bounds) => ("add", amount, bounds),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use kuroshio_budget::DiskPriority;
+use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 use kuroshio_proto::{
     BundleHash, DatabaseSettings, FenceSet, InvalidRequest, Operation, ReadRequest, RequestId, UnknownReason,
     codec,
@@ -280,6 +281,13 @@ impl Database {
                 format!(
                     "the retained outcomes have request_bytes {request_bytes}, expected less than max_request_bytes \
                      {max_request_bytes}; wait until they expire, lower request_retention_ms or raise max_size_bytes"
+                ),
+            ),
+            Refusal::TooManyPurges { purge_count, size_bytes } => encode_unknown(
+                UnknownReason::RateLimited,
+                format!(
+                    "the database would have {purge_count} unfinished purges with {size_bytes} bytes of bounds, expected \
+                     at most {MAX_PURGE_COUNT} with {MAX_PURGE_BYTES}"
                 ),
             ),
             Refusal::RateLimited { max_commits_per_s } => encode_unknown(

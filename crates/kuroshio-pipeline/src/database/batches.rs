@@ -16,6 +16,7 @@ use kuroshio_storage::StorageError;
 use super::Database;
 use super::expansion::MAX_RANGE_WRITE_BYTES;
 use super::fetches::MIN_ROUND_BYTES;
+use super::purges::{begin_purges, index_writes};
 use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::disk_share::DiskCharge;
@@ -144,6 +145,7 @@ impl Database {
         let usage = RecordUsage {
             committed: &self.committed.contents,
             evaluated: &self.evaluated.contents,
+            evaluated_sequence: self.evaluated.header.sequence,
             reserved_bytes: self.unresolved_batches.iter().map(|batch| batch.max_record_bytes).sum(),
             reserved_row_bytes: self.unresolved_batches.iter().map(|batch| batch.max_row_bytes).sum(),
         };
@@ -410,6 +412,7 @@ impl Database {
             ScanWork { slice_row_count: context.config.slice_row_count, ..ScanWork::default() };
         let evaluation = bundle.work.evaluate_work(
             &self.overlay,
+            &self.evaluated.contents.purges,
             bundle.versionstamp,
             time,
             &mut scan_work,
@@ -434,6 +437,9 @@ impl Database {
         let (contents, time_ms) = (&mut self.evaluated.contents, resolved.time_ms);
         floors.time_ms = Some(time_ms);
         let Evaluation { outcome, write_count, mut size_change_bytes, restored_record } = evaluation;
+        if let (Work::Bundle(committed), Outcome::Committed(_)) = (&bundle.work, &outcome) {
+            begin_purges(committed, bundle.versionstamp.sequence, &mut contents.purges, resolved);
+        }
         match bundle.request {
             Some(index) => {
                 context.metrics.rejected_bundle_count +=
@@ -460,6 +466,9 @@ impl Database {
         if is_large {
             // Deadline removals refer to the order of the feed record.
             resolved.row_writes[first_index..].sort_unstable_by(|first, second| first.0.cmp(&second.0));
+        }
+        if !contents.purges.is_empty() {
+            index_writes(&mut contents.purges, &mut self.overlay, resolved, first_index, is_large);
         }
         for (write_index, (key, row)) in resolved.row_writes.iter().enumerate().skip(first_index) {
             if row.is_some() {

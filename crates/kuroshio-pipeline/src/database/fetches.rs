@@ -41,7 +41,8 @@ impl Database {
         let mut options = FetchOptions {
             is_required,
             time_ms,
-            has_expired_rows: earliest_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time_ms),
+            has_expired_rows: earliest_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time_ms)
+                || !self.evaluated.contents.purges.is_empty(),
             max_bytes: MIN_ROUND_BYTES,
             read_ahead_bytes: 0,
         };
@@ -63,7 +64,10 @@ impl Database {
             fetches.iter().any(Fetch::has_ranges).then_some(self.applied.header.sequence);
         let read_count = fetches.iter().map(Fetch::count_reads).sum();
         let batch_number = self.resolved_batch_count + batch_index as u64;
-        fetches.into_iter().try_for_each(|fetch| {
+        fetches.into_iter().try_for_each(|mut fetch| {
+            if fetch.has_ranges() {
+                fetch.purges = self.evaluated.contents.purges.clone();
+            }
             self.dispatch_task(Task::Fetch { batch_number, fetch }, Some(read_count), context)
         })
     }

@@ -10,6 +10,7 @@ mod deferred_lookups;
 mod expansion;
 mod fetches;
 mod moves;
+mod purges;
 mod queries;
 mod reads;
 mod tasks;
@@ -26,6 +27,7 @@ use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::deferred_lookups::{DeferredLookup, DeferredLookups};
 use self::expansion::ExpansionState;
 use self::moves::MoveState;
+use self::purges::PurgePacing;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
 use crate::DatabaseLoad;
@@ -95,11 +97,12 @@ pub(crate) struct Database {
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
-    /// Whether the latest maintenance run left overdue keys for the next one.
+    /// Whether the latest maintenance run left overdue or purged keys for the next one.
     has_expiry_backlog: bool,
     /// The deadlines that were written during the latest maintenance run.
     written_deadline_count: usize,
     expiry_grants: VecDeque<ExpiryGrant>,
+    purge_pacing: PurgePacing,
     move_state: Option<Box<MoveState>>,
     /// Whether the database is in `Context::databases_awaiting_apply`.
     awaits_apply: bool,
@@ -145,6 +148,7 @@ impl Database {
             has_expiry_backlog: false,
             written_deadline_count: 0,
             expiry_grants: VecDeque::new(),
+            purge_pacing: PurgePacing::default(),
             move_state: None,
             awaits_apply: false,
             in_flight_bytes: 0,
@@ -201,8 +205,8 @@ impl Database {
 
     fn get_maintenance_time_ms(&self, context: &Context) -> Option<u64> {
         let retry_time_ms = context.quorum_time.estimate_ms + PAUSED_EXPIRY_INTERVAL_MS;
-        self.applied
-            .get_maintenance_time_ms(self.id, if self.is_expiry_paused(context) { retry_time_ms } else { 0 })
+        let min_expiry_time_ms = if self.is_expiry_paused(context) { retry_time_ms } else { 0 };
+        self.applied.get_maintenance_time_ms(self.id, min_expiry_time_ms, self.get_purge_time_ms(context))
     }
 
     /// Returns whether a maintenance run can start now.
@@ -240,6 +244,7 @@ impl Database {
             && !self.is_ready
             && self.overlay.is_empty()
             && self.in_flight_bytes == 0
+            && self.purge_pacing.start_us.is_none()
             && !self.tasks.has_jobs()
             && self.evaluated_batches.is_empty()
             && !self.has_queued_work();
@@ -332,6 +337,7 @@ impl Database {
             context.quorum_time.confirmed_ms,
             std::mem::take(&mut self.written_deadline_count),
         );
+        scan.max_purge_row_count = self.start_purge_run(context);
         if context.has_disk_space(self.id, DiskPriority::Growth) {
             self.expiry_grants.clear();
         } else if context.has_disk_space(self.id, DiskPriority::Expiry) {
@@ -346,17 +352,19 @@ impl Database {
     }
 
     /// Schedules the database again if the timer was early. The next turn starts a run that is due.
-    pub fn handle_maintenance_timer(&self, context: &mut Context) {
+    pub fn handle_maintenance_timer(&mut self, context: &mut Context) {
         if !self.is_maintenance_due(context) {
             self.schedule_maintenance(context);
         }
     }
 
     /// An active maintenance run schedules the next one when its batch is applied.
-    fn schedule_maintenance(&self, context: &mut Context) {
-        if self.maintenance_floors.is_none()
-            && let Some(time_ms) = self.get_maintenance_time_ms(context)
-        {
+    fn schedule_maintenance(&mut self, context: &mut Context) {
+        if self.maintenance_floors.is_some() {
+            return;
+        }
+        self.reserve_purge_run(context);
+        if let Some(time_ms) = self.get_maintenance_time_ms(context) {
             context.schedule.schedule_database(self.id, time_ms);
         }
     }

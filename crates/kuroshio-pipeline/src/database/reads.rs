@@ -156,7 +156,7 @@ impl Database {
         let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
         // The caller has tested the request against the committed revision only.
         attempt.is_applied_state_current &= self.applied.header.is_active_since(header.revision);
-        let mut read = Some(CapturedRead::without_overlay(&request, header, current_time_ms, limit));
+        let mut read = Some(CapturedRead::without_overlay(&request, &self.committed, current_time_ms, limit));
         if !attempt.is_applied_state_current {
             let mut cost =
                 CaptureCost { slice_row_count: context.config.slice_row_count, ..CaptureCost::default() };

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Reader;
 use super::layout::{Section, StoreView};
 use super::legacy_descriptor::read_legacy_descriptor;
+use super::purge::PurgeSet;
 use super::stamped_key::PresetSequences;
 use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
@@ -148,6 +149,7 @@ pub(crate) struct Contents {
     pub feed_early_trim_time_ms: Option<u64>,
     /// The history of the event `feed_trimmed_sequence`.
     pub feed_trimmed_history_id: HistoryId,
+    pub purges: PurgeSet,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -277,6 +279,7 @@ impl Descriptor {
             feed_bytes: self.contents.feed_bytes,
             effective_feed_retention_ms: shortened_retention_ms
                 .unwrap_or(self.header.settings.feed_retention_ms),
+            purge_count: self.contents.purges.count_unfinished_purges() as u64,
             revision: self.header.revision,
             move_count: self.header.move_generation,
             min_next_time_ms: 0,

@@ -3,11 +3,13 @@
 //! Layout: the first versionstamp and the commit time, then per bundle the number of changes, then per
 //! change the key and the encoded row (empty for a removal). The applier derives the row writes from this
 //! record, so a Raft entry holds each value once. A bundle with an exported request id begins with one more
-//! change, whose key is empty and whose row is the id and whether it committed.
+//! change, whose key is empty and whose row is the id and whether it committed. The [pseudo changes](kuroshio_proto::transfer)
+//! of its purges follow, each with the end of its range in place of a row.
 
 use std::borrow::Cow;
 
-use kuroshio_proto::{FeedPosition, Versionstamp, codec, prefetch_memory};
+use kuroshio_proto::transfer::{build_purge_key, parse_purge_key};
+use kuroshio_proto::{FeedPosition, KeyRange, Versionstamp, codec, prefetch_memory};
 use kuroshio_storage::StorageError;
 
 use super::row::Row;
@@ -28,11 +30,20 @@ pub(crate) fn measure_feed_header(first_versionstamp: Versionstamp, time_ms: u64
     codec::measure_encoding(&(first_versionstamp, time_ms))
 }
 
-pub(crate) fn append_event(exported_id: Option<ExportedId<'_>>, writes: &[RowWrite], record: &mut Vec<u8>) {
-    codec::encode_into(&(writes.len() + usize::from(exported_id.is_some())), record);
+pub(crate) fn append_event(
+    exported_id: Option<ExportedId<'_>>,
+    purges: &[KeyRange],
+    writes: &[RowWrite],
+    record: &mut Vec<u8>,
+) {
+    codec::encode_into(&(purges.len() + writes.len() + usize::from(exported_id.is_some())), record);
     if let Some(exported_id) = exported_id {
         append_slice(&[], record);
         codec::encode_into(&(codec::measure_encoding(&exported_id), exported_id), record);
+    }
+    for range in purges {
+        append_slice(&build_purge_key(range), record);
+        append_slice(&range.end, record);
     }
     for (key, row) in writes {
         append_slice(key, record);
@@ -44,13 +55,18 @@ pub(crate) fn append_event(exported_id: Option<ExportedId<'_>>, writes: &[RowWri
 }
 
 /// Returns the size of the output of [`append_event`]. It reads no key or value.
-pub(crate) fn measure_event(exported_id: Option<ExportedId<'_>>, writes: &[RowWrite]) -> usize {
+pub(crate) fn measure_event(
+    exported_id: Option<ExportedId<'_>>,
+    purges: &[KeyRange],
+    writes: &[RowWrite],
+) -> usize {
     let measure_change = |key_bytes, row_bytes| measure_slice(key_bytes) + measure_slice(row_bytes);
     let write_sizes = writes
         .iter()
         .map(|(key, row)| measure_change(key.len(), row.as_ref().map_or(0, Row::measure_record)));
-    measure_length(writes.len() + usize::from(exported_id.is_some()))
+    measure_length(purges.len() + writes.len() + usize::from(exported_id.is_some()))
         + exported_id.map_or(0, |exported_id| measure_change(0, codec::measure_encoding(&exported_id)))
+        + purges.iter().map(|range| measure_change(1 + range.start.len(), range.end.len())).sum::<usize>()
         + write_sizes.sum::<usize>()
 }
 
@@ -59,6 +75,8 @@ pub(crate) struct FeedRecordReader<'a> {
     pub time_ms: u64,
     /// The exported request id of the event that was read last, with whether its bundle committed.
     pub request: Option<(&'a [u8], bool)>,
+    /// The pseudo changes of that event's purges.
+    pub purges: Vec<(&'a [u8], &'a [u8])>,
     next_versionstamp: Versionstamp,
     reader: Reader<'a>,
 }
@@ -67,7 +85,7 @@ impl<'a> FeedRecordReader<'a> {
     pub fn new(record: &'a [u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
         let (next_versionstamp, time_ms) = reader.read_value()?;
-        Ok(Self { time_ms, request: None, next_versionstamp, reader })
+        Ok(Self { time_ms, request: None, purges: Vec::new(), next_versionstamp, reader })
     }
 
     /// Returns the versionstamp of the next event, or `None` at the end of the record.
@@ -86,6 +104,7 @@ impl<'a> FeedRecordReader<'a> {
         mut visitor: impl FnMut(&'a [u8], Option<&'a [u8]>) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         self.request = None;
+        self.purges.clear();
         for _ in 0..self.reader.read_value::<usize>()? {
             let (key, row): (&[u8], &[u8]) = self.reader.read_value()?;
             if let Some(later_bytes) =
@@ -95,6 +114,8 @@ impl<'a> FeedRecordReader<'a> {
             }
             if key.is_empty() {
                 self.request = Some(Reader(row).read_value()?);
+            } else if parse_purge_key(key).is_some() {
+                self.purges.push((key, row));
             } else {
                 visitor(key, Some(row).filter(|row| !row.is_empty()))?;
             }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::feed_record::FeedRecordReader;
+use super::purge::{PurgeId, PurgeSet};
 use super::request_record::decode_commit_time_ms;
 use super::row::Row;
 
@@ -48,21 +49,30 @@ pub(crate) enum Section {
     DeadlineRemoval,
     /// No suffix. Only in [`DatabaseId::TOKEN_FENCES`].
     TokenFences,
+    /// Suffix: the [`PurgeId`], then the key of a row that was written into a remaining range of that purge. The value begins
+    /// like a row, and has its deadline. A record may outlive its row.
+    PurgeIndex,
 }
 
 impl Section {
     /// The sections that the deletion of a database empties. The records of UUIDv7s remain until they are
     /// trimmed, so that a late retry is not executed in a database that is created again.
-    pub const CLEARED_BY_DELETION: [Self; 4] =
-        [Self::Rows, Self::Feed, Self::PermanentRequests, Self::Deadlines];
+    pub const CLEARED_BY_DELETION: [Self; 5] =
+        [Self::Rows, Self::Feed, Self::PermanentRequests, Self::Deadlines, Self::PurgeIndex];
     /// The sections that a move copies, in key order.
-    pub const COPIED_BY_MOVE: [Self; 5] =
-        [Self::Rows, Self::Feed, Self::TimedRequests, Self::PermanentRequests, Self::Deadlines];
+    pub const COPIED_BY_MOVE: [Self; 6] = [
+        Self::Rows,
+        Self::Feed,
+        Self::TimedRequests,
+        Self::PermanentRequests,
+        Self::Deadlines,
+        Self::PurgeIndex,
+    ];
 
     pub fn get_table(self) -> Table {
         match self {
             Self::Descriptor => Table::Metadata,
-            Self::Rows => Table::Data,
+            Self::Rows | Self::PurgeIndex => Table::Data,
             Self::Feed | Self::TimedRequests | Self::MoveLog | Self::FeedTrim | Self::RequestTrim => {
                 Table::History
             }
@@ -131,16 +141,18 @@ pub(crate) fn split_suffix(suffix: &[u8]) -> Result<(u64, &[u8]), StorageError> 
 /// The result of visiting one record.
 pub(crate) type Visit = Result<ControlFlow<()>, StorageError>;
 
-/// The time at which the scans of one task judge deadlines, and the expired rows that they may pass together.
-pub(crate) struct ScanAllowance {
+/// The time and the purges by which the scans of one task judge rows, and the expired rows that they may pass together.
+pub(crate) struct ScanAllowance<'a> {
     time_ms: u64,
+    /// Those of the snapshot's state, or of a later one whose further writes the caller adds.
+    purges: &'a PurgeSet,
     slice_count: usize,
     passed_row_count: Cell<usize>,
 }
 
-impl ScanAllowance {
-    pub fn new(time_ms: u64, slice_count: usize) -> Self {
-        Self { time_ms, slice_count, passed_row_count: Cell::new(0) }
+impl<'a> ScanAllowance<'a> {
+    pub fn new(time_ms: u64, purges: &'a PurgeSet, slice_count: usize) -> Self {
+        Self { time_ms, purges, slice_count, passed_row_count: Cell::new(0) }
     }
 }
 
@@ -201,12 +213,44 @@ impl StoreView<'_> {
         self,
         range: &KeyRange,
         direction: Direction,
-        allowance: &ScanAllowance,
+        allowance: &ScanAllowance<'_>,
         mut visitor: impl FnMut(&[u8], &[u8]) -> Visit,
     ) -> Result<Option<Key>, ReadError> {
+        if allowance.purges.is_empty() {
+            return self.scan_live_part(range, None, direction, allowance, &mut visitor);
+        }
+        let mut parts = allowance.purges.split_range(range);
+        if direction == Direction::Reverse {
+            parts.reverse();
+        }
+        let mut has_broken = false;
+        for (part, purge) in parts {
+            let end = self.scan_live_part(&part, purge, direction, allowance, &mut |key, record| {
+                visitor(key, record).inspect(|flow| has_broken = flow.is_break())
+            })?;
+            if has_broken || end.is_some() {
+                return Ok(end);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Like [`Self::scan_live_rows`], for a `range` that lies within `purge`, or within none.
+    fn scan_live_part(
+        self,
+        range: &KeyRange,
+        purge: Option<PurgeId>,
+        direction: Direction,
+        allowance: &ScanAllowance<'_>,
+        visitor: &mut impl FnMut(&[u8], &[u8]) -> Visit,
+    ) -> Result<Option<Key>, ReadError> {
+        let build_key = |key: &[u8]| match purge {
+            Some(id) => self.key_space.build_key(Section::PurgeIndex, &id.build_index_suffix(key)),
+            None => self.key_space.build_key(Section::Rows, key),
+        };
         let scan = LiveScan {
-            start: &self.key_space.build_key(Section::Rows, &range.start),
-            end: &self.key_space.build_key(Section::Rows, &range.end),
+            start: &build_key(&range.start),
+            end: &build_key(&range.end),
             direction,
             mode: self.mode,
             time_ms: allowance.time_ms,
@@ -214,13 +258,22 @@ impl StoreView<'_> {
             slice_count: allowance.slice_count,
             passed_row_count: &allowance.passed_row_count,
         };
-        let mut result = Ok(());
+        let (prefix_bytes, mut result) = (scan.start.len() - range.start.len(), Ok(()));
         let end = self.snapshot.scan_live_rows(scan, &mut |key, record| {
-            break_at_error(visitor(&key[KEY_PREFIX_BYTES..], record), &mut result)
+            let key = &key[prefix_bytes..];
+            let visit = match purge.map(|_| self.get_record(Section::Rows, key)) {
+                None => visitor(key, record),
+                Some(Ok(row)) => row.map_or(Ok(ControlFlow::Continue(())), |record| visitor(key, &record)),
+                Some(Err(error)) => {
+                    result = Err(error);
+                    return ControlFlow::Break(());
+                }
+            };
+            break_at_error(visit, &mut result)
         })?;
         result.map(|()| match end {
             ScanEnd::Finished => None,
-            ScanEnd::Interrupted(key) => Some(Key(key[KEY_PREFIX_BYTES..].to_vec().into())),
+            ScanEnd::Interrupted(key) => Some(Key::copy_from_slice(&key[prefix_bytes..])),
         })
     }
 

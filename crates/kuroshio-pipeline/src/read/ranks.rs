@@ -8,6 +8,7 @@ use kuroshio_proto::{Key, Member, RankRead, RankResult, RankSelector, Standing, 
 use kuroshio_storage::{Direction, ReadError};
 
 use crate::format::layout::{ScanAllowance, StoreView};
+use crate::format::purge::PurgeSet;
 use crate::format::ranked_set::{
     Level, Position, TOP_LEVEL, build_member_key, decode_leaf_member, decode_member_count,
 };
@@ -34,6 +35,7 @@ impl From<ReadError> for RankError {
 pub(super) struct RankReader<'a> {
     view: StoreView<'a>,
     time_ms: u64,
+    purges: &'a PurgeSet,
     /// The rows that the latest query scanned.
     pub row_count: usize,
     /// The suffixes and counts that earlier descents scanned, by the start of their scan. Descents share the upper levels,
@@ -51,8 +53,8 @@ struct RankRow<'a> {
 }
 
 impl<'a> RankReader<'a> {
-    pub fn new(view: StoreView<'a>, time_ms: u64) -> Self {
-        Self { view, time_ms, row_count: 0, scanned_counts: HashMap::default() }
+    pub fn new(view: StoreView<'a>, time_ms: u64, purges: &'a PurgeSet) -> Self {
+        Self { view, time_ms, purges, row_count: 0, scanned_counts: HashMap::default() }
     }
 
     pub fn read_selection(
@@ -80,7 +82,8 @@ impl<'a> RankReader<'a> {
     }
 
     fn find_standing(&mut self, prefix: &Key, member: &Member) -> Result<Option<Standing>, RankError> {
-        let row = Row::load_record(self.view, &build_member_key(prefix, member))?;
+        let key = build_member_key(prefix, member);
+        let row = Row::load_record(self.view, &key)?.filter(|row| !self.purges.contains_row(&key, row));
         let Some(row) = row.filter(|row| row.is_live_at(self.time_ms)) else { return Ok(None) };
         let position = row.get_value().and_then(Position::from_value).ok_or(RankError::DamagedSet)?;
         let (suffix, mut rank) = (position.encode_suffix(), None);
@@ -117,7 +120,7 @@ impl<'a> RankReader<'a> {
         mut should_pass: impl FnMut(RankRow<'_>) -> bool,
     ) -> Result<(), RankError> {
         let (mut passed_suffix, mut passed_rank) = (Vec::new(), 0);
-        let allowance = ScanAllowance::new(self.time_ms, 1);
+        let allowance = ScanAllowance::new(self.time_ms, self.purges, 1);
         for level in (0..=TOP_LEVEL).rev() {
             let keys = Level::new(prefix, level);
             let mut range = keys.build_range((passed_rank > 0).then_some(&passed_suffix), None);

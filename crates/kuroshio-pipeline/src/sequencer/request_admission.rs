@@ -1,10 +1,11 @@
 //! Decides whether a bundle or cancellation takes a sequence number, and reserves what its evaluation may write.
 
 use kuroshio_proto::Bundle;
+use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 
 use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
 use crate::format::descriptor::select_earliest;
-use crate::record_limit::{compute_max_record_bytes, compute_max_row_bytes};
+use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes};
 use crate::requests::RequestIndex;
 
 /// The rate quota permits a burst of this duration's worth of commits.
@@ -55,6 +56,12 @@ impl Sequencer {
         if let (Some(bundle), None) = (bundle, load_id) {
             require_timely_expiries(bundle, cut)?;
         }
+        let purges = bundle.into_iter().flat_map(Bundle::iter_purges);
+        let purges =
+            Vec::from_iter(purges.map(|(_, range)| (self.header.sequence + 1, range.get_size_bytes())));
+        if !purges.is_empty() {
+            self.check_purge_limits(&purges, &cut.usage)?;
+        }
         let (priority, charge) = disk_admission::compute_disk_charge(request, &cut.usage);
         let refusal = Refusal::DiskFull { priority, required_bytes: charge.get_space_bytes() };
         if !cut.usage.has_capacity(&request.id, bundle, &self.header.settings, cut.batch.time.commit_ms)?
@@ -67,11 +74,27 @@ impl Sequencer {
         }
         cut.context.disk.charge_input(priority, charge, &mut cut.batch.disk_charge);
         self.stamp_request(index, cut);
+        self.stamped_purges.extend(purges);
         Ok(if cut.context.disk.is_batch_full(cut.batch.disk_charge) {
             CutStep::End
         } else {
             CutStep::Continue
         })
+    }
+
+    fn check_purge_limits(
+        &mut self,
+        added_purges: &[(u64, usize)],
+        usage: &RecordUsage<'_>,
+    ) -> Result<(), Refusal> {
+        self.stamped_purges.retain(|(sequence, _)| *sequence > usage.evaluated_sequence);
+        let sizes = self.stamped_purges.iter().chain(added_purges).map(|(_, size_bytes)| size_bytes);
+        let purge_count = usage.evaluated.purges.get_purges().len() + sizes.clone().count();
+        let size_bytes = usage.evaluated.purges.measure_keys() + sizes.sum::<usize>();
+        if purge_count > MAX_PURGE_COUNT || size_bytes > MAX_PURGE_BYTES {
+            return Err(Refusal::TooManyPurges { purge_count, size_bytes });
+        }
+        Ok(())
     }
 
     fn charge_rate_quota(&mut self, now_us: u64) -> Result<(), Refusal> {

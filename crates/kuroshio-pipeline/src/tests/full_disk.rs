@@ -13,7 +13,7 @@ pub(super) const AVAILABLE_BYTES: u64 = 1 << 40;
 pub(super) const NO_GROWTH_BYTES: u64 = 60 << 20;
 pub(super) const NO_EXPIRY_BYTES: u64 = 30 << 20;
 pub(super) const NO_POP_BYTES: u64 = 8 << 20;
-const NO_REQUEST_BYTES: u64 = 4 << 20;
+pub(super) const NO_REQUEST_BYTES: u64 = 4 << 20;
 
 fn start_host_with_overdue_keys(free_bytes: u64) -> Host {
     let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());

@@ -130,6 +130,9 @@ impl Generator {
             if self.random.random_bool(0.2) {
                 return Mutation::DeleteRange { range: self.generate_range() };
             }
+            if self.random.random_bool(0.15) {
+                return Mutation::PurgeRange { range: self.generate_range() };
+            }
             let count = self.choose_value(&[1, 2, 4, 70]);
             let into = self.generate_optional(0.4, Self::generate_prefix);
             return Mutation::Pop { prefix, count, min_count: self.choose_value(&[0, 1, count]), into };

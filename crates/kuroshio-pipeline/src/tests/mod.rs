@@ -19,6 +19,7 @@ mod model;
 mod oracle;
 mod overwrites;
 mod parallelism;
+mod purges;
 mod ranked_sets;
 mod record_limits;
 mod refusals;

@@ -184,6 +184,11 @@ impl Simulation {
 
     /// Checks that every request is answered, and that maintenance removes all that it should.
     fn check_final_state(&mut self) {
+        let has_purges = |model: &Model| !model.descriptor.contents.purges.is_empty();
+        for _ in 0..1000 {
+            self.run_until_idle();
+            self.host.advance_time(if self.models.values().any(has_purges) { 100 } else { break });
+        }
         for _ in 0..5 {
             self.run_until_idle();
             self.host.advance_time(4_000_000);

@@ -16,12 +16,12 @@ pub fn execute_within_quota(
     versionstamp: Versionstamp,
     max_size_bytes: u64,
 ) -> (Outcome, Vec<Change>) {
-    let (previous_entries, previous_size_bytes) = (state.entries.clone(), compute_size_bytes(state));
+    let (previous_state, previous_size_bytes) = (state.clone(), compute_size_bytes(state));
     let result = state.execute_request(bundle, versionstamp);
     if compute_size_bytes(state) <= previous_size_bytes.max(max_size_bytes) {
         return result;
     }
-    state.entries = previous_entries;
+    *state = previous_state;
     let rejection = state.build_rejection(versionstamp.sequence, RejectionReason::QuotaExceeded);
     (Outcome::NotCommitted(rejection), Vec::new())
 }

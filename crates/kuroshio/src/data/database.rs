@@ -136,6 +136,7 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("request_bytes", json!(description.request_bytes)),
         ("max_request_bytes", json!(description.max_request_bytes)),
         ("feed_bytes", json!(description.feed_bytes)),
+        ("purge_count", json!(description.purge_count)),
         ("effective_feed_retention_ms", json!(description.effective_feed_retention_ms)),
     ]);
     record

@@ -22,4 +22,5 @@ mod import_sources;
 mod incarnations;
 mod model;
 mod program;
+mod purges;
 mod revocation;

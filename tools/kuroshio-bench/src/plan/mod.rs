@@ -66,7 +66,7 @@ pub struct Plan {
 pub struct TenantPlan {
     pub settings: Tenant,
     pub databases: Range<DatabaseIndex>,
-    pub has_ttl: bool,
+    pub causes_removals: bool,
     /// The scores of preloaded members, if a transaction submits scores.
     preload_scores: Option<RangeInclusive<i64>>,
     seed: i64,
@@ -206,7 +206,7 @@ impl TenantPlan {
         Ok(Self {
             settings: settings.clone(),
             databases: first_database..first_database + settings.database_count,
-            has_ttl: programs.iter().any(Program::has_ttl),
+            causes_removals: programs.iter().any(Program::causes_removals),
             preload_scores: programs.iter().find_map(Program::find_score_operands),
             seed: workload.seed,
             programs,

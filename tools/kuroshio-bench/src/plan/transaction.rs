@@ -1,6 +1,7 @@
 //! The derivation of a transaction's keys, operands, values and requests from its id.
 
 use std::fmt::{self, Write};
+use std::ops::Range;
 
 use kuroshio_proto::{
     Bounds, Bundle, Check, CounterOperation, Expiry, KeyRange, Member, Mutation, PatchAction, PatchOperation,
@@ -212,6 +213,12 @@ impl Transaction<'_> {
         self.keys[slot.0]
     }
 
+    /// Returns the `count` consecutive keys from that of `start`.
+    pub fn get_key_range(&self, start: Slot, count: u32) -> Range<KeyCode> {
+        let start = self.get_key(start);
+        start..KeyCode::from_index(start.get_space(), start.get_index().saturating_add(count))
+    }
+
     /// Returns the operand that was drawn for the counter update at `mutation_index`.
     pub fn get_operand(&self, mutation_index: usize) -> i64 {
         self.operands[mutation_index]
@@ -288,6 +295,12 @@ impl Transaction<'_> {
                     },
                     expiry: ttl_ms.map(Expiry::AfterMs),
                 },
+                MutationStep::Purge { start, count } => {
+                    let Range { start, end } = self.get_key_range(start, count);
+                    Mutation::PurgeRange {
+                        range: KeyRange { start: start.encode_key(), end: end.encode_key() },
+                    }
+                }
                 MutationStep::Patch(slot) => {
                     let action = PatchAction::Increment { amount: 1.into(), min: None, max: None };
                     Mutation::Patch {

@@ -77,8 +77,10 @@ impl FeedLog {
         } else {
             self.other_records.push(record);
         }
-        // The model cannot predict which expired keys a system bundle removes, so it needs to be told.
-        if plan.get_tenant(database).has_ttl && event.changes.iter().all(|change| change.value.is_none()) {
+        // The model cannot predict which expired or purged keys a system bundle removes, so it needs to be told.
+        if plan.get_tenant(database).causes_removals
+            && event.changes.iter().all(|change| change.value.is_none())
+        {
             let keys = event.changes.iter().filter_map(|change| KeyCode::decode_key(&change.key));
             let keys = keys.filter(|key| key.get_space() != KeySpace::Queue);
             self.other_records

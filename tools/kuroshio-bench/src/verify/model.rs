@@ -17,6 +17,9 @@ use crate::keys::{CLAIM_PREFIX, KeyCode, KeySpace, LEASE_MS};
 use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
 use crate::workload::{CheckStep, CounterFunction, MutationStep};
 
+/// The deadline that a key gets when it is purged.
+const PURGED_DEADLINE_MS: Option<u64> = Some(0);
+
 /// The sequence number, term and commit time of a bundle.
 #[derive(Debug, Clone, Copy)]
 pub struct Stamp {
@@ -289,6 +292,10 @@ impl<'plan> Model<'plan> {
                 self.write_key(key, ValueId::Counter(counter), expires_at_ms, stamp);
                 MutationResult::Value(Value::Int(counter))
             }
+            MutationStep::Purge { start, count } => {
+                self.purge_range(transaction.get_key_range(start, count), stamp);
+                MutationResult::Empty
+            }
             MutationStep::Patch(slot) => {
                 let key = transaction.get_key(slot);
                 let stored = self.get_live_value(key, stamp.time_ms).ok_or(RejectionReason::PatchFailed)?;
@@ -331,6 +338,14 @@ impl<'plan> Model<'plan> {
         })
     }
 
+    fn purge_range(&mut self, range: Range<KeyCode>, stamp: Stamp) {
+        for key in Vec::from_iter(self.list_live_keys(range, stamp.time_ms)) {
+            let purged = StoredValue { expires_at_ms: PURGED_DEADLINE_MS, ..self.values[&key] };
+            let previous = self.replace_value(key, (purged.sequence != stamp.sequence).then_some(purged));
+            self.undo_log.push((key, previous));
+        }
+    }
+
     fn pop_entries(
         &mut self,
         count: usize,
@@ -360,6 +375,9 @@ impl<'plan> Model<'plan> {
         let mut changes = ExpectedChanges::default();
         for (key, previous) in first_writes {
             let stored = self.values.get(&key);
+            if stored.is_some_and(|stored| stored.expires_at_ms == PURGED_DEADLINE_MS) {
+                continue;
+            }
             let change = Change {
                 key: key.encode_key(),
                 value: stored.map(|stored| self.tenant.derive_value(stored.value)),

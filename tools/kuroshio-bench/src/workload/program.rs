@@ -56,6 +56,7 @@ pub enum CounterFunction {
 pub enum MutationStep {
     Set { slot: Slot, ttl_ms: Option<u64> },
     Delete(Slot),
+    Purge { start: Slot, count: u32 },
     Counter { slot: Slot, function: CounterFunction, operands: RangeInclusive<i64>, ttl_ms: Option<u64> },
     Patch(Slot),
     Score { slot: Slot, mode: ScoreMode, operands: RangeInclusive<i64> },
@@ -122,11 +123,12 @@ impl Program {
         !self.checks.is_empty() || !self.mutations.is_empty()
     }
 
-    /// Returns whether the transaction can create a key that expires.
-    pub fn has_ttl(&self) -> bool {
-        use MutationStep::{Counter, Set};
-        let has_ttl = |step| matches!(step, &Set { ttl_ms: Some(_), .. } | &Counter { ttl_ms: Some(_), .. });
-        self.mutations.iter().any(has_ttl)
+    /// Returns whether the transaction can leave keys for a system bundle to remove.
+    pub fn causes_removals(&self) -> bool {
+        use MutationStep::{Counter, Purge, Set};
+        self.mutations.iter().any(|step| {
+            matches!(step, Set { ttl_ms: Some(_), .. } | Counter { ttl_ms: Some(_), .. } | Purge { .. })
+        })
     }
 
     /// Returns the operands of the bundle's first score.
@@ -265,6 +267,10 @@ impl Parser {
                 operands: parse_operands(operands)?,
                 ttl_ms: parse_ttl(options)?,
             },
+            ["purge", key, count] => MutationStep::Purge {
+                start: self.parse_slot(key, ANY_KEY)?,
+                count: parse_count("the count", count, u32::MAX)?,
+            },
             ["patch", key] => MutationStep::Patch(self.parse_slot(key, VALUE_KEY)?),
             ["score", key, mode, operands] => MutationStep::Score {
                 slot: self.parse_slot(key, ANY_KEY)?,
@@ -280,7 +286,7 @@ impl Parser {
             }
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
-                 `set v0 [ttl=MS]`, `delete KEY`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
+                 `set v0 [ttl=MS]`, `delete KEY`, `purge KEY N`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
                  `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q` or `pop|claim q N`"
             ),
         })

@@ -1,0 +1,106 @@
+//! Begins the purges of a database, indexes the later writes into their ranges, and paces the removal of their rows.
+
+use kuroshio_budget::DiskPriority;
+use kuroshio_proto::Bundle;
+
+use super::{Database, PAUSED_EXPIRY_INTERVAL_MS};
+use crate::context::Context;
+use crate::evaluator::RowSource;
+use crate::format::purge::{PurgeId, PurgeSet};
+use crate::maintenance::EXPIRY_BUNDLE_KEY_COUNT;
+use crate::overlay::Overlay;
+use crate::resolved_batch::ResolvedBatch;
+
+/// The time that a shard takes for each row of its purges, over all its databases: 50,000 rows per second.
+const ROW_INTERVAL_US: u64 = 20;
+/// The rows of one run. The bundles that arrive during it wait for their removal.
+const MAX_RUN_ROW_COUNT: usize = 4 * EXPIRY_BUNDLE_KEY_COUNT;
+
+/// A database's reservation of a part of its shard's rate.
+#[derive(Default)]
+pub(super) struct PurgePacing {
+    /// The time at which the next run may start, once it is reserved.
+    pub start_us: Option<u64>,
+    /// The rows of the next run. It doubles with each one, so that small purges reserve little.
+    row_count: usize,
+}
+
+/// Adds the purges of `bundle`, which has committed as `sequence`, to `purges` and to the next event of `resolved`.
+pub(super) fn begin_purges(
+    bundle: &Bundle,
+    sequence: u64,
+    purges: &mut PurgeSet,
+    resolved: &mut ResolvedBatch,
+) {
+    for (index, range) in
+        bundle.iter_purges().filter(|(_, range)| !range.is_empty() && !bundle.is_record_upload())
+    {
+        purges.begin_purge(PurgeId { sequence, mutation_index: index as u16 }, range);
+        resolved.add_purge(range.clone());
+    }
+}
+
+/// Indexes the row writes of `resolved` from `first_index`, which `overlay` does not have yet. A batch that `is_large`
+/// leaves the records of removed rows in the index, so that it holds their keys only once.
+pub(super) fn index_writes(
+    purges: &mut PurgeSet,
+    overlay: &mut Overlay,
+    resolved: &mut ResolvedBatch,
+    first_index: usize,
+    is_large: bool,
+) {
+    for (key, row) in resolved.row_writes[first_index..].iter().filter(|(_, row)| row.is_some() || !is_large)
+    {
+        let Some(id) = purges.find_purge(key) else { continue };
+        id.append_index_write(
+            key,
+            overlay.get_row_metadata(key).flatten(),
+            row.as_ref(),
+            &mut resolved.other_writes,
+        );
+        if row.is_some() {
+            purges.record_index_write(id);
+            overlay.reveal_key(key);
+        }
+    }
+}
+
+impl Database {
+    /// Reserves the next run of an unfinished purge. The databases of a shard take turns.
+    pub(super) fn reserve_purge_run(&mut self, context: &mut Context) {
+        let pacing = &mut self.purge_pacing;
+        if self.applied.contents.purges.is_empty() {
+            *pacing = PurgePacing::default();
+        } else if pacing.start_us.is_none() {
+            pacing.row_count = (2 * pacing.row_count).clamp(EXPIRY_BUNDLE_KEY_COUNT, MAX_RUN_ROW_COUNT);
+            let start_us = *pacing.start_us.insert(context.next_purge_us.max(context.now.monotonic_us));
+            context.next_purge_us = start_us + pacing.row_count as u64 * ROW_INTERVAL_US;
+        }
+    }
+
+    /// Returns the quorum time at which the next run of a purge is due, which is 0 if it can start now.
+    pub(super) fn get_purge_time_ms(&self, context: &Context) -> u64 {
+        let wait_ms = match context.has_disk_space(self.id, DiskPriority::Delete) {
+            true => self
+                .purge_pacing
+                .start_us
+                .unwrap_or(0)
+                .saturating_sub(context.now.monotonic_us)
+                .div_ceil(1000),
+            false => PAUSED_EXPIRY_INTERVAL_MS,
+        };
+        if wait_ms == 0 { 0 } else { context.quorum_time.estimate_ms + wait_ms }
+    }
+
+    /// Returns the number of rows of purges that the maintenance run which starts now may visit.
+    pub(super) fn start_purge_run(&mut self, context: &Context) -> usize {
+        if self.get_purge_time_ms(context) > 0 {
+            return 0;
+        }
+        // A started run is always completed, so it is small on a full disk.
+        match self.purge_pacing.start_us.take() {
+            Some(_) if context.has_disk_space(self.id, DiskPriority::Growth) => self.purge_pacing.row_count,
+            _ => EXPIRY_BUNDLE_KEY_COUNT,
+        }
+    }
+}

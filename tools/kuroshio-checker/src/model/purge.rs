@@ -1,0 +1,30 @@
+//! The specified meaning of a purge: its keys are absent at once, and later system bundles remove them in the feed.
+
+use kuroshio_proto::{Bundle, KeyRange};
+
+use super::{Model, Transaction};
+
+impl Model {
+    /// Makes the keys absent that the committed `bundle` purges. It precedes the changes of that bundle.
+    pub(crate) fn purge_ranges(&mut self, bundle: &Bundle) {
+        for (_, range) in bundle.iter_purges() {
+            let entries = self.entries.values().filter(|entry| range.contains_key(&entry.key));
+            self.purged_versions.extend(entries.map(|entry| (entry.key.clone(), entry.versionstamp)));
+        }
+    }
+
+    /// Returns the number of purged keys that the feed has not removed yet.
+    pub fn count_purged_keys(&self) -> usize {
+        self.purged_versions.len()
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn purge_range(&mut self, range: &KeyRange) {
+        self.writes
+            .iter_mut()
+            .filter(|(key, _)| range.contains_key(key))
+            .for_each(|(_, entry)| *entry = None);
+        self.purged_ranges.push(range.clone());
+    }
+}
