@@ -500,6 +500,10 @@ paths:
       responses:
         "200":
           description: The process runs.
+          headers:
+            kuroshio-penalty-ms:
+              description: The time that a client adds to this request's latency when it compares gateways.
+              schema: {type: integer, minimum: 0}
           content:
             application/json:
               schema: {type: object, additionalProperties: false, required: [status], properties: {status: {const: ok}}}

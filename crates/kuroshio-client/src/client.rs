@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::binding::BindingTable;
 use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::{CallOptions, Deadline};
+use crate::ranking::run_comparisons;
 use crate::throttle::ThrottleKey;
 use crate::transaction::ValueCache;
 use crate::{ClientConfig, ClientMetrics, Database};
@@ -62,6 +63,8 @@ impl Client {
             .collect::<Result<_, _>>()?;
         let mut background_tasks = JoinSet::from_iter(connection_tasks);
         background_tasks.spawn(run_timers(shared.clone()));
+        let comparisons = shared.dispatcher.lock().subscribe_comparisons();
+        background_tasks.spawn(run_comparisons(shared.clone(), comparisons));
         loop {
             shared.connection_signal.notified().await;
             let dispatcher = shared.dispatcher.lock();

@@ -5,8 +5,8 @@
 //! between the batches of a stream.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -105,17 +105,24 @@ pub(crate) struct SharedState {
     pub(crate) timer_signal: Notify,
     /// Notified when a stream opens, ends or fails to open.
     pub(crate) connection_signal: Notify,
+    /// The channel of each gateway's active link. A channel refers to this state, so a strong reference would be a cycle.
+    channels: Mutex<Vec<Weak<GatewayChannel>>>,
     start_time: Instant,
 }
 
 impl SharedState {
     pub(crate) fn new(config: ClientConfig) -> Self {
         Self {
+            channels: Mutex::new(vec![Weak::new(); config.gateway_urls.len()]),
             dispatcher: Mutex::new(Dispatcher::new(config)),
             timer_signal: Notify::new(),
             connection_signal: Notify::new(),
             start_time: Instant::now(),
         }
+    }
+
+    pub(crate) fn get_channel(&self, index: usize) -> Option<GatewayChannel> {
+        self.channels.lock()[index].upgrade().map(Arc::unwrap_or_clone)
     }
 
     pub(crate) fn read_clock_ms(&self) -> u64 {
@@ -142,7 +149,7 @@ struct LinkState {
 
 /// One HTTP/2 connection to a gateway's URL. It connects on first use, and again after a failure.
 pub(crate) struct Link {
-    pub(crate) channel: GatewayChannel,
+    pub(crate) channel: Arc<GatewayChannel>,
     state: Arc<LinkState>,
 }
 
@@ -156,7 +163,7 @@ impl Link {
                 shared.dispatcher.lock().record_input(shared.read_clock_ms(), gateway_index, size_bytes);
             }
         });
-        Self { channel, state }
+        Self { channel: channel.into(), state }
     }
 
     pub(crate) fn get_read_count(&self) -> u64 {
@@ -164,7 +171,7 @@ impl Link {
     }
 
     fn build_stub(&self, interceptor: &TokenInterceptor) -> GatewayStub {
-        KuroshioClient::with_interceptor(self.channel.clone(), interceptor.clone())
+        KuroshioClient::with_interceptor(GatewayChannel::clone(&self.channel), interceptor.clone())
             .max_decoding_message_size(MAX_REPLY_MESSAGE_BYTES)
     }
 }
@@ -214,6 +221,7 @@ impl Connection {
     async fn maintain_link(self, mut link: Link) {
         loop {
             link.state.is_active.store(true, Ordering::Relaxed);
+            self.shared.channels.lock()[self.gateway_index] = Arc::downgrade(&link.channel);
             let new_link = tokio::select! {
                 never = self.maintain_stream() => match never {},
                 new_link = self.find_replacement(&link) => new_link,

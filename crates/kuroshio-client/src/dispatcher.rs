@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use indexmap::IndexMap;
 use kuroshio_grpc::RequestBatch;
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
@@ -30,6 +31,7 @@ use crate::ClientConfig;
 use crate::affinity::Affinity;
 use crate::copy_allowance::CopyAllowance;
 use crate::feed_affinity::{FeedAffinity, PollGuard};
+use crate::ranking::Ranking;
 use crate::retry::{RetryBudget, UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 use crate::throttle::{Throttle, ThrottleKey};
 
@@ -216,6 +218,8 @@ pub(crate) struct Dispatcher {
     check_signals: Vec<Arc<Notify>>,
     affinity: Affinity,
     feed_affinity: FeedAffinity,
+    pub(crate) ranking: Ranking,
+    comparison_sender: UnboundedSender<[usize; 2]>,
     /// The first choice for the next new call that has no preferred gateway.
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
@@ -238,6 +242,8 @@ impl Dispatcher {
             check_signals: config.gateway_urls.iter().map(|_| Arc::default()).collect(),
             affinity: Affinity::new(config.gateway_urls.len()),
             feed_affinity: FeedAffinity::new(config.gateway_urls.len()),
+            ranking: Ranking::new(config.gateway_urls.len()),
+            comparison_sender: unbounded().0,
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
@@ -245,6 +251,13 @@ impl Dispatcher {
             metrics: ClientMetrics::default(),
             config,
         }
+    }
+
+    /// Returns the pairs of gateways that the ranking asks to be compared.
+    pub(crate) fn subscribe_comparisons(&mut self) -> UnboundedReceiver<[usize; 2]> {
+        let receiver;
+        (self.comparison_sender, receiver) = unbounded();
+        receiver
     }
 
     pub(crate) fn get_metrics(&self) -> ClientMetrics {
@@ -374,13 +387,29 @@ impl Dispatcher {
             return Ok(was_idle);
         }
         self.calls.insert(tag, call);
-        if let Some(index) = preferred_index.filter(|&index| self.gateways[index].is_responsive()) {
-            self.assign_call(now_ms, tag, index);
-        } else if let Some(index) = self.assign_call(now_ms, tag, self.next_gateway) {
+        // A poll on another gateway would make that one fetch the feed too.
+        let preferred_index = feed_index.or(preferred_index.filter(|&index| !self.ranking.is_avoided(index)));
+        self.assign_new_call(now_ms, tag, preferred_index);
+        Ok(was_idle)
+    }
+
+    fn assign_new_call(&mut self, now_ms: u64, tag: u64, preferred_index: Option<usize>) {
+        let preferred_index = preferred_index.filter(|&index| self.gateways[index].is_responsive());
+        let first_index = preferred_index
+            .or_else(|| self.find_ready_gateway(self.next_gateway, |index| !self.ranking.is_avoided(index)));
+        let Some(index) = self.assign_call(now_ms, tag, first_index.unwrap_or(self.next_gateway)) else {
+            return;
+        };
+        if preferred_index.is_none() {
             self.next_gateway =
                 index + usize::from(self.gateways[index].queue.len() >= ROTATION_QUEUE_LENGTH);
         }
-        Ok(was_idle)
+        if let Some(indexes) =
+            self.ranking.record_call(now_ms, index, |index| self.gateways[index].is_responsive())
+        {
+            // The receiver ends with the client.
+            let _ = self.comparison_sender.unbounded_send(indexes);
+        }
     }
 
     /// Queues an attempt on the gateway that `choose_gateway(first_index)` returns, and returns that gateway. A bulk call

@@ -8,11 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tonic::body::Body;
-use tonic::codegen::http::{Request, StatusCode};
-use tower::ServiceExt;
+use tonic::codegen::http::StatusCode;
 
 use crate::connection::{Connection, Link};
+use crate::transport::{GatewayChannel, send_probe};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest timeout of a probe on an open connection. A new connection has twice the time, for its handshakes.
@@ -29,8 +28,7 @@ enum ProbeResult {
 
 async fn probe_readiness(link: &Link, probe_timeout: Duration) -> ProbeResult {
     let read_count = link.get_read_count();
-    let request = Request::head("/readyz").body(Body::empty()).expect("the path is valid");
-    match timeout(probe_timeout, link.channel.clone().oneshot(request)).await {
+    match timeout(probe_timeout, send_probe(GatewayChannel::clone(&link.channel), "/readyz")).await {
         Ok(Ok(response)) => ProbeResult::Response(response.status()),
         Err(_) if link.get_read_count() == read_count => ProbeResult::Silence,
         _ => ProbeResult::Inconclusive,

@@ -36,6 +36,7 @@ mod feed_affinity;
 mod health;
 mod outcome;
 mod plaintext;
+mod ranking;
 mod retry;
 mod throttle;
 mod token;

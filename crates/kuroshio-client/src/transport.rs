@@ -10,7 +10,7 @@ use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 use tonic::body::Body;
-use tonic::codegen::http::Request;
+use tonic::codegen::http::{Request, Response};
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 use tower::util::MapRequest;
@@ -34,6 +34,14 @@ pub(crate) fn create_channel(
     });
     // With a custom connector, the endpoint's `connect_timeout` also covers the TLS handshake.
     MapRequest::new(endpoint.connect_with_connector_lazy(connector), |request| request.map(split_frames))
+}
+
+/// Sends a `HEAD` request for `path`.
+pub(crate) async fn send_probe(
+    channel: GatewayChannel,
+    path: &'static str,
+) -> Result<Response<Body>, tonic::transport::Error> {
+    channel.oneshot(Request::head(path).body(Body::empty()).expect("the path is valid")).await
 }
 
 fn split_frames(body: Body) -> Body {

@@ -40,6 +40,11 @@ pub trait NodeInspector: Send + Sync {
     /// Returns whether neither the node nor any of its replicas is ready, so that its clients should use another node.
     fn is_cut_off(&self) -> bool;
 
+    /// Returns the time that the SDKs add to this gateway's measured latency. They avoid one that is 20 ms slower than others.
+    fn get_client_penalty_ms(&self) -> u32 {
+        0
+    }
+
     /// Returns the node's metrics in the Prometheus text format.
     fn render_metrics(&self) -> String;
 }

@@ -66,6 +66,8 @@ pub const MAX_REPLY_MESSAGE_BYTES: usize = 80 << 20;
 pub const MAX_FIELD_COUNT: usize = 16_384;
 /// The longest time for which a gateway sends nothing on an `Exchange` stream that has requests in flight.
 pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+/// The response header of `/healthz` with the milliseconds that a client adds to the latency of that request.
+pub const PENALTY_HEADER: &str = "kuroshio-penalty-ms";
 
 fn require_field<T>(field: Option<T>, name: &str) -> Result<T, InvalidRequest> {
     field.ok_or_else(|| InvalidRequest::new(format!("{name} is missing or has an unknown variant")))

@@ -12,6 +12,8 @@
 
 import { CopyAllowance } from "./copy-allowance.js";
 import type { StartExchange } from "./http.js";
+import { LatencyRecord, Ranking } from "./ranking.js";
+import { HAS_SHARED_IO } from "./runtime.js";
 
 const PROBE_INTERVAL_MS = 1000;
 /** The table of preferred gateways starts again at this size. */
@@ -40,6 +42,9 @@ export class Gateway {
   copyAllowance = new CopyAllowance();
   /** The calls that it got by preference in the current window. */
   preferredCallCount = 0;
+  readonly latency = new LatencyRecord();
+  /** Whether new calls avoid it because of its latency. */
+  isAvoided = false;
 
   constructor(readonly url: string) {}
 
@@ -58,6 +63,8 @@ export class GatewayPool {
   /** The length of the large request bodies whose responses have not begun. Carriers maintain it. */
   uploadLength = 0;
   readonly #startExchange: StartExchange;
+  /** In an edge runtime, a probe could outlive the request that owns its connection. */
+  readonly #ranking: Ranking | undefined;
   readonly #preferredNodeIds = new Map<string, number>();
   readonly #feedGateways = new Map<string, Gateway>();
   #rotationIndex: number;
@@ -67,6 +74,7 @@ export class GatewayPool {
   constructor(urls: string[], startExchange: StartExchange) {
     this.gateways = urls.map((url) => new Gateway(url));
     this.#startExchange = startExchange;
+    this.#ranking = HAS_SHARED_IO ? new Ranking(this.gateways, startExchange) : undefined;
     this.#rotationIndex = Math.floor(Math.random() * urls.length);
   }
 
@@ -80,7 +88,7 @@ export class GatewayPool {
   findPreferredGateway(database: string): Gateway | undefined {
     const nodeId = this.#preferredNodeIds.get(database);
     if (nodeId === undefined) return undefined;
-    return this.gateways.find((gateway) => gateway.nodeId === nodeId && !gateway.isSuspected);
+    return this.gateways.find((gateway) => gateway.nodeId === nodeId && !gateway.isSuspected && !gateway.isAvoided);
   }
 
   /** Keeps the polls of `database` on the `gateway` that answered one, because each gateway fetches the whole feed. */
@@ -103,15 +111,18 @@ export class GatewayPool {
     }
     this.#windowCallCount += callCount;
     const maxCallCount = UNLIMITED_CALL_COUNT + (MAX_SHARE_RATIO * this.#windowCallCount) / this.gateways.length;
-    if (preferredGateway && preferredGateway.preferredCallCount < maxCallCount) {
-      preferredGateway.preferredCallCount += callCount;
-      return preferredGateway;
+    let gateway = preferredGateway;
+    if (gateway && gateway.preferredCallCount < maxCallCount) {
+      gateway.preferredCallCount += callCount;
+    } else {
+      this.#rotationIndex++;
+      gateway = this.chooseOtherGateway([]);
     }
-    this.#rotationIndex++;
-    return this.chooseOtherGateway([]);
+    this.#ranking?.recordCalls(gateway, callCount, nowMs);
+    return gateway;
   }
 
-  /** Returns the gateway whose turn it is. It avoids first those in `busyGateways`, then the suspected ones. */
+  /** Returns the gateway whose turn it is. It avoids first those in `busyGateways`, then suspected and slow ones. */
   chooseOtherGateway(busyGateways: Gateway[]): Gateway {
     const idleGateways = this.gateways.filter((gateway) => !busyGateways.includes(gateway));
     const candidates = idleGateways.length > 0 ? idleGateways : this.gateways;
@@ -121,7 +132,9 @@ export class GatewayPool {
       if (getRank(gateway) > bestRank) this.probeGateway(gateway);
     }
     const bestGateways = candidates.filter((gateway) => getRank(gateway) === bestRank);
-    return bestGateways[this.#rotationIndex % bestGateways.length]!;
+    const fastGateways = bestGateways.filter((gateway) => !gateway.isAvoided);
+    const choices = fastGateways.length > 0 ? fastGateways : bestGateways;
+    return choices[this.#rotationIndex % choices.length]!;
   }
 
   /** Sends a readiness probe, unless `gateway` got one recently. */

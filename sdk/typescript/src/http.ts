@@ -20,6 +20,8 @@ export interface HttpResponse {
   text: string;
   gatewayId: number | undefined;
   preferredGatewayId: number | undefined;
+  /** The time that the node asks its clients to add to the latency of a probe. */
+  penaltyMs: number | undefined;
 }
 
 export interface Exchange {
@@ -78,7 +80,7 @@ function parseHead(
   getHeader: (name: string) => string | null | undefined,
   isBatch: boolean,
 ): HttpResponse {
-  const getNodeId = (name: string) => {
+  const getNumber = (name: string) => {
     const text = getHeader(name);
     return text ? Number(text) : undefined;
   };
@@ -86,8 +88,9 @@ function parseHead(
     statusCode,
     isStreamed: isBatch && statusCode === 200 && getHeader("content-type")?.startsWith(LINES_MEDIA_TYPE) === true,
     text: "",
-    gatewayId: getNodeId("kuroshio-gateway"),
-    preferredGatewayId: getNodeId("kuroshio-preferred-gateway"),
+    gatewayId: getNumber("kuroshio-gateway"),
+    preferredGatewayId: getNumber("kuroshio-preferred-gateway"),
+    penaltyMs: getNumber("kuroshio-penalty-ms"),
   };
 }
 

@@ -197,3 +197,30 @@ async fn large_unary_upload_continues_on_a_replaced_connection() {
     let error = result.unwrap_err();
     assert!(error.to_string().contains("from the mock gateway 0"), "{error}");
 }
+
+#[tokio::test]
+async fn calls_avoid_their_preferred_gateway_while_it_is_late_or_states_a_penalty() {
+    for is_late in [true, false] {
+        let mut cluster = MockCluster::start(3, None);
+        let client = cluster.connect_client(|_| {}).await;
+        let bypass_count = Arc::new(AtomicUsize::new(0));
+        let handler_count = bypass_count.clone();
+        cluster.answer_attempts(move |attempt| {
+            match attempt.gateway_index {
+                1 => handler_count.store(0, Ordering::SeqCst),
+                _ => _ = handler_count.fetch_add(1, Ordering::SeqCst),
+            }
+            attempt.send_commit_with_preference(1);
+        });
+        let count_bypasses = async || {
+            futures::future::try_join_all((0..20).map(|_| spawn_commit(&client))).await.unwrap();
+            bypass_count.load(Ordering::SeqCst)
+        };
+        let gateway = &cluster.readiness[1];
+        let fault_ms = if is_late { &gateway.delay_ms } else { &gateway.penalty_ms };
+        fault_ms.store(400, Ordering::SeqCst);
+        wait_until("500 consecutive calls avoid gateway 1", async || count_bypasses().await >= 500).await;
+        fault_ms.store(0, Ordering::SeqCst);
+        wait_until("a call uses gateway 1", async || count_bypasses().await < 20).await;
+    }
+}

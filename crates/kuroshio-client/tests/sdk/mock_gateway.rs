@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -11,7 +11,7 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::{StreamExt, TryStreamExt};
 use kuroshio_client::{Client, ClientConfig, Commit, Outcome, Unknown, UnknownReason, Versionstamp};
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply};
-use kuroshio_grpc::{RequestBatch, convert_to_status, decode_stream_request};
+use kuroshio_grpc::{PENALTY_HEADER, RequestBatch, convert_to_status, decode_stream_request};
 use kuroshio_proto::{Operation, OperationResult, Response};
 pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use tokio::runtime::Runtime;
@@ -81,11 +81,13 @@ pub fn build_commit(sequence: u64) -> Commit {
     Commit { versionstamp: Versionstamp { sequence, term: 1 }, time_ms: 0, results: Vec::new() }
 }
 
-/// The `/readyz` route of one gateway.
+/// The `/readyz` and `/healthz` routes of one gateway.
 #[derive(Default)]
 pub struct Readiness {
     pub is_unready: AtomicBool,
     pub probe_count: AtomicUsize,
+    pub delay_ms: AtomicU64,
+    pub penalty_ms: AtomicU64,
 }
 
 /// Gateways that pass their requests to one queue.
@@ -133,6 +135,12 @@ impl MockCluster {
         let router = axum::Router::new().route_service("/kuroshio.v1.Kuroshio/Exchange", handler);
         let readiness = Arc::<Readiness>::default();
         self.readiness.push(readiness.clone());
+        let liveness = readiness.clone();
+        let get_liveness = move || async move {
+            tokio::time::sleep(Duration::from_millis(liveness.delay_ms.load(Ordering::SeqCst))).await;
+            [(PENALTY_HEADER, liveness.penalty_ms.load(Ordering::SeqCst))]
+        };
+        let router = router.route("/healthz", axum::routing::get(get_liveness));
         let get_readiness = move || async move {
             readiness.probe_count.fetch_add(1, Ordering::SeqCst);
             if readiness.is_unready.load(Ordering::SeqCst) {

@@ -21,6 +21,7 @@ use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
 use kuroshio_catalog::Access;
+use kuroshio_grpc::PENALTY_HEADER;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
@@ -44,7 +45,7 @@ pub fn build_router(
         metrics = require_cluster_admin(metrics, service.clone());
     }
     let probes = Router::new()
-        .route("/healthz", get(async || reply_with_object(|object| object.add_field("status", "ok"))))
+        .route("/healthz", get(get_liveness))
         .route("/readyz", get(get_readiness))
         .with_state(inspector);
     Router::new()
@@ -130,6 +131,11 @@ pub fn add_error_fallbacks(router: Router) -> Router {
     router
         .method_not_allowed_fallback(refuse_with(405, "method_not_allowed"))
         .fallback(refuse_with(404, "route_not_found"))
+}
+
+async fn get_liveness(State(inspector): State<Arc<dyn NodeInspector>>) -> impl IntoResponse {
+    let headers = [(PENALTY_HEADER, inspector.get_client_penalty_ms())];
+    (headers, reply_with_object(|object| object.add_field("status", "ok")))
 }
 
 async fn get_readiness(State(inspector): State<Arc<dyn NodeInspector>>) -> HttpResult {

@@ -1,0 +1,116 @@
+/**
+ * Finds the gateways that are slower than the others, so that new calls avoid them.
+ *
+ * The latency of a call depends on its database, so a comparison instead requests `/healthz` from two gateways at once.
+ * A pause of the client delays both and counts against neither. The rules are those of the Rust SDK's `ranking.rs`.
+ */
+
+import type { Gateway } from "./gateways.js";
+import type { StartExchange } from "./http.js";
+
+/** The difference from which a gateway has lost a comparison. */
+const LATENCY_MARGIN_MS = 20;
+const PROBE_TIMEOUT_MS = 500;
+/** A gateway is compared after this many calls, and at most once per interval on average. */
+const ROUTINE_CALL_COUNT = 64;
+const ROUTINE_INTERVAL_MS = 100;
+/** A gateway is slow after this many losses, unless `CLEARING_PASS_COUNT` other results separate two of them. */
+const SLOW_LOSS_COUNT = 3;
+const CLEARING_PASS_COUNT = 12;
+const CONFIRMATION_INTERVAL_MS = 25;
+/** A slow gateway is used again after this many comparisons without a loss. */
+const RECOVERY_PASS_COUNT = 20;
+const RECOVERY_INTERVAL_MS = 250;
+/** The others must carry the load, so at most one gateway in this many is avoided. */
+const AVOIDED_SHARE_DIVISOR = 3;
+
+export class LatencyRecord {
+  /** The calls since the last comparison. */
+  callCount = 0;
+  /** `Infinity` while a comparison that this gateway has started is running. */
+  nextComparisonMs = 0;
+  lossCount = 0;
+  /** The comparisons since the last loss, and the difference in that one. */
+  passCount = 0;
+  excessMs = 0;
+
+  get isSlow(): boolean {
+    return this.lossCount >= SLOW_LOSS_COUNT;
+  }
+
+  recordExcess(excessMs: number): void {
+    if (excessMs >= LATENCY_MARGIN_MS) {
+      [this.lossCount, this.passCount, this.excessMs] = [this.lossCount + 1, 0, excessMs];
+    } else if (++this.passCount >= (this.isSlow ? RECOVERY_PASS_COUNT : CLEARING_PASS_COUNT)) this.lossCount = 0;
+  }
+
+  /** The interval is random, so that no periodic pause falls between all comparisons. */
+  scheduleComparison(): void {
+    const doubtfulMs = this.isSlow ? RECOVERY_INTERVAL_MS : CONFIRMATION_INTERVAL_MS;
+    const meanMs = this.lossCount > 0 ? doubtfulMs : ROUTINE_INTERVAL_MS;
+    [this.callCount, this.nextComparisonMs] = [0, performance.now() + meanMs * (0.5 + Math.random())];
+  }
+}
+
+export class Ranking {
+  readonly #gateways: readonly Gateway[];
+  readonly #startExchange: StartExchange;
+  /** Each request visits one gateway, so one without calls is compared too. */
+  #visitedIndex = 0;
+
+  constructor(gateways: readonly Gateway[], startExchange: StartExchange) {
+    this.#gateways = gateways;
+    this.#startExchange = startExchange;
+  }
+
+  /** Counts `callCount` new calls on `usedGateway`, and starts a comparison if one is due. */
+  recordCalls(usedGateway: Gateway, callCount: number, nowMs: number): void {
+    usedGateway.latency.callCount += callCount;
+    const gateway = [usedGateway, this.#gateways[this.#visitedIndex++ % this.#gateways.length]!].find(
+      ({ latency, isSuspected }) =>
+        (latency.lossCount > 0 || latency.callCount >= ROUTINE_CALL_COUNT) &&
+        nowMs >= latency.nextComparisonMs &&
+        !isSuspected,
+    );
+    if (!gateway) return;
+    const others = this.#gateways.filter((other) => other !== gateway && !other.isSuspected && !other.isAvoided);
+    const other = others[Math.floor(Math.random() * others.length)];
+    if (other) void this.#compareGateways(gateway, other);
+    else gateway.latency.scheduleComparison();
+  }
+
+  async #compareGateways(first: Gateway, second: Gateway): Promise<void> {
+    first.latency.nextComparisonMs = Infinity;
+    const [firstMs, secondMs] = await Promise.all([this.#measureLatency(first), this.#measureLatency(second)]);
+    if (firstMs !== undefined && secondMs !== undefined) {
+      first.latency.recordExcess(firstMs - secondMs);
+      second.latency.recordExcess(secondMs - firstMs);
+    }
+    first.latency.scheduleComparison();
+    if (second.latency.nextComparisonMs !== Infinity) second.latency.scheduleComparison();
+    const avoidedGateways = this.#gateways
+      .filter(({ latency }) => latency.isSlow)
+      .sort((left, right) => right.latency.excessMs - left.latency.excessMs)
+      .slice(0, Math.max(1, Math.floor(this.#gateways.length / AVOIDED_SHARE_DIVISOR)));
+    for (const gateway of this.#gateways) gateway.isAvoided = avoidedGateways.includes(gateway);
+  }
+
+  /** Returns the milliseconds of a probe plus the node's penalty, or `undefined` after a network error. */
+  async #measureLatency(gateway: Gateway): Promise<number | undefined> {
+    const startMs = performance.now();
+    const { response, abort } = this.#startExchange(gateway, { method: "GET", path: "/healthz" });
+    let timeoutMs: number | undefined;
+    const timer = setTimeout(() => {
+      timeoutMs = PROBE_TIMEOUT_MS;
+      abort();
+    }, PROBE_TIMEOUT_MS);
+    try {
+      const { penaltyMs } = await response;
+      return performance.now() - startMs + (penaltyMs ?? 0);
+    } catch {
+      return timeoutMs;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
