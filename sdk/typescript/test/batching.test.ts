@@ -66,6 +66,7 @@ for (const [senderName, sender] of [
     const [requests, gatewayUrls] = [[] as ReceivedRequest[], [] as string[]];
     for (const gatewayIndex of createRange(gatewayCount)) {
       const server = createServer((message, response) => {
+        if (message.url === "/healthz") return void response.end();
         const handleBody = (body: string) => {
           const request = { gatewayIndex, path: message.url!.split("?")[0]!, lines: body.split("\n"), response };
           handleRequest(request, requests.push(request) - 1);
