@@ -113,7 +113,7 @@ pub(crate) struct SharedState {
 impl SharedState {
     pub(crate) fn new(config: ClientConfig) -> Self {
         Self {
-            channels: Mutex::new(vec![Weak::new(); config.gateway_urls.len()]),
+            channels: Mutex::new(config.gateway_urls.iter().map(|_| Weak::new()).collect()),
             dispatcher: Mutex::new(Dispatcher::new(config)),
             timer_signal: Notify::new(),
             connection_signal: Notify::new(),

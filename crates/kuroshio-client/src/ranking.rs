@@ -19,6 +19,8 @@ use crate::transport::{GatewayChannel, send_probe};
 
 /// The difference from which a gateway has lost a comparison.
 const LATENCY_MARGIN_MS: u64 = 20;
+/// A delay of the faster probe shows a busy client, which can add this multiple of it to the other probe.
+const CLIENT_DELAY_FACTOR: u64 = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A gateway is compared after this many calls, and at most once per interval on average.
 const ROUTINE_CALL_COUNT: u32 = 64;
@@ -50,12 +52,13 @@ pub(crate) struct Ranking {
     avoided_indexes: Vec<usize>,
     /// Each call visits one record, so a gateway without calls is compared too.
     visited_index: usize,
+    min_latency_ms: u64,
 }
 
 impl Ranking {
     pub(crate) fn new(gateway_count: usize) -> Self {
         let records = vec![GatewayRecord::default(); gateway_count];
-        Self { records, avoided_indexes: Vec::new(), visited_index: 0 }
+        Self { records, avoided_indexes: Vec::new(), visited_index: 0, min_latency_ms: u64::MAX }
     }
 
     pub(crate) fn is_avoided(&self, index: usize) -> bool {
@@ -94,8 +97,10 @@ impl Ranking {
         latencies_ms: Option<(u64, u64)>,
     ) {
         if let Some((first_ms, second_ms)) = latencies_ms {
-            self.records[indexes[0]].record_excess(first_ms.saturating_sub(second_ms));
-            self.records[indexes[1]].record_excess(second_ms.saturating_sub(first_ms));
+            self.min_latency_ms = self.min_latency_ms.min(first_ms.min(second_ms));
+            let tolerance_ms = CLIENT_DELAY_FACTOR * (first_ms.min(second_ms) - self.min_latency_ms);
+            self.records[indexes[0]].record_excess(first_ms.saturating_sub(second_ms + tolerance_ms));
+            self.records[indexes[1]].record_excess(second_ms.saturating_sub(first_ms + tolerance_ms));
         }
         for index in indexes {
             let record = &mut self.records[index];

@@ -10,6 +10,8 @@ import type { StartExchange } from "./http.js";
 
 /** The difference from which a gateway has lost a comparison. */
 const LATENCY_MARGIN_MS = 20;
+/** A delay of the faster probe shows a busy client, which can add this multiple of it to the other probe. */
+const CLIENT_DELAY_FACTOR = 3;
 const PROBE_TIMEOUT_MS = 500;
 /** A gateway is compared after this many calls, and at most once per interval on average. */
 const ROUTINE_CALL_COUNT = 64;
@@ -57,6 +59,7 @@ export class Ranking {
   readonly #startExchange: StartExchange;
   /** Each request visits one gateway, so one without calls is compared too. */
   #visitedIndex = 0;
+  #minLatencyMs = Infinity;
 
   constructor(gateways: readonly Gateway[], startExchange: StartExchange) {
     this.#gateways = gateways;
@@ -83,8 +86,10 @@ export class Ranking {
     first.latency.nextComparisonMs = Infinity;
     const [firstMs, secondMs] = await Promise.all([this.#measureLatency(first), this.#measureLatency(second)]);
     if (firstMs !== undefined && secondMs !== undefined) {
-      first.latency.recordExcess(firstMs - secondMs);
-      second.latency.recordExcess(secondMs - firstMs);
+      this.#minLatencyMs = Math.min(this.#minLatencyMs, firstMs, secondMs);
+      const toleranceMs = CLIENT_DELAY_FACTOR * (Math.min(firstMs, secondMs) - this.#minLatencyMs);
+      first.latency.recordExcess(firstMs - secondMs - toleranceMs);
+      second.latency.recordExcess(secondMs - firstMs - toleranceMs);
     }
     first.latency.scheduleComparison();
     if (second.latency.nextComparisonMs !== Infinity) second.latency.scheduleComparison();
