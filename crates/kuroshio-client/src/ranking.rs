@@ -100,7 +100,10 @@ impl Ranking {
             self.min_latency_ms = self.min_latency_ms.min(first_ms.min(second_ms));
             let tolerance_ms = CLIENT_DELAY_FACTOR * (first_ms.min(second_ms) - self.min_latency_ms);
             self.records[indexes[0]].record_excess(first_ms.saturating_sub(second_ms + tolerance_ms));
-            self.records[indexes[1]].record_excess(second_ms.saturating_sub(first_ms + tolerance_ms));
+            // It may be the second of several concurrent comparisons, in which one pause would count several times.
+            if self.records[indexes[1]].loss_count == 0 {
+                self.records[indexes[1]].record_excess(second_ms.saturating_sub(first_ms + tolerance_ms));
+            }
         }
         for index in indexes {
             let record = &mut self.records[index];

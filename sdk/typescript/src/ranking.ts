@@ -89,7 +89,8 @@ export class Ranking {
       this.#minLatencyMs = Math.min(this.#minLatencyMs, firstMs, secondMs);
       const toleranceMs = CLIENT_DELAY_FACTOR * (Math.min(firstMs, secondMs) - this.#minLatencyMs);
       first.latency.recordExcess(firstMs - secondMs - toleranceMs);
-      second.latency.recordExcess(secondMs - firstMs - toleranceMs);
+      // It may be the second of several concurrent comparisons, in which one pause would count several times.
+      if (second.latency.lossCount === 0) second.latency.recordExcess(secondMs - firstMs - toleranceMs);
     }
     first.latency.scheduleComparison();
     if (second.latency.nextComparisonMs !== Infinity) second.latency.scheduleComparison();
