@@ -17,6 +17,7 @@ use std::time::Duration;
 use axum::http::HeaderName;
 use kuroshio_budget::ByteBudget;
 use kuroshio_catalog::Catalog;
+use kuroshio_feed::{FeedHub, FeedMemory};
 use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
 
@@ -30,6 +31,8 @@ const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-
 const MIN_STREAM_PAGE_BUDGET_BYTES: usize = 24 << 20;
 /// Holds 3,500 concurrent calls of one token, or the unread input of a whole HTTP/2 connection.
 const MIN_OPEN_REQUEST_BUDGET_BYTES: usize = 32 << 20;
+/// Holds a full page of the feed with its encodings.
+const MIN_FEED_TAIL_BUDGET_BYTES: usize = 16 << 20;
 const ANONYMOUS_BUDGET_BYTES: usize = 4 << 20;
 
 /// The node's view of itself, for `/readyz` and `/metrics`.
@@ -67,14 +70,17 @@ pub struct GatewayMemory {
 }
 
 impl GatewayMemory {
-    /// Gives `stream_pages`, `open_requests` and `feed_requests` half of `max_in_flight_bytes` each, and `feed_tails` an eighth.
+    /// Gives `stream_pages`, `open_requests` and `feed_requests` half of `max_in_flight_bytes` each, and `feed_tails` a quarter.
     pub fn new(max_in_flight_bytes: usize) -> Self {
         let stream_page_bytes = (max_in_flight_bytes / 2).max(MIN_STREAM_PAGE_BUDGET_BYTES);
         let open_request_bytes = (max_in_flight_bytes / 2).max(MIN_OPEN_REQUEST_BUDGET_BYTES);
         Self {
             in_flight: ByteBudget::new("the gateway's requests and results", max_in_flight_bytes),
             stream_pages: ByteBudget::new("the gateway's unsent stream pages", stream_page_bytes),
-            feed_tails: ByteBudget::new("the gateway's feed tails", max_in_flight_bytes / 8),
+            feed_tails: ByteBudget::new(
+                "the gateway's feed tails",
+                (max_in_flight_bytes / 4).max(MIN_FEED_TAIL_BUDGET_BYTES),
+            ),
             open_requests: ByteBudget::new("the gateway's open requests", open_request_bytes),
             feed_requests: ByteBudget::new("the gateway's open feed requests", open_request_bytes),
             anonymous_requests: ByteBudget::new(
@@ -82,6 +88,11 @@ impl GatewayMemory {
                 ANONYMOUS_BUDGET_BYTES,
             ),
         }
+    }
+
+    /// Returns the budgets that the node's [`FeedHub`] uses.
+    pub fn share_feed_memory(&self) -> FeedMemory {
+        FeedMemory { windows: self.feed_tails.clone(), pages: self.stream_pages.clone() }
     }
 
     /// Returns the sum of all reservations.
@@ -133,6 +144,8 @@ pub struct GatewayContext {
     pub cluster: Arc<dyn ClusterClient>,
     /// Maps names to databases and tokens to grants.
     pub catalog: Arc<Catalog>,
+    /// Follows change feeds for all subscribers of the node.
+    pub feeds: Arc<FeedHub>,
     /// Answers `/readyz` and `/metrics`.
     pub inspector: Arc<dyn NodeInspector>,
     /// Whether `/metrics` needs no token.
@@ -159,6 +172,7 @@ pub async fn serve_clients(
         cluster_id,
         cluster,
         catalog,
+        feeds,
         inspector,
         allows_anonymous_metrics,
         kv_write_policy,
@@ -166,7 +180,7 @@ pub async fn serve_clients(
         admin_routes,
         limits,
     } = context;
-    let service = Arc::new(Service::new(cluster, catalog, &limits));
+    let service = Arc::new(Service::new(cluster, catalog, feeds, &limits));
     let readiness = Arc::new(readiness::ReadinessCache::new(inspector.clone()));
     let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
         .merge(grpc::build_router(service.clone(), cluster_id, readiness.clone()))

@@ -2,8 +2,8 @@
 
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{
-    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, HistoryId, InvalidRequest, Key,
-    Operation, Value, Versionstamp,
+    Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, FeedPosition, HistoryId, InvalidRequest,
+    Key, Operation, Value, Versionstamp,
 };
 
 use crate::value::{encode_versionstamp, parse_key};
@@ -20,13 +20,32 @@ impl v1::ChangesRequest {
             HistoryId::UNKNOWN => (request.after, None),
             _ => (None, request.get_position().map(|position| position.to_string())),
         };
-        let ChangesRequest { limit, wait_ms, prefix, .. } = request;
-        Self { database, after, after_position, limit: Some(limit), wait_ms, prefix: prefix.map(|key| key.0) }
+        let ChangesRequest { limit, wait_ms, prefix, filter, .. } = request;
+        let [keys, prefixes] = [filter.get_keys(), filter.get_prefixes()]
+            .map(|keys| keys.iter().map(|key| key.0.clone()).collect());
+        Self {
+            database,
+            after,
+            after_position,
+            limit: Some(limit),
+            wait_ms,
+            prefix: prefix.map(|key| key.0),
+            keys,
+            prefixes,
+            omit_empty: filter.omits_empty_events(),
+        }
     }
 
     /// Returns the name of the database and the validated request.
     pub fn parse_request(self) -> Result<(String, ChangesRequest), InvalidRequest> {
+        let parse_keys = |keys, field| parse_list(keys, field, parse_key);
+        let filter = FeedFilter::new(
+            parse_keys(self.keys, "keys")?,
+            parse_keys(self.prefixes, "prefixes")?,
+            self.omit_empty,
+        );
         let mut request = ChangesRequest {
+            filter,
             after: self.after,
             limit: self.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT),
             wait_ms: self.wait_ms,

@@ -6,6 +6,7 @@
 
 mod bundle;
 mod error;
+mod escapes;
 mod feed;
 mod key;
 mod masked_json;
@@ -20,6 +21,7 @@ mod writer;
 
 pub use bundle::CommitRequest;
 pub use error::ErrorReply;
+pub use escapes::{MAX_ESCAPE_BYTES, count_escape_bytes, get_escaped_text};
 pub use feed::write_event_part;
 pub use masked_json::MaskedJson;
 pub use outcome::CommitReply;

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use kuroshio_catalog::Topology;
 use kuroshio_core::{LinkState, NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput};
+use kuroshio_feed::FeedHost;
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_replica::{JobKind, MessagePriority};
 use kuroshio_routing::{ClusterClient, GatewayAffinity, ResultSink, ServiceId, Submission};
@@ -68,6 +70,9 @@ impl Node {
             }
             NodeOutput::DeliverMessage(ServiceId::Clock, sender, message) => {
                 self.handle_clock_message(sender, &message)
+            }
+            NodeOutput::DeliverMessage(ServiceId::Feed, sender, message) => {
+                self.feeds.wait().handle_message(sender, message)
             }
             NodeOutput::DeliverMessage(ServiceId::Status, sender, message) => {
                 self.handle_survey_message(sender, &message)
@@ -178,6 +183,20 @@ impl ClusterClient for Node {
 
     fn fill_random(&self, output: &mut [u8]) {
         rand::rng().fill_bytes(output);
+    }
+}
+
+impl FeedHost for Node {
+    fn get_topology(&self) -> Arc<Topology> {
+        self.get_catalog().get_topology()
+    }
+
+    fn send_feed_message(&self, peer: NodeId, priority: MessagePriority, message: Bytes) {
+        self.get_transport().send_messages(peer, convert_priority(priority), vec![message]);
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
     }
 }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{Catalog, ClusterSpec, Topology};
 use kuroshio_core::{CoreConfig, NodeCore};
+use kuroshio_feed::{FeedConfig, FeedHub};
 use kuroshio_gateway::GatewayMemory;
 use kuroshio_moves::{MoveConfig, MoveDriver};
 use kuroshio_pipeline::NodeBudget;
@@ -77,6 +78,7 @@ pub(crate) struct Node {
     pub watermark_errors: Mutex<WatermarkErrors>,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
     catalog: OnceLock<Arc<Catalog>>,
+    pub feeds: OnceLock<Arc<FeedHub>>,
     pub move_driver: OnceLock<MoveDriver>,
     pub transport: OnceLock<Transport>,
     self_reference: Weak<Self>,
@@ -177,6 +179,7 @@ impl Node {
             survey: StatusSurvey::default(),
             watermark_errors: Mutex::default(),
             catalog: OnceLock::new(),
+            feeds: OnceLock::new(),
             move_driver: OnceLock::new(),
             transport: OnceLock::new(),
             self_reference: self_reference.clone(),
@@ -184,6 +187,9 @@ impl Node {
         });
         let catalog_storage = Arc::new(FileControlStorage::new(node.directory.get_catalog_path()));
         node.catalog.get_or_init(|| Catalog::new(id, node.spec.clone(), node.clone(), catalog_storage));
+        let feed_memory = node.gateway_memory.share_feed_memory();
+        node.feeds
+            .get_or_init(|| FeedHub::new(id, node.clone(), node.clone(), feed_memory, FeedConfig::default()));
         let catalog = Some(node.get_catalog().clone());
         let mut move_config = MoveConfig::default();
         if let Some(rate) = node.config.tuning.move_mib_per_s {

@@ -124,6 +124,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         cluster_id: config.cluster_id.clone(),
         cluster: node.clone(),
         catalog: node.get_catalog().clone(),
+        feeds: node.feeds.wait().clone(),
         inspector: node.clone(),
         allows_anonymous_metrics: config.testing.allow_anonymous_metrics,
         kv_write_policy: config.get_kv_write_policy(),

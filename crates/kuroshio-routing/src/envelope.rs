@@ -18,6 +18,8 @@ pub enum ServiceId {
     Status,
     /// The node's clock.
     Clock,
+    /// The relays of change feeds.
+    Feed,
 }
 
 /// `H` is a [`Header`] or a reference to one.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tonic::Status;
 
+use super::page_message::{PageMessage, encode_with_pages};
 use super::reply_body::{encode_message, encode_message_parts, take_large_read};
 use super::request_batches::{RequestBody, RequestMessage};
 use crate::readiness::ReadinessCache;
@@ -24,6 +25,9 @@ use crate::service::{
 
 /// A smaller call or batch counts as this size toward the limit on decoding. It also covers a call's element in a list.
 const MIN_CALL_BYTES: usize = 64;
+const REPLIES_FIELD_NUMBER: u32 = 1;
+const READ_FIELD_NUMBER: u32 = 3;
+const CHANGES_FIELD_NUMBER: u32 = 4;
 
 /// One batch of a [`RequestMessage`].
 struct MessagePart {
@@ -139,19 +143,12 @@ fn limit_decoding(
 }
 
 fn encode_batch(mut batch: ReplyBatch, is_unready: bool) -> impl Stream<Item = Result<Bytes, Status>> {
-    const REPLIES_FIELD_NUMBER: u32 = 1;
-    const READ_FIELD_NUMBER: u32 = 3;
     // A large result is never batched with others.
     if let [reply] = &mut batch.replies[..]
         && let Ok(Response::Read(response)) = &mut reply.result
         && let Some(read) = take_large_read(response)
     {
-        let reply = v1::StreamReply {
-            tag: reply.client_tag,
-            result: None,
-            preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
-            credit_count: reply.credit_count.map(u32::from),
-        };
+        let reply = build_reply_header(reply);
         let reply = MessageParts::from_bytes(reply.encode_to_vec()).append_field(READ_FIELD_NUMBER, read);
         let message = v1::ReplyBatch {
             gateway_id: batch.local_gateway.map(|node| node.0),
@@ -166,6 +163,7 @@ fn encode_batch(mut batch: ReplyBatch, is_unready: bool) -> impl Stream<Item = R
 }
 
 fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
+    let page_replies: Vec<_> = batch.replies.extract_if(.., |reply| !reply.events.is_empty()).collect();
     let mut batch_bytes = 0;
     let convert_reply = |reply: Reply| {
         let can_have_effect = reply.can_have_effect();
@@ -188,13 +186,31 @@ fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
         }
     };
     let replies = batch.replies.into_iter().map(convert_reply).collect();
-    encode_message(
+    encode_with_pages(
         &v1::ReplyBatch {
             replies,
             gateway_id: batch.local_gateway.map(|node| node.0),
             upload_ms: 0,
             is_unready,
         },
+        &Vec::from_iter(page_replies.iter().map(encode_page_reply)),
         batch.reservation,
     )
+}
+
+/// Returns a [`v1::ReplyBatch`] that has only `reply`. The reservation of a page exceeds its encoding.
+fn encode_page_reply(reply: &Reply) -> PageMessage<'_> {
+    let Ok(Response::Changes(page)) = &reply.result else { unreachable!("only a feed page has events") };
+    PageMessage::new(&reply.events, page.position)
+        .wrap_in(&build_reply_header(reply), CHANGES_FIELD_NUMBER)
+        .wrap_in(&v1::ReplyBatch::default(), REPLIES_FIELD_NUMBER)
+}
+
+fn build_reply_header(reply: &Reply) -> v1::StreamReply {
+    v1::StreamReply {
+        tag: reply.client_tag,
+        result: None,
+        preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
+        credit_count: reply.credit_count.map(u32::from),
+    }
 }

@@ -3,6 +3,7 @@
 
 mod admin;
 mod exchange;
+mod page_message;
 mod reply_body;
 mod request_batches;
 
@@ -11,7 +12,6 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::State;
 use axum::middleware::{Next, from_fn_with_state};
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
@@ -22,6 +22,7 @@ use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::exchange::open_exchange;
+use self::page_message::encode_page;
 use self::reply_body::{
     EmptyStream, encode_message, encode_message_parts, install_reply_body, reply_with_message,
     reply_with_parts, reply_with_stream, take_large_read,
@@ -30,7 +31,7 @@ use self::request_batches::RequestBody;
 use crate::connection::is_feed_route;
 use crate::readiness::ReadinessCache;
 use crate::service::{
-    FeedPage, MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
+    MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
     get_required_access, measure_commit_excess,
 };
 
@@ -101,14 +102,6 @@ fn reply_with_outcome(
     let Some(mut reservation) = reservation else { return Ok(Response::new(message)) };
     reservation.resize_to(prost::Message::encoded_len(&message))?;
     Ok(reply_with_message(encode_message(&message, reservation)))
-}
-
-async fn encode_page(page: FeedPage) -> Bytes {
-    convert_result(page.reservation.get_size_bytes(), || {
-        let (response, reservation) = page.into_response();
-        encode_message(&v1::ChangesResponse::from(response), reservation)
-    })
-    .await
 }
 
 /// The service, the id of its cluster, and the readiness of its node.
@@ -209,8 +202,7 @@ impl Kuroshio for GrpcApi {
     ) -> CallResult<Self::WatchChangesStream> {
         let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
-            let (first_page, subscription) =
-                self.0.open_subscription(session, &name, changes.get_position(), changes.prefix).await?;
+            let (first_page, subscription) = self.0.open_subscription(session, &name, changes).await?;
             let later_pages = stream::try_unfold(subscription, |mut subscription| async move {
                 let Some(page) = subscription.receive_page().await else { return Ok(None) };
                 Ok(Some((encode_page(page.map_err(convert_to_status)?).await, subscription)))

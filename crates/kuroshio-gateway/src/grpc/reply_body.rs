@@ -122,10 +122,18 @@ pub fn encode_message_parts(message: MessageParts, reservation: Reservation) -> 
 
 /// Returns `message` with its prefix, in a buffer that holds `reservation`.
 pub fn encode_message(message: &impl Message, reservation: Reservation) -> Bytes {
-    let message_bytes = message.encoded_len();
+    frame_message(message.encoded_len(), reservation, |buffer| message.encode_raw(buffer))
+}
+
+/// Like [`encode_message`], for the `message_bytes` that `write_message` appends.
+pub fn frame_message(
+    message_bytes: usize,
+    reservation: Reservation,
+    write_message: impl FnOnce(&mut Vec<u8>),
+) -> Bytes {
     let mut buffer = Vec::with_capacity(MESSAGE_PREFIX_BYTES + message_bytes);
     buffer.put_u8(0);
     buffer.put_u32(message_bytes as u32);
-    message.encode_raw(&mut buffer);
+    write_message(&mut buffer);
     reservation.hold_buffer(buffer)
 }

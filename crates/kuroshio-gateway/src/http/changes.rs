@@ -3,6 +3,7 @@
 //! A stream has one message per event, whose `id` is its position, so that a client resumes with
 //! `Last-Event-ID` on any node. If the URL does not state the start position, the stream begins with a `position`
 //! message: a client that reconnected before its first event would otherwise start at a later `now`.
+//! Such a message also replaces the keep-alive comment if the stream has passed omitted events.
 //! A final error is the last message, with the type `error`.
 
 use std::convert::Infallible;
@@ -18,9 +19,9 @@ use bytes::Bytes;
 use futures::future::Either;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
-use kuroshio_json::{ErrorReply, ToJson, parse_json};
+use kuroshio_json::{Element, ErrorReply, FromJson, ToJson, parse_json};
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
-use kuroshio_proto::{ChangesRequest, FeedPosition, InvalidRequest, Key, RequestError};
+use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, InvalidRequest, Key, RequestError};
 use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters};
@@ -41,6 +42,9 @@ pub struct ChangesParameters {
     limit: Option<u32>,
     wait_ms: Option<u32>,
     prefix: Option<String>,
+    prefixes: Option<String>,
+    keys: Option<String>,
+    omit_empty: Option<bool>,
 }
 
 pub async fn get_changes(
@@ -57,26 +61,26 @@ pub async fn get_changes(
         Some(id) => parse_position("Last-Event-ID", id)?,
         None => parse_position("after", parameters.after.as_deref().unwrap_or("missing"))?,
     };
-    let prefix = parameters.prefix.as_deref().map(parse_prefix).transpose()?;
+    let prefix = parse_keys("prefix", "a key", parameters.prefix)?;
+    let parse_list = |field, text| {
+        parse_keys(field, "an array of keys", text)
+            .map(|list| list.map_or_else(Vec::new, |KeyList(keys)| keys))
+    };
+    let (keys, prefixes) =
+        (parse_list("keys", parameters.keys)?, parse_list("prefixes", parameters.prefixes)?);
+    let filter = FeedFilter::new(keys, prefixes, parameters.omit_empty.unwrap_or(false));
+    let request = ChangesRequest { prefix, filter, ..ChangesRequest::default() };
+    let request = after.into_iter().fold(request, ChangesRequest::with_position);
     if is_stream {
-        let (first_page, subscription) = service.open_subscription(session, &name, after, prefix).await?;
+        let (first_page, subscription) = service.open_subscription(session, &name, request).await?;
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
-        let is_position_in_url = after.is_some() && last_event_id.is_none();
-        let first_chunks = if is_position_in_url || !first_page.events.is_empty() {
-            format_events(first_page).await
-        } else {
-            // Some clients ignore the `id` of a message without data.
-            let position = first_page.position;
-            wrap_chunk(format!("event: position\nid: {position}\ndata: {}\n\n", position.sequence).into())
-        };
-        return Ok((headers, stream_events(first_chunks, subscription)).into_response());
+        let known_sequence = after.filter(|_| last_event_id.is_none()).map(|position| position.sequence);
+        return Ok((headers, stream_events(first_page, known_sequence, subscription).await).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
     let wait_ms = parameters.wait_ms.unwrap_or(0);
-    let mut request = ChangesRequest { limit, wait_ms, prefix, ..ChangesRequest::default() };
-    if let Some(position) = after {
-        request = request.with_position(position);
-    } else if wait_ms > 0 {
+    let mut request = ChangesRequest { limit, wait_ms, ..request };
+    if after.is_none() && wait_ms > 0 {
         let position = service.poll_changes(session.clone(), &name, request.clone()).await?.position;
         request = request.with_position(position);
     }
@@ -98,18 +102,37 @@ fn parse_position(field: &str, text: &str) -> Result<Option<FeedPosition>, Inval
     })
 }
 
-fn parse_prefix(text: &str) -> Result<Key, InvalidRequest> {
-    parse_json(text.as_bytes()).map_err(|error| InvalidRequest {
-        message: format!("prefix is not a key in JSON form: {error}"),
+struct KeyList(Vec<Key>);
+
+impl FromJson for KeyList {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        element.parse_array(FeedFilter::MAX_KEY_COUNT).map(Self)
+    }
+}
+
+fn parse_keys<T: FromJson>(
+    field: &str,
+    expected: &str,
+    text: Option<String>,
+) -> Result<Option<T>, InvalidRequest> {
+    text.map(|text| parse_json(text.as_bytes())).transpose().map_err(|error| InvalidRequest {
+        message: format!("{field} is not {expected} in JSON form: {error}"),
         ..error
     })
 }
 
-fn stream_events(first_chunks: Chunks, subscription: PageStream) -> Body {
-    let later_chunks = stream::unfold(Some(subscription), |subscription| async {
-        let mut subscription = subscription?;
+async fn stream_events(
+    first_page: FeedPage,
+    mut known_sequence: Option<u64>,
+    subscription: PageStream,
+) -> Body {
+    let first_chunks = format_events(first_page, &mut known_sequence).await;
+    let later_chunks = stream::unfold(Some((subscription, known_sequence)), |state| async {
+        let (mut subscription, mut known_sequence) = state?;
         Some(match subscription.receive_page().await? {
-            Ok(page) => (format_events(page).await, Some(subscription)),
+            Ok(page) => {
+                (format_events(page, &mut known_sequence).await, Some((subscription, known_sequence)))
+            }
             Err(error) => (wrap_chunk(format_error(error)), None),
         })
     });
@@ -120,9 +143,18 @@ fn wrap_chunk(chunk: Bytes) -> Chunks {
     Either::Left(stream::once(ready(chunk)))
 }
 
-async fn format_events(page: FeedPage) -> Chunks {
+/// `known_sequence` is that of the position at which the client would resume.
+async fn format_events(page: FeedPage, known_sequence: &mut Option<u64>) -> Chunks {
+    let position = page.events.last().map_or(page.position, |shared| shared.event.get_position());
+    let is_known = known_sequence.replace(position.sequence) == Some(position.sequence);
+    if is_known {
+        return wrap_chunk(format!(": after {}\n\n", position.sequence).into());
+    }
     if page.events.is_empty() {
-        return wrap_chunk(format!(": after {}\n\n", page.position.sequence).into());
+        // Some clients ignore the `id` of a message without data.
+        return wrap_chunk(
+            format!("event: position\nid: {position}\ndata: {}\n\n", position.sequence).into(),
+        );
     }
     match format_page(page, PageFormat::EventStream).await {
         PageText::Complete(text, reservation) => wrap_chunk(reservation.hold_buffer(text)),

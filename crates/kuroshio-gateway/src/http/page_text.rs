@@ -4,6 +4,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use futures::{Stream, stream};
+use kuroshio_feed::{Encoding, SharedEvent};
 use kuroshio_json::{ToJson, write_event_part};
 
 use crate::service::{FeedPage, Reservation, convert_result};
@@ -32,11 +33,21 @@ pub struct PageWriter {
     change_index: usize,
 }
 
+/// Returns the shared JSON form of an event, unless it is far larger than its reservation, as for keys with many small parts.
+fn get_json_text(shared: &SharedEvent) -> Option<&[u8]> {
+    shared.get_encoding(Encoding::Json, || {
+        let (mut text, max_bytes) =
+            (Vec::with_capacity(shared.get_size_bytes()), 2 * shared.get_size_bytes());
+        write_event_part(&shared.event, 0, max_bytes, &mut text);
+        (text.len() < max_bytes).then_some(text)
+    })
+}
+
 pub async fn format_page(page: FeedPage, format: PageFormat) -> PageText {
     const FRAMING_BYTES: usize = 64;
     convert_result(page.reservation.get_size_bytes(), move || {
         let size_bytes: Option<usize> =
-            page.events.iter().map(|event| Some(event.get_json_text()?.len() + FRAMING_BYTES)).sum();
+            page.events.iter().map(|event| Some(get_json_text(event)?.len() + FRAMING_BYTES)).sum();
         let mut writer = PageWriter { page, format, event_index: 0, change_index: 0 };
         let Some(size_bytes) = size_bytes else { return PageText::Incremental(writer) };
         let mut text = Vec::with_capacity(size_bytes);
@@ -80,7 +91,7 @@ impl PageWriter {
                 output.push(b',');
             }
             if max_bytes == usize::MAX
-                && let Some(text) = shared.get_json_text()
+                && let Some(text) = get_json_text(shared)
             {
                 output.extend_from_slice(text);
             } else if let Some(index) = write_event_part(&shared.event, self.change_index, max_bytes, output)

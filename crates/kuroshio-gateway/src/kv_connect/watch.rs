@@ -22,7 +22,8 @@ use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput,
 use futures::{StreamExt, stream};
 use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
-    Entry, FeedEvent, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown, UnknownReason,
+    Entry, FeedEvent, FeedFilter, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown,
+    UnknownReason,
 };
 use prost::Message;
 use tokio::time::Instant;
@@ -82,7 +83,8 @@ pub(super) async fn watch_keys(
         }
     })?;
     let first_frame = watcher.encode_frame(reservation).await?;
-    let subscription = PageStream::new(&service, session, &name, watcher.read_position, None);
+    let filter = FeedFilter::new(watcher.keys.clone(), Vec::new(), true);
+    let subscription = PageStream::new(&service, session, &name, watcher.read_position, filter);
     let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
     // A client starts a watch only for a consumer that waits, so the first frame needs no admission.
     let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {

@@ -1,26 +1,12 @@
 //! The memory that escapes add to the JSON form of a result: up to five bytes for each byte of a string.
 
-use kuroshio_proto::{Entry, InvalidRequest, ReadResponse, Unknown, Value};
+use kuroshio_json::{MAX_ESCAPE_BYTES, count_escape_bytes, get_escaped_text};
+use kuroshio_proto::{Entry, InvalidRequest, ReadResponse, Unknown};
 
 use super::{MAX_INLINE_RESULT_BYTES, Reservation};
 
-const MAX_ESCAPE_BYTES: usize = 5;
 /// The escapes of one read. A short escape fits for every byte of the largest result.
 const MAX_READ_ESCAPE_BYTES: usize = 64 << 20;
-
-pub(super) fn count_escape_bytes(text: &[u8]) -> usize {
-    let measure_escape = |byte: &u8| match byte {
-        b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 1,
-        ..b' ' => MAX_ESCAPE_BYTES,
-        _ => 0,
-    };
-    text.iter().map(measure_escape).sum()
-}
-
-/// Returns the part of `value` that JSON escapes.
-pub(super) fn get_escaped_text(value: &Value) -> &[u8] {
-    if let Value::String(text) = value { text } else { &[] }
-}
 
 /// Grows `reservation`, which covers `response`, before a large JSON form is written. The type codes of key parts count
 /// as escapes, which approximates their long forms.
@@ -53,7 +39,7 @@ pub fn check_escape_bytes(response: &ReadResponse) -> Result<(), InvalidRequest>
 #[cfg(test)]
 mod tests {
     use kuroshio_budget::ByteBudget;
-    use kuroshio_proto::{Key, KeyRange, RangeResult, RangeToken, Versionstamp, key};
+    use kuroshio_proto::{Key, KeyRange, RangeResult, RangeToken, Value, Versionstamp, key};
 
     use super::*;
 

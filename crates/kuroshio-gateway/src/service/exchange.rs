@@ -19,6 +19,7 @@ use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, DatabaseRecord};
+use kuroshio_feed::SharedEvent;
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
@@ -35,8 +36,7 @@ use super::query::{
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
 use super::task_set::TaskSet;
 use super::{
-    FeedPage, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access,
-    measure_commit_excess,
+    MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access, measure_commit_excess,
 };
 use crate::connection::compute_feed_limit;
 use crate::kv_connect::has_request_id_check;
@@ -84,6 +84,8 @@ pub trait EncodedCall {
 pub struct Reply {
     pub client_tag: u64,
     pub result: OperationResult,
+    /// The events of a feed page, which `result` lacks.
+    pub events: Vec<Arc<SharedEvent>>,
     pub preferred_gateway: Option<NodeId>,
     /// See [`kuroshio_routing::Delivery::credit_count`].
     pub credit_count: Option<u8>,
@@ -91,7 +93,13 @@ pub struct Reply {
 
 impl Reply {
     pub fn new_refusal(client_tag: u64, error: impl Into<RequestError>) -> Self {
-        Self { client_tag, result: Err(error.into()), preferred_gateway: None, credit_count: None }
+        Self {
+            client_tag,
+            result: Err(error.into()),
+            events: Vec::new(),
+            preferred_gateway: None,
+            credit_count: None,
+        }
     }
 
     /// Returns `false` if the result shows that its request wrote nothing.
@@ -124,7 +132,9 @@ impl ReplyBatch {
     pub fn get_conversion_bytes(&self) -> usize {
         const MIN_ENTRY_COUNT: usize = 1000;
         let count_entries = |reply: &Reply| match &reply.result {
-            Ok(Response::Changes(page)) => page.events.iter().map(|event| event.changes.len().max(1)).sum(),
+            Ok(Response::Changes(_)) => {
+                reply.events.iter().map(|shared| shared.event.changes.len().max(1)).sum()
+            }
             Ok(response) => response.get_read().map_or(0, ReadResponse::count_entries),
             Err(_) => 0,
         };
@@ -425,10 +435,8 @@ impl<C: EncodedCall> Exchange<C> {
         self.tasks.spawn_task(async move {
             let result = service.poll_changes(session, &name, request).await;
             drop(task_reservation);
-            match result.map(FeedPage::into_response) {
-                Ok((page, reservation)) => {
-                    queue.deliver_result(tag, Ok(Response::Changes(page)), None, reservation)
-                }
+            match result {
+                Ok(page) => queue.deliver_page(tag, page),
                 Err(error) => queue.deliver_result(tag, Err(error), None, reservation),
             }
         });
@@ -544,8 +552,9 @@ impl<C: EncodedCall> Exchange<C> {
             self.spawn_large_read(tag, &request);
         }
         let has_token_lease = || self.service.catalog.has_token_lease(Some(self.session.authentication));
-        let replies = results.into_iter().map(|(request, result)| Reply {
+        let replies = results.into_iter().map(|(request, mut result)| Reply {
             client_tag: request.client_tag,
+            events: result.take_events(),
             result: match self.service.catalog.resolve_fenced_result(result.into_result()) {
                 Err(RequestError::Unknown(refusal)) => {
                     Err(describe_discarded_result(refusal, request.is_repeated).into())

@@ -15,8 +15,6 @@ mod decoded_size;
 mod decoding_limiter;
 mod escapes;
 pub(crate) mod exchange;
-mod feed_end;
-mod feed_tail;
 mod message_parts;
 mod open_requests;
 mod outcome;
@@ -39,6 +37,7 @@ use std::time::Duration;
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, Catalog, Grant};
+use kuroshio_feed::FeedHub;
 use kuroshio_proto::{Operation, RequestError, Unknown, UnknownReason};
 use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
@@ -49,8 +48,6 @@ pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess
 use self::decoding_limiter::DecodingLimiter;
 pub(crate) use self::decoding_limiter::StreamLimiter;
 pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
-use self::feed_tail::FeedTails;
-pub use self::feed_tail::SharedEvent;
 pub(crate) use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
 use self::outcome_queue::OutcomeQueues;
 pub use self::page_stream::PageStream;
@@ -86,12 +83,17 @@ pub struct Service {
     wait_queues: WaitQueues,
     outcome_queues: OutcomeQueues,
     stream_memory: StreamMemory,
-    feed_tails: FeedTails,
+    feeds: Arc<FeedHub>,
 }
 
 impl Service {
     /// Creates the service of one node.
-    pub fn new(cluster: Arc<dyn ClusterClient>, catalog: Arc<Catalog>, limits: &GatewayLimits) -> Self {
+    pub fn new(
+        cluster: Arc<dyn ClusterClient>,
+        catalog: Arc<Catalog>,
+        feeds: Arc<FeedHub>,
+        limits: &GatewayLimits,
+    ) -> Self {
         Self {
             cluster,
             catalog,
@@ -112,7 +114,7 @@ impl Service {
             wait_queues: WaitQueues::new(),
             outcome_queues: OutcomeQueues::default(),
             stream_memory: StreamMemory::new(limits.memory.stream_pages.clone()),
-            feed_tails: FeedTails::new(limits.memory.feed_tails.clone()),
+            feeds,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kuroshio_proto::{FeedPosition, Key, RequestError, UnknownReason};
+use kuroshio_proto::{FeedFilter, FeedPosition, RequestError, UnknownReason};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -53,9 +53,9 @@ impl PageStream {
         session: Session,
         name: &str,
         after: FeedPosition,
-        prefix: Option<Key>,
+        filter: FeedFilter,
     ) -> Self {
-        Subscription::new_stream(service, session, name, after, prefix).into()
+        Subscription::new_stream(service, session, name, after, filter).into()
     }
 
     /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable

@@ -6,20 +6,22 @@
 //! The outcome of a write that does not fit is deferred: it is dropped, and the write is repeated once its size is reserved.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kuroshio_budget::PartitionCharge;
+use kuroshio_feed::{EventPage, SharedEvent};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
+use kuroshio_proto::{ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
 use kuroshio_routing::{Delivery, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Reservation;
 use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
 use super::tag_table::{TagTable, is_sparse};
+use super::{FeedPage, Reservation};
 
 /// The stream is not read while its unsent results have this size. Requests in flight do not count, because those of an
 /// unreachable shard would delay all others. The node's budget and the router refuse their excess.
@@ -76,11 +78,19 @@ pub enum QueuedResult {
     Encoded(Bytes),
     /// From a task.
     Decoded(Box<OperationResult>),
+    /// From a feed request.
+    Page(Box<EventPage>),
 }
 
 impl QueuedResult {
+    /// Removes the events of a feed page, which [`Self::into_result`] omits.
+    pub fn take_events(&mut self) -> Vec<Arc<SharedEvent>> {
+        if let Self::Page(page) = self { std::mem::take(&mut page.events) } else { Vec::new() }
+    }
+
     pub fn into_result(self) -> OperationResult {
         match self {
+            Self::Page(page) => Ok(Response::Changes(ChangesResponse::new(page.position, Vec::new()))),
             Self::Encoded(result) => decode_result(&result),
             Self::Decoded(result) => *result,
         }
@@ -244,17 +254,32 @@ impl ReplyQueue {
         if result.is_err() {
             reservation.release_bytes(reservation.get_size_bytes());
         }
-        reservation.force_bytes(MIN_REPLY_BYTES.max(RESULT_OVERHEAD_BYTES + size_of_val(&result)));
+        self.queue_result(tag, QueuedResult::Decoded(Box::new(result)), credit_count, reservation);
+    }
+
+    pub fn deliver_page(&self, tag: u64, FeedPage { events, position, reservation }: FeedPage) {
+        self.queue_result(
+            tag,
+            QueuedResult::Page(Box::new(EventPage { events, position })),
+            None,
+            reservation,
+        );
+    }
+
+    fn queue_result(
+        &self,
+        tag: u64,
+        result: QueuedResult,
+        credit_count: Option<u8>,
+        mut reservation: Reservation,
+    ) {
+        reservation.force_bytes(MIN_REPLY_BYTES.max(RESULT_OVERHEAD_BYTES + size_of::<OperationResult>()));
         self.update_state(|state| {
             let (request, size_bytes) =
                 (state.pending_requests.remove_value(tag), reservation.get_size_bytes());
             state.reservation.merge_from(reservation);
             state.reservation.release_bytes(request.size_bytes);
-            state.push_result(
-                PendingRequest { credit_count, ..request },
-                QueuedResult::Decoded(Box::new(result)),
-                size_bytes,
-            );
+            state.push_result(PendingRequest { credit_count, ..request }, result, size_bytes);
         });
     }
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_catalog::AuthorizedDatabase;
+use kuroshio_feed::SharedEvent;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, RequestError, Response};
 
-use super::feed_tail::SharedEvent;
 use super::query::{
     QueryAttempts, WaitQueues, build_changes_operation, compute_result_bound_bytes, fit_reservation,
 };
@@ -47,7 +47,7 @@ pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
 }
 
 /// Returns the first of `events`, and the following ones that fit in `max_page_bytes`.
-pub(super) fn take_page_events(
+fn take_page_events(
     events: impl Iterator<Item = Arc<SharedEvent>>,
     max_page_bytes: usize,
 ) -> Vec<Arc<SharedEvent>> {

@@ -1,6 +1,6 @@
 //! Long polls and streams of the change feed.
 //!
-//! A subscriber reads from the shard until it has caught up, and then from the database's shared tail. Both
+//! A subscriber reads from the shard until it has caught up, and then from the *tail*, the node's shared window of the feed. Both
 //! sources deliver consecutive events from the subscriber's own position, so switching between them neither
 //! skips nor repeats one. The token is authenticated again before each page is delivered.
 
@@ -8,17 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
+use kuroshio_feed::{EventPage, FeedId, FeedReader, PAGE_EVENT_COUNT, SharedEvent};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, Key, KeyRange, RequestError, Unknown,
-    UnknownReason,
+    ChangesRequest, ChangesResponse, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason,
 };
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::feed_tail::{EventWindow, STREAM_PAGE_EVENT_COUNT, SharedEvent};
 use super::route_changes::follow_route_changes;
-use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
+use super::stream_pages::{StreamPager, compute_max_page_bytes};
 use super::{PageStream, Reservation, Service, Session};
 
 /// A poll that waits less reads from the shard: the confirmation of its empty page would take a round trip as well.
@@ -26,11 +24,14 @@ const MIN_SHARED_WAIT_MS: u32 = 1000;
 /// The time for which a poll on a stopping gateway waits for the answer of the shard.
 const SHUTDOWN_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The memory of one key of a filter, with its entry in the index of a tail, besides its bytes.
+const FILTER_KEY_BYTES: usize = 256;
+
 /// Consecutive events of one database.
 pub struct FeedPage {
-    /// The events, without the changes that the subscriber's prefix excludes.
+    /// The events, without those and the changes that the subscriber's filter omits.
     pub events: Vec<Arc<SharedEvent>>,
-    /// The position after the last event.
+    /// The position after the last event, omitted or not.
     pub position: FeedPosition,
     /// Has about the size of `events`. The page's encoding takes it over.
     pub reservation: Reservation,
@@ -55,16 +56,6 @@ impl FeedPage {
     pub(super) fn is_short(&self, limit: u32) -> bool {
         self.events.len() < limit as usize && self.get_size_bytes() < FEED_PAGE_BYTES
     }
-
-    /// Returns the events in a form that no other subscriber shares, with their reservation.
-    pub fn into_response(self) -> (ChangesResponse, Reservation) {
-        let unshare_event = |shared| match Arc::<SharedEvent>::try_unwrap(shared) {
-            Ok(unique) => unique.event,
-            Err(shared) => shared.event.clone(),
-        };
-        let events = self.events.into_iter().map(unshare_event).collect();
-        (ChangesResponse::new(self.position, events), self.reservation)
-    }
 }
 
 /// One reader of a database's change feed.
@@ -77,8 +68,10 @@ pub(super) struct Subscription {
     after: FeedPosition,
     limit: u32,
     /// Applied by the gateway, because only the size of an unfiltered page shows whether it is the last.
-    key_range: Option<KeyRange>,
-    tail: Option<watch::Receiver<EventWindow>>,
+    filter: FeedFilter,
+    /// Covers the `filter` of a stream.
+    _filter_reservation: Option<Reservation>,
+    tail: Option<FeedReader>,
     /// `None` for a long poll, whose page counts as the result of a request.
     pager: Option<StreamPager>,
     /// The start of the first of a stream's consecutive fetches that reached no leader.
@@ -95,14 +88,18 @@ impl Service {
     ) -> Result<FeedPage, RequestError> {
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
-        let Some(after) = request.get_position().filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
+        let _filter_reservation = self.reserve_filter(&session, &request.filter)?;
+        // At the shard, an omitted event would end the wait.
+        let min_wait_ms = if request.filter.omits_empty_events() { 1 } else { MIN_SHARED_WAIT_MS };
+        let Some(after) = request.get_position().filter(|_| request.wait_ms >= min_wait_ms) else {
             let database = self.resolve_feed(&session, name).await?;
             let page = self.fetch_page(&session, &database, request).await;
             self.verify_session(&session)?;
             return self.release_page(&session, name, page).await;
         };
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
-        let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
+        let mut subscription =
+            Subscription::new(self, session, name, after, request.limit, request.build_filter());
         if let Some(page) = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await {
             return page;
         }
@@ -110,6 +107,16 @@ impl Service {
         let result =
             result.map_err(|_| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
         subscription.deliver_page(result.map(|(page, _)| page))
+    }
+
+    fn reserve_filter(&self, session: &Session, filter: &FeedFilter) -> Result<Option<Reservation>, Unknown> {
+        if filter.selects_all_keys() {
+            return Ok(None);
+        }
+        let mut reservation = self.create_feed_reservation(session);
+        let keys = filter.get_keys().iter().chain(filter.get_prefixes());
+        reservation.add_bytes(keys.map(|key| FILTER_KEY_BYTES + key.len()).sum())?;
+        Ok(Some(reservation))
     }
 
     /// Returns the `result` of a fetch under a token lease, which may have expired during the wait for an event.
@@ -149,24 +156,28 @@ impl Service {
         Ok(page)
     }
 
-    /// Starts a stream of the feed of the database `name` at `after`, or at the latest sequence number. It
+    /// Starts a stream of the feed of the database `name` at the position of `request`, or at the latest one. It
     /// returns the first page without waiting, so that a trimmed position is refused before the stream starts.
     pub async fn open_subscription(
         self: &Arc<Self>,
         session: Session,
         name: &str,
-        after: Option<FeedPosition>,
-        prefix: Option<Key>,
+        request: ChangesRequest,
     ) -> Result<(FeedPage, PageStream), RequestError> {
-        let request = ChangesRequest { prefix: prefix.clone(), ..ChangesRequest::default() };
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
-        let Some(after) = after else {
-            let page = self.poll_changes(session.clone(), name, request).await?;
-            let subscription = Subscription::new_stream(self, session, name, page.position, prefix);
+        let (filter, _filter_reservation) =
+            (request.build_filter(), self.reserve_filter(&session, &request.filter)?);
+        let start_stream = |session, after| Subscription {
+            _filter_reservation,
+            ..Subscription::new_stream(self, session, name, after, filter)
+        };
+        let Some(after) = request.get_position() else {
+            let page = self.poll_changes(session.clone(), name, ChangesRequest::default()).await?;
+            let subscription = start_stream(session, page.position);
             return Ok((subscription.build_empty_page(), subscription.into()));
         };
-        let mut subscription = Subscription::new_stream(self, session, name, after, prefix);
+        let mut subscription = start_stream(session, after);
         let result = subscription.fetch_page(0).await;
         let page = subscription.deliver_page(result.map(|(page, _)| page))?;
         Ok((page, subscription.into()))
@@ -180,10 +191,10 @@ impl Subscription {
         session: Session,
         name: &str,
         after: FeedPosition,
-        prefix: Option<Key>,
+        filter: FeedFilter,
     ) -> Self {
         let pager = Some(StreamPager::default());
-        Self { pager, ..Self::new(service, session, name, after, STREAM_PAGE_EVENT_COUNT, prefix) }
+        Self { pager, ..Self::new(service, session, name, after, PAGE_EVENT_COUNT, filter) }
     }
 
     fn new(
@@ -192,10 +203,8 @@ impl Subscription {
         name: &str,
         after: FeedPosition,
         limit: u32,
-        prefix: Option<Key>,
+        filter: FeedFilter,
     ) -> Self {
-        let tail = service.find_tail(name);
-        let key_range = prefix.as_ref().map(KeyRange::from_prefix);
         Self {
             service: service.clone(),
             session,
@@ -203,29 +212,33 @@ impl Subscription {
             incarnation: None,
             after,
             limit,
-            key_range,
-            tail,
+            filter,
+            _filter_reservation: None,
+            tail: None,
             pager: None,
             outage_start_time: None,
         }
     }
 
     pub(super) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
-        let result = self.read_page(deadline).await;
-        let result = self.service.release_page(&self.session, &self.name, result).await;
-        self.deliver_page(result)
+        loop {
+            let (after, result) = (self.after, self.read_page(deadline).await);
+            let result = self.service.release_page(&self.session, &self.name, result).await;
+            let page = self.deliver_page(result)?;
+            if !page.events.is_empty()
+                || page.position.sequence == after.sequence
+                || deadline <= Instant::now()
+            {
+                return Ok(page);
+            }
+        }
     }
 
-    /// Authorizes the delivery of a page, advances the position and applies the prefix.
+    /// Authorizes the delivery of a page, and advances the position.
     fn deliver_page(&mut self, result: Result<FeedPage, RequestError>) -> Result<FeedPage, RequestError> {
         self.service.refresh_session(&mut self.session)?;
         self.session.authorize_access(&self.name, Access::Read)?;
-        let mut page = result?;
-        self.after = page.position;
-        if let Some(range) = &self.key_range {
-            page.events.iter_mut().for_each(|event| filter_changes(event, range));
-        }
-        Ok(page)
+        result.inspect(|page| self.after = page.position)
     }
 
     /// Locates the database of the earlier pages, and never its successor.
@@ -237,64 +250,89 @@ impl Subscription {
         Ok(database)
     }
 
+    /// Returns whether the database still has the revision of `tail`, and the session reaches it. After that, the events of
+    /// `tail` may be those of a deleted database of the same name.
+    fn is_tail_usable(&self, tail: &FeedReader) -> bool {
+        let catalog = &self.service.catalog;
+        let database = catalog
+            .get_cached_database(&self.name)
+            .map(|record| catalog.authorize_database(&self.session.grant, &record));
+        matches!(database, Some(Ok(database)) if tail.get_id().revision == database.min_revision)
+    }
+
+    /// Returns a position that was the latest of `database` at some time after `min_time_us`.
+    async fn confirm_feed_end(
+        &self,
+        tail: &FeedReader,
+        database: AuthorizedDatabase,
+        min_time_us: u64,
+    ) -> Result<FeedPosition, RequestError> {
+        let service = &self.service;
+        let send_query = |database| async move {
+            let request = ChangesRequest { limit: 1, ..ChangesRequest::default() };
+            Ok(service
+                .fetch_changes(&database, request, &mut service.budget.create_reservation(None))
+                .await?
+                .position)
+        };
+        let fetch_end = follow_route_changes(database, || service.get_cached_route(&self.name), send_query);
+        timeout(service.request_timeout, tail.confirm_end(min_time_us, fetch_end)).await.map_err(|_| {
+            let message =
+                format!("no leader confirmed the end of the feed within {:?}", service.request_timeout);
+            Unknown::new(UnknownReason::Timeout, message)
+        })?
+    }
+
     /// Returns the tail if it holds the subscriber's position, or will reach it.
-    async fn take_current_tail(
-        &mut self,
-        start_time: Instant,
-    ) -> Result<Option<watch::Receiver<EventWindow>>, RequestError> {
-        let (database, after) = (self.resolve_feed().await?, self.after);
-        let tail =
-            self.tail.take().filter(|tail| self.service.is_tail_usable(&self.session, &self.name, tail));
-        let Some(mut tail) = tail else { return Ok(None) };
-        if tail.borrow().is_behind(after) {
+    async fn find_current_tail(
+        &self,
+        database: AuthorizedDatabase,
+        start_us: u64,
+    ) -> Result<Option<FeedReader>, RequestError> {
+        let after = self.after;
+        let Some(tail) = self.service.feeds.find_feed(get_feed_id(&database)) else { return Ok(None) };
+        if tail.is_behind(after) {
             // The tail's next page is usually under way, but only the leader can tell that `after` exists.
-            let feed_end = tail.borrow().feed_end.clone();
             let end = tokio::select! {
-                _ = tail.wait_for(|window| !window.is_behind(after)) => None,
-                end = Box::pin(feed_end.fetch_position(&self.service, &self.name, &database, start_time)) => Some(end?),
+                () = tail.wait_for_position(after) => None,
+                end = Box::pin(self.confirm_feed_end(&tail, database, start_us)) => Some(end?),
             };
             if end.is_some_and(|end| end.sequence > after.sequence || end.matches_position(after)) {
                 return Ok(Some(tail));
             }
         }
-        let has_position = tail.borrow().get_events_after(after).is_some();
-        Ok(has_position.then_some(tail))
+        Ok(tail.has_position(after).then_some(tail))
     }
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
-        let start_time = Instant::now();
-        let mut tail = match self.take_current_tail(start_time).await? {
+        let start_us = self.service.feeds.read_clock_us();
+        let database = self.resolve_feed().await?;
+        let tail = match self.find_current_tail(database, start_us).await? {
             Some(tail) => tail,
             None => {
                 let (page, is_short) = self.fetch_page(0).await?;
-                if page.events.is_empty() {
-                    self.service.join_tail(&self.name, page.position)
-                } else {
+                let join_tail = || self.service.feeds.follow_feed(get_feed_id(&database), page.position);
+                if page.position.sequence > self.after.sequence {
                     // On a busy database no page is empty, so a short page also means "caught up".
-                    self.tail = is_short.then(|| self.service.join_tail(&self.name, page.position));
+                    self.tail = is_short.then(join_tail).or(self.tail.take());
                     return Ok(page);
                 }
+                join_tail()
             }
         };
-        let after = self.after;
-        let is_ready =
-            |window: &EventWindow| window.has_failed || window.get_last_sequence() > after.sequence;
-        // After a timeout, the window yields an empty page.
-        drop(timeout_at(deadline, tail.wait_for(is_ready)).await);
-        let mut page = self.copy_page(&tail.borrow());
+        self.tail = Some(tail.clone());
+        let start = tail.wait_for_event(self.after, &self.filter, sleep_until(deadline)).await;
+        let mut page = self.copy_page(&tail, start);
         // The empty page of a stream is only a keep-alive.
-        if self.pager.is_none() && page.as_ref().is_some_and(|page| page.events.is_empty()) {
+        if self.pager.is_none() && page.as_ref().is_some_and(|page| page.position == self.after) {
             // The database may have moved during the wait.
             let database = self.resolve_feed().await?;
-            let feed_end = tail.borrow().feed_end.clone();
-            let end =
-                Box::pin(feed_end.fetch_position(&self.service, &self.name, &database, start_time)).await?;
-            page =
-                page.filter(|_| end.matches_position(after)).map(|page| FeedPage { position: end, ..page });
+            let end = Box::pin(self.confirm_feed_end(&tail, database, start_us)).await?;
+            page = page
+                .filter(|_| end.matches_position(self.after))
+                .map(|page| FeedPage { position: end, ..page });
         }
-        let page = page.filter(|_| self.service.is_tail_usable(&self.session, &self.name, &tail));
-        self.tail = Some(tail);
-        match page {
+        match page.filter(|_| self.is_tail_usable(&tail)) {
             Some(mut page) => {
                 let size_bytes = page.get_size_bytes();
                 self.service.reserve_result(&mut page.reservation, size_bytes).await?;
@@ -310,9 +348,21 @@ impl Subscription {
 
     /// Returns the next page from the shard, and whether it ends at the end of the feed.
     async fn fetch_page(&mut self, wait_ms: u32) -> Result<(FeedPage, bool), RequestError> {
-        let request = ChangesRequest { limit: self.limit, wait_ms, ..ChangesRequest::default() }
-            .with_position(self.after);
+        let (mut page, is_short) = self.fetch_unfiltered_page(wait_ms).await?;
+        page.events =
+            page.events.into_iter().filter_map(|shared| shared.apply_filter(&self.filter)).collect();
+        page.reservation
+            .release_bytes(page.reservation.get_size_bytes().saturating_sub(page.get_size_bytes()));
+        Ok((page, is_short))
+    }
+
+    async fn fetch_unfiltered_page(&mut self, wait_ms: u32) -> Result<(FeedPage, bool), RequestError> {
         let database = self.resolve_feed().await?;
+        let prefers_follower =
+            self.service.feeds.find_feed(get_feed_id(&database)).is_some_and(|tail| tail.is_busy());
+        let request =
+            ChangesRequest { limit: self.limit, wait_ms, prefers_follower, ..ChangesRequest::default() }
+                .with_position(self.after);
         let (service, session, name) = (&self.service, &self.session, &self.name);
         let Some(pager) = &mut self.pager else {
             let start_time = Instant::now();
@@ -330,13 +380,13 @@ impl Subscription {
             .await
     }
 
-    fn copy_page(&self, window: &EventWindow) -> Option<FeedPage> {
-        let events = window.get_events_after(self.after)?.take(self.limit as usize);
-        let empty_page = self.build_empty_page();
+    fn copy_page(&self, tail: &FeedReader, start: FeedPosition) -> Option<FeedPage> {
+        let reservation = self.build_empty_page().reservation;
         let max_page_bytes =
-            if self.pager.is_some() { compute_max_page_bytes(&empty_page.reservation) } else { usize::MAX };
-        let events = take_page_events(events.cloned(), max_page_bytes);
-        Some(FeedPage::new(self.after, events, empty_page.reservation))
+            if self.pager.is_some() { compute_max_page_bytes(&reservation) } else { usize::MAX };
+        let EventPage { events, position } =
+            tail.copy_page(start, &self.filter, self.limit, max_page_bytes.min(FEED_PAGE_BYTES))?;
+        Some(FeedPage { events, position, reservation })
     }
 
     pub(super) fn build_empty_page(&self) -> FeedPage {
@@ -348,11 +398,6 @@ impl Subscription {
     }
 }
 
-/// Replaces `shared` with a copy that has only the changes inside `range`, if it has others.
-fn filter_changes(shared: &mut Arc<SharedEvent>, range: &KeyRange) {
-    let FeedEvent { versionstamp, time_ms, changes } = &shared.event;
-    if !changes.iter().all(|change| range.contains_key(&change.key)) {
-        let changes = changes.iter().filter(|change| range.contains_key(&change.key)).cloned().collect();
-        *shared = SharedEvent::new(FeedEvent { versionstamp: *versionstamp, time_ms: *time_ms, changes });
-    }
+fn get_feed_id(database: &AuthorizedDatabase) -> FeedId {
+    FeedId { route: database.route.route, revision: database.min_revision }
 }

@@ -367,3 +367,55 @@ fn parallel_subscribers_do_not_deadlock_with_the_tail() {
         .recv_timeout(TIMEOUT)
         .expect("the subscribers did not receive EVENT_COUNT events within TIMEOUT");
 }
+
+const FILTER_QUERY: &str = r#"omit_empty=true&keys=[["player",1]]&prefixes=[["guild",7]]"#;
+
+#[tokio::test]
+async fn filtered_subscribers_receive_only_their_events_and_advance_past_the_others() {
+    let gateway = TestGateway::start().await;
+    let request_filtered = |query: &str| request_changes(&gateway, &format!("{query}&{FILTER_QUERY}"));
+    let live_stream = EventStream::open(request_filtered("after=0")).await;
+    let keys =
+        json!([["player", 2], ["player", 1, "bag"], ["player", 1], ["guild", 7], ["guild", 7, 3], ["x"]]);
+    let write_keys = async {
+        for key in keys.as_array().unwrap() {
+            gateway.set_key(key.clone(), "x").await;
+        }
+    };
+    let ((_, page), ()) = tokio::join!(fetch_json(request_filtered("after=0&wait_ms=60000")), write_keys);
+    assert_eq!(page["events"][0]["sequence"], 3);
+    for mut stream in [live_stream, EventStream::open(request_filtered("after=0")).await] {
+        stream.read_event(3).await;
+        stream.read_event(5).await;
+        while !stream.text.contains("event: position\nid: 6-") {
+            stream.text += str::from_utf8(&stream.response.chunk().await.unwrap().unwrap()).unwrap();
+        }
+    }
+    for wait_ms in [0, 50] {
+        for (after, expected) in [(0, &[3, 5][..]), (5, &[]), (6, &[])] {
+            let (_, page) = fetch_json(request_filtered(&format!("after={after}&wait_ms={wait_ms}"))).await;
+            let sequences =
+                page["events"].as_array().unwrap().iter().map(|event| event["sequence"].as_u64().unwrap());
+            assert_eq!((&Vec::from_iter(sequences)[..], &page["next_after"]), (expected, &json!(6)));
+        }
+    }
+    let (_, page) = fetch_json(request_changes(&gateway, r#"after=1&limit=2&keys=[["player",1]]"#)).await;
+    assert_eq!(
+        (&page["events"][0]["changes"], &page["events"][1]["changes"][0]["key"]),
+        (&json!([]), &keys[2])
+    );
+}
+
+#[tokio::test]
+async fn malformed_or_oversized_filter_is_refused_with_its_name() {
+    let gateway = TestGateway::start().await;
+    let many_keys = format!("keys={}", json!(Vec::from_iter((0..1001).map(|index| [index]))));
+    for query in [r#"keys=["player",1]"#, "prefixes={}", "omit_empty=maybe", &many_keys] {
+        let (status, reply) = fetch_json(request_changes(&gateway, &format!("after=0&{query}"))).await;
+        let (parameter, _) = query.split_once('=').unwrap();
+        assert!(
+            [400, 413].contains(&status) && reply["message"].as_str().unwrap().contains(parameter),
+            "{reply}"
+        );
+    }
+}

@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use kuroshio_catalog::{
     Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec, TokenHash,
 };
+use kuroshio_feed::{FeedConfig, FeedHost, FeedHub};
 use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};
 use kuroshio_proto::{DiskId, NodeId, Operation, RegionId};
 pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
@@ -99,6 +101,7 @@ impl TestGateway {
             cluster_id: "test".into(),
             cluster: cluster.clone(),
             catalog: catalog.clone(),
+            feeds: create_feed_hub(&cluster, &catalog, &limits),
             inspector,
             allows_anonymous_metrics: false,
             kv_write_policy: KvWritePolicy::AllowDirectClients,
@@ -189,4 +192,34 @@ pub fn get_token_id(token: &str) -> &str {
 pub async fn fetch_json(request: RequestBuilder) -> (u16, Json) {
     let response = request.send().await.unwrap();
     (response.status().as_u16(), response.json().await.unwrap())
+}
+
+/// A host whose peers never answer.
+struct IsolatedFeedHost(Arc<Catalog>);
+
+impl FeedHost for IsolatedFeedHost {
+    fn get_topology(&self) -> Arc<kuroshio_catalog::Topology> {
+        self.0.get_topology()
+    }
+
+    fn send_feed_message(&self, _: NodeId, _: kuroshio_proto::MessagePriority, _: bytes::Bytes) {}
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+pub fn create_feed_hub(
+    cluster: &Arc<LocalCluster>,
+    catalog: &Arc<Catalog>,
+    limits: &GatewayLimits,
+) -> Arc<FeedHub> {
+    let config = FeedConfig { request_timeout: limits.request_timeout, ..FeedConfig::default() };
+    FeedHub::new(
+        NODE,
+        cluster.clone(),
+        Arc::new(IsolatedFeedHost(catalog.clone())),
+        limits.memory.share_feed_memory(),
+        config,
+    )
 }

@@ -171,12 +171,13 @@ async fn cluster_route_refuses_a_body_that_follows_the_replacement_of_the_admin_
 async fn stream_of_a_silent_shard_has_keep_alives_and_ends_after_the_revocation() {
     let gateway = TestGateway::start().await;
     let token = gateway.create_token("game", "read").await;
-    let service =
-        Arc::new(Service::new(gateway.cluster.clone(), gateway.catalog.clone(), &GatewayLimits::default()));
+    let limits = GatewayLimits::default();
+    let feeds = crate::harness::create_feed_hub(&gateway.cluster, &gateway.catalog, &limits);
+    let service = Arc::new(Service::new(gateway.cluster.clone(), gateway.catalog.clone(), feeds, &limits));
     let open_stream = async |token: &str| {
         let headers = [(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())].into_iter().collect();
         let session = service.open_session(&headers, &Default::default()).await.unwrap();
-        PageStream::new(&service, session, "game", 0.into(), None)
+        PageStream::new(&service, session, "game", 0.into(), Default::default())
     };
     let receive_position = async |stream: &mut PageStream| {
         let result = timeout(WAIT_TIMEOUT, stream.receive_page()).await.unwrap().unwrap();

@@ -1,0 +1,181 @@
+//! Reads from the window of a feed.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::{self, Either};
+use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, RequestError};
+
+use crate::hub::SharedFeed;
+use crate::{EventPage, FeedHub, FeedId, PAGE_EVENT_COUNT, SharedEvent};
+
+/// The events that a reader takes under one hold of the window's lock. It filters them afterwards.
+const CHUNK_EVENT_COUNT: usize = 256;
+
+/// Keeps a node following one feed. The reader has no position of its own, and so cannot delay the feed.
+#[derive(Clone)]
+pub struct FeedReader {
+    pub(crate) hub: Arc<FeedHub>,
+    pub(crate) feed: Arc<SharedFeed>,
+}
+
+struct WaiterGuard<'a>(&'a SharedFeed, u64);
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.window.lock().remove_waiter(self.1);
+    }
+}
+
+impl FeedReader {
+    /// Returns the id of the feed.
+    pub fn get_id(&self) -> FeedId {
+        self.feed.id
+    }
+
+    /// Returns whether the feed is busy enough that its polls should avoid the leader.
+    pub fn is_busy(&self) -> bool {
+        self.feed.is_busy.load(Relaxed)
+    }
+
+    /// Returns whether the feed runs, and has yet to reach `position`.
+    pub fn is_behind(&self, position: FeedPosition) -> bool {
+        self.feed.window.lock().is_behind(position)
+    }
+
+    /// Returns whether the window has `position`, in the same history.
+    pub fn has_position(&self, position: FeedPosition) -> bool {
+        self.feed.window.lock().get_events_after(position).is_some()
+    }
+
+    /// Returns the selected events after `after`: at most `limit`, and beyond the first only those that fit in `max_bytes`.
+    /// Returns `None` if the window lacks that position.
+    pub fn copy_page(
+        &self,
+        after: FeedPosition,
+        filter: &FeedFilter,
+        limit: u32,
+        max_bytes: usize,
+    ) -> Option<EventPage> {
+        let (mut page, mut size_bytes) = (EventPage { events: Vec::new(), position: after }, 0);
+        loop {
+            let chunk = (self.feed.window.lock().get_events_after(page.position))
+                .map(|events| Vec::from_iter(events.take(CHUNK_EVENT_COUNT).cloned()));
+            let Some(chunk) = chunk else { return (page.position != after).then_some(page) };
+            let is_last_chunk = chunk.len() < CHUNK_EVENT_COUNT;
+            if !filter.omits_empty_events() {
+                page.events.reserve(chunk.len());
+            }
+            for shared in chunk {
+                let position = shared.event.get_position();
+                if let Some(selected) = shared.apply_filter(filter) {
+                    size_bytes += selected.get_size_bytes();
+                    if page.events.len() == limit as usize
+                        || (size_bytes > max_bytes && !page.events.is_empty())
+                    {
+                        return Some(page);
+                    }
+                    page.events.push(selected);
+                }
+                page.position = position;
+            }
+            if is_last_chunk {
+                return Some(page);
+            }
+        }
+    }
+
+    /// Waits while [`Self::is_behind`] holds.
+    pub async fn wait_for_position(&self, position: FeedPosition) {
+        loop {
+            let (id, receiver) = {
+                let mut window = self.feed.window.lock();
+                if !window.is_behind(position) {
+                    return;
+                }
+                window.add_waiter(FeedFilter::default())
+            };
+            let _guard = WaiterGuard(&self.feed, id);
+            // Either result only causes another iteration.
+            let _ = receiver.await;
+        }
+    }
+
+    /// Waits for a selected event after `after`, until `timeout` completes or the window cannot supply one. Returns the position
+    /// up to which it has ruled one out. The events that `filter` omits do not wake the caller.
+    pub async fn wait_for_event(
+        &self,
+        mut after: FeedPosition,
+        filter: &FeedFilter,
+        timeout: impl Future<Output = ()>,
+    ) -> FeedPosition {
+        let mut timeout = pin!(timeout);
+        if let Either::Right(_) = future::select(pin!(self.wait_for_position(after)), &mut timeout).await {
+            return after;
+        }
+        let (id, receiver) = loop {
+            let Some(EventPage { position, .. }) = self.copy_page(after, filter, 0, 0) else { return after };
+            after = position;
+            let mut window = self.feed.window.lock();
+            let next_event = window.get_events_after(after).map(|mut events| events.next().cloned());
+            match next_event {
+                Some(None) => break window.add_waiter(filter.clone()),
+                Some(Some(shared)) if !filter.selects_event(&shared.event) => {}
+                _ => return after,
+            }
+        };
+        let _guard = WaiterGuard(&self.feed, id);
+        if let Either::Left((position, _)) = future::select(receiver, timeout).await {
+            return position.unwrap_or(after);
+        }
+        let mut window = self.feed.window.lock();
+        if window.remove_waiter(id) { window.get_end() } else { after }
+    }
+
+    /// Waits for the next consecutive events after `after`. If the window lacks that position, they come from the shard.
+    /// After an error, this reader is useless.
+    pub async fn read_events(&self, mut after: FeedPosition) -> Result<Vec<Arc<SharedEvent>>, RequestError> {
+        let filter = FeedFilter::default();
+        loop {
+            self.wait_for_event(after, &filter, self.hub.cluster.sleep_for(self.hub.config.poll_wait)).await;
+            if let Some(failure) = &self.feed.window.lock().failure {
+                return Err(failure.clone());
+            }
+            let events = match self.copy_page(after, &filter, PAGE_EVENT_COUNT, FEED_PAGE_BYTES) {
+                Some(page) => page.events,
+                None => {
+                    let request = ChangesRequest {
+                        limit: PAGE_EVENT_COUNT,
+                        prefers_follower: self.is_busy(),
+                        ..ChangesRequest::default()
+                    };
+                    let page = self.hub.poll_shard(self.feed.id, request.with_position(after), true).await?;
+                    after = page.position;
+                    page.events.into_iter().map(SharedEvent::new).collect()
+                }
+            };
+            if !events.is_empty() {
+                return Ok(events);
+            }
+        }
+    }
+
+    /// Returns a position that was the latest of the feed at some time after the monotonic time `min_time_us`. Unless another
+    /// reader has obtained one, it comes from `fetch_end`, which must ask the leader.
+    ///
+    /// A window that is cut off from the shard is as silent as that of an idle database, so only this can prove that no event exists.
+    pub async fn confirm_end(
+        &self,
+        min_time_us: u64,
+        fetch_end: impl Future<Output = Result<FeedPosition, RequestError>>,
+    ) -> Result<FeedPosition, RequestError> {
+        let mut latest = self.feed.confirmed_end.lock().await;
+        if let Some((_, position)) = latest.filter(|&(start_us, _)| start_us > min_time_us) {
+            return Ok(position);
+        }
+        let start_us = self.hub.read_clock_us();
+        Ok(latest.insert((start_us, fetch_end.await?)).1)
+    }
+}

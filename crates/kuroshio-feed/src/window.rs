@@ -1,0 +1,160 @@
+//! The newest events of one feed, and the readers that wait for later ones.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use kuroshio_budget::Reservation;
+use kuroshio_proto::{FeedFilter, FeedPosition, RequestError, SubscriberIndex, Unknown};
+
+use crate::SharedEvent;
+use crate::event::confirms_position;
+
+/// The time for which a window keeps an event, if it has the memory.
+const RETENTION_US: u64 = 5_000_000;
+/// An event also keeps its two encodings.
+const COPY_COUNT: usize = 3;
+
+struct Waiter {
+    filter: FeedFilter,
+    /// Gets the position before the first selected event.
+    sender: oneshot::Sender<FeedPosition>,
+}
+
+/// The consecutive events that follow `start`.
+pub(crate) struct EventWindow {
+    start: FeedPosition,
+    /// Each with the time of its arrival.
+    events: VecDeque<(u64, Arc<SharedEvent>)>,
+    size_bytes: usize,
+    reservation: Reservation,
+    /// The reason that no further event will arrive.
+    pub failure: Option<RequestError>,
+    waiters: BTreeMap<u64, Waiter>,
+    waiter_index: SubscriberIndex,
+    next_waiter_id: u64,
+}
+
+/// Wakes readers when it is dropped, which should follow the release of the window's lock.
+#[derive(Default)]
+pub(crate) struct Wakeups(Vec<(Waiter, FeedPosition)>);
+
+impl Drop for Wakeups {
+    fn drop(&mut self) {
+        for (waiter, position) in self.0.drain(..) {
+            // The reader may have been cancelled.
+            let _ = waiter.sender.send(position);
+        }
+    }
+}
+
+impl EventWindow {
+    pub fn new(start: FeedPosition, reservation: Reservation) -> Self {
+        Self {
+            start,
+            events: VecDeque::new(),
+            size_bytes: 0,
+            reservation,
+            failure: None,
+            waiters: BTreeMap::new(),
+            waiter_index: SubscriberIndex::default(),
+            next_waiter_id: 0,
+        }
+    }
+
+    /// Returns the position in the window that is nearest to `sequence`.
+    pub fn find_nearest_position(&self, sequence: u64) -> FeedPosition {
+        let event_count = sequence.saturating_sub(self.start.sequence).min(self.events.len() as u64) as usize;
+        event_count.checked_sub(1).map_or(self.start, |index| self.events[index].1.event.get_position())
+    }
+
+    pub fn get_end(&self) -> FeedPosition {
+        self.find_nearest_position(u64::MAX)
+    }
+
+    /// Returns whether the feed runs, and has yet to reach `position`.
+    pub fn is_behind(&self, position: FeedPosition) -> bool {
+        self.failure.is_none() && self.get_end().sequence < position.sequence
+    }
+
+    /// Returns the events that follow `after`, or `None` if the window lacks that position or the feed has failed.
+    pub fn get_events_after(
+        &self,
+        after: FeedPosition,
+    ) -> Option<impl ExactSizeIterator<Item = &Arc<SharedEvent>>> {
+        let is_inside =
+            self.failure.is_none() && confirms_position(self.find_nearest_position(after.sequence), after);
+        is_inside.then(|| {
+            self.events.range((after.sequence - self.start.sequence) as usize..).map(|(_, event)| event)
+        })
+    }
+
+    /// Appends the `events` that follow the end, and drops earlier ones as far as the budget requires. A window takes at most
+    /// as much as it leaves free. Fails if `events` alone exceed the budget.
+    pub fn append_events(
+        &mut self,
+        now_us: u64,
+        events: Vec<Arc<SharedEvent>>,
+        wakeups: &mut Wakeups,
+    ) -> Result<(), Unknown> {
+        let page_bytes: usize = events.iter().map(|event| event.get_size_bytes()).sum();
+        let max_bytes =
+            (self.reservation.get_size_bytes() + self.reservation.get_budget().get_free_bytes(None)) / 2;
+        while COPY_COUNT * (self.size_bytes + page_bytes) > max_bytes && !self.events.is_empty() {
+            self.drop_oldest_event();
+        }
+        self.reservation.resize_to(COPY_COUNT * (self.size_bytes + page_bytes))?;
+        self.size_bytes += page_bytes;
+        for event in events {
+            if !self.waiters.is_empty() {
+                for id in self.waiter_index.find_subscribers(&event.event) {
+                    wakeups.0.extend(self.take_waiter(id).map(|waiter| (waiter, self.get_end())));
+                }
+            }
+            self.events.push_back((now_us, event));
+        }
+        Ok(())
+    }
+
+    pub fn drop_expired_events(&mut self, now_us: u64) {
+        while self.events.front().is_some_and(|&(arrival_us, _)| arrival_us + RETENTION_US <= now_us) {
+            self.drop_oldest_event();
+        }
+        if self.events.len() < self.events.capacity() / 4 {
+            self.events.shrink_to(2 * self.events.len());
+        }
+        self.reservation
+            .release_bytes(self.reservation.get_size_bytes().saturating_sub(COPY_COUNT * self.size_bytes));
+    }
+
+    fn drop_oldest_event(&mut self) {
+        let (_, oldest) = self.events.pop_front().expect("events is not empty");
+        self.size_bytes -= oldest.get_size_bytes();
+        self.start = oldest.event.get_position();
+    }
+
+    /// Discards the events, and wakes every reader.
+    pub fn record_failure(&mut self, failure: RequestError, wakeups: &mut Wakeups) {
+        let end = self.get_end();
+        let failed = Self { failure: Some(failure), ..Self::new(end, self.reservation.create_sibling()) };
+        wakeups.0.extend(std::mem::replace(self, failed).waiters.into_values().map(|waiter| (waiter, end)));
+    }
+
+    /// Returns the id of a new waiter, and the position before the next event that `filter` selects.
+    pub fn add_waiter(&mut self, filter: FeedFilter) -> (u64, oneshot::Receiver<FeedPosition>) {
+        let (id, (sender, receiver)) = (self.next_waiter_id, oneshot::channel());
+        self.next_waiter_id += 1;
+        self.waiter_index.insert_subscriber(id, &filter);
+        self.waiters.insert(id, Waiter { filter, sender });
+        (id, receiver)
+    }
+
+    /// Returns whether the waiter `id` had not been woken.
+    pub fn remove_waiter(&mut self, id: u64) -> bool {
+        self.take_waiter(id).is_some()
+    }
+
+    fn take_waiter(&mut self, id: u64) -> Option<Waiter> {
+        self.waiters.remove(&id).inspect(|waiter| self.waiter_index.remove_subscriber(id, &waiter.filter))
+    }
+}

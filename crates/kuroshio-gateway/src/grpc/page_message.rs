@@ -1,0 +1,64 @@
+//! The Protobuf form of a feed page. Each event is encoded once for all subscribers, and a page concatenates them.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_feed::{Encoding, SharedEvent};
+use kuroshio_grpc::v1;
+use kuroshio_proto::{ChangesResponse, FeedPosition};
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint};
+
+use super::reply_body::frame_message;
+use crate::service::{FeedPage, Reservation, convert_result};
+
+/// The consecutive parts of a message.
+pub struct PageMessage<'a>(Vec<Cow<'a, [u8]>>);
+
+fn encode_event(shared: &SharedEvent) -> Cow<'_, [u8]> {
+    let encode = || {
+        v1::ChangesResponse { events: vec![shared.event.clone().into()], ..Default::default() }
+            .encode_to_vec()
+    };
+    shared.get_encoding(Encoding::Protobuf, || Some(encode())).map_or_else(|| encode().into(), Cow::Borrowed)
+}
+
+impl<'a> PageMessage<'a> {
+    /// Returns a [`v1::ChangesResponse`].
+    pub fn new(events: &'a [Arc<SharedEvent>], position: FeedPosition) -> Self {
+        let end = v1::ChangesResponse::from(ChangesResponse::new(position, Vec::new())).encode_to_vec();
+        // The first part is for the fields of enclosing messages.
+        let parts = [Cow::default()].into_iter().chain(events.iter().map(|shared| encode_event(shared)));
+        Self(parts.chain([end.into()]).collect())
+    }
+
+    /// Returns `parent`, with this message in its field `field_number`.
+    pub fn wrap_in(mut self, parent: &impl Message, field_number: u32) -> Self {
+        let mut prefix = parent.encode_to_vec();
+        encode_key(field_number, WireType::LengthDelimited, &mut prefix);
+        encode_varint(self.get_size_bytes() as u64, &mut prefix);
+        self.0[0].to_mut().splice(..0, prefix);
+        self
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.0.iter().map(|part| part.len()).sum()
+    }
+}
+
+/// Like [`encode_message`](super::reply_body::encode_message), for a `message` that also has the fields of `pages`.
+pub fn encode_with_pages(message: &impl Message, pages: &[PageMessage], reservation: Reservation) -> Bytes {
+    let size_bytes = message.encoded_len() + pages.iter().map(PageMessage::get_size_bytes).sum::<usize>();
+    frame_message(size_bytes, reservation, |buffer| {
+        message.encode_raw(buffer);
+        pages.iter().flat_map(|page| &page.0).for_each(|part| buffer.extend_from_slice(part));
+    })
+}
+
+pub async fn encode_page(FeedPage { events, position, reservation }: FeedPage) -> Bytes {
+    convert_result(reservation.get_size_bytes(), move || {
+        encode_with_pages(&(), &[PageMessage::new(&events, position)], reservation)
+    })
+    .await
+}
