@@ -127,7 +127,9 @@ impl NodeCore {
         let mut warm_peers = BTreeSet::new();
         let active_nodes =
             topology.iter_region_nodes(self.config.node.get_region()).filter(|node| node.is_active());
-        let read_replica_candidates = Vec::from_iter(active_nodes.map(|node| node.spec.id));
+        let read_replica_candidates = Vec::from_iter(
+            active_nodes.map(|node| node.spec.id).filter(|&node| !topology.is_hot_leader(node)),
+        );
         self.update_all_routers(now, outputs, |router, _| {
             router.set_knows_removed_nodes(view.is_from_catalog);
             router.configure_read_offload(self.config.read_offload, read_replica_candidates.clone());

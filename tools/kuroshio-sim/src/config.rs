@@ -10,7 +10,7 @@ use kuroshio_pipeline::PipelineConfig;
 use kuroshio_placement::PlacementConfig;
 use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
 use kuroshio_replica::ReplicaConfig;
-use kuroshio_routing::RouterConfig;
+use kuroshio_routing::{ReadOffloadConfig, RouterConfig};
 use kuroshio_storage::LogOptions;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -31,6 +31,8 @@ pub struct SimulationConfig {
     pub replica: ReplicaConfig,
     /// The settings of every router.
     pub router: RouterConfig,
+    /// The thresholds of followers' reads and read replicas.
+    pub read_offload: ReadOffloadConfig,
     /// The number of routers of every node.
     pub router_count: NonZeroU8,
     /// Whether busy event loops pause between ticks.
@@ -104,6 +106,7 @@ impl SimulationConfig {
             placement: None,
             replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
             router: RouterConfig::default(),
+            read_offload: ReadOffloadConfig::default(),
             router_count: NonZeroU8::MIN,
             has_ticks: true,
             moves: MoveConfig::default(),
@@ -193,6 +196,8 @@ impl SimulationConfig {
             max_restart_delay_us: random.choose_value(&[10_000, 2_000_000]),
             router_count: NonZeroU8::MIN.saturating_add(random.random_range(0..3)),
             has_ticks: random.choose_value(&[false, true]),
+            read_offload: random
+                .choose_value(&[ReadOffloadConfig::default(), ReadOffloadConfig::for_any_load(0)]),
             max_event_count: 10_000_000,
             ..config
         }

@@ -54,6 +54,8 @@ pub enum RarePath {
     KeyExpired,
     ParallelBatch,
     FollowerRead,
+    ReadOffloaded,
+    ReadReturnedToLeader,
     RequestRelayed,
     RequestDetoured,
     RequestRetransmitted,
@@ -182,6 +184,8 @@ impl Coverage {
     /// Adds the final counters of a router.
     pub(crate) fn record_router(&mut self, metrics: &RouterMetrics) {
         self.add_counts([
+            (RarePath::ReadOffloaded, metrics.offloaded_read_count),
+            (RarePath::ReadReturnedToLeader, metrics.returned_read_count),
             (RarePath::RequestRelayed, metrics.relayed_count),
             (RarePath::RequestDetoured, metrics.detoured_count),
             (RarePath::RequestRetransmitted, metrics.retransmitted_count),

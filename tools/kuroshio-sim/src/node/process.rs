@@ -715,6 +715,7 @@ fn build_core_config(
     let template = ReplicaConfig { disk_budget, ..config.replica.clone() };
     CoreConfig {
         router: config.router.clone(),
+        read_offload: config.read_offload,
         router_count: config.router_count,
         replica_memory_bytes: config.replica_memory_bytes,
         adjust_replica_config: Box::new(move |config| {
