@@ -119,7 +119,7 @@ fn encode_page(reader: &FeedReader, cursor: u64) -> Option<(u64, Bytes)> {
     let start = feed.window.lock().find_nearest_position(cursor);
     let page = reader.copy_page(start, &FeedFilter::default(), PAGE_EVENT_COUNT, hub.config.max_push_bytes);
     let page = page.filter(|page| !page.events.is_empty())?;
-    let events = Vec::from_iter(page.events.iter().map(|shared| &shared.event));
+    let events = Vec::from_iter(page.events.iter().map(|shared| shared.restore_event()));
     let message = Header::Page { start }.encode_message(feed.id, &events);
     let mut reservation = hub.memory.pages.create_reservation(Some(feed.id.route.database.0));
     reservation.resize_to_bulk(message.len()).ok()?;

@@ -1,10 +1,12 @@
 //! Events and pages that many subscribers share.
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use kuroshio_json::{count_escape_bytes, get_escaped_text};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
-use kuroshio_proto::{FeedEvent, FeedFilter, FeedPosition, Value};
+use kuroshio_proto::transfer::{parse_purge_change, parse_purge_key};
+use kuroshio_proto::{Change, FeedEvent, FeedFilter, FeedPosition, KeyRange, Value};
 
 /// A form in which clients receive events.
 #[derive(Debug, Clone, Copy)]
@@ -19,13 +21,15 @@ pub enum Encoding {
 pub struct SharedEvent {
     /// The event.
     pub event: FeedEvent,
+    /// The pseudo changes of its purges, which no subscriber sees.
+    purges: Box<[Change]>,
     size_bytes: usize,
     encodings: [OnceLock<Option<Box<[u8]>>>; 2],
 }
 
 impl SharedEvent {
     /// Shares `event`.
-    pub fn new(event: FeedEvent) -> Arc<Self> {
+    pub fn new(mut event: FeedEvent) -> Arc<Self> {
         let change_bytes = event.changes.iter().map(|change| {
             let measure_value =
                 |value: &Value| value.get_size_bytes() + count_escape_bytes(get_escaped_text(value));
@@ -35,7 +39,22 @@ impl SharedEvent {
                 + change.value.as_ref().map_or(0, measure_value)
         });
         let size_bytes = size_of::<Self>() + change_bytes.sum::<usize>();
-        Arc::new(Self { event, size_bytes, encodings: Default::default() })
+        let purges = event.changes.extract_if(.., |change| parse_purge_key(&change.key).is_some()).collect();
+        Arc::new(Self { event, purges, size_bytes, encodings: Default::default() })
+    }
+
+    /// Iterates over the ranges that the event has purged before its changes.
+    pub fn iter_purged_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        self.purges.iter().filter_map(parse_purge_change)
+    }
+
+    /// Returns the argument of [`Self::new`].
+    pub(crate) fn restore_event(&self) -> Cow<'_, FeedEvent> {
+        let mut event = Cow::Borrowed(&self.event);
+        if !self.purges.is_empty() {
+            event.to_mut().changes.splice(..0, self.purges.iter().cloned());
+        }
+        event
     }
 
     /// Returns the result of `encode`, which runs once for all subscribers. It is `None` if the event is larger than a page.

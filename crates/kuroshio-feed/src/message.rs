@@ -1,5 +1,7 @@
 //! The messages between a relay and its children. Any of them may be lost, repeated or reordered.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use kuroshio_proto::{FeedEvent, FeedPosition, codec};
 use kuroshio_routing::{ServiceId, encode_service_message};
@@ -24,7 +26,7 @@ pub(crate) enum Header {
 }
 
 impl Header {
-    pub fn encode_message(self, feed: FeedId, events: &[&FeedEvent]) -> Bytes {
+    pub fn encode_message(self, feed: FeedId, events: &[Cow<FeedEvent>]) -> Bytes {
         encode_service_message(ServiceId::Feed, &codec::encode(&(feed, self, events)))
     }
 }

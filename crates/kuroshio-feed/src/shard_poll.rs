@@ -27,6 +27,7 @@ impl FeedHub {
         let mut is_reserved =
             is_probably_large && reservation.resize_to_bulk(RESERVED_FEED_PAGE_BYTES).is_ok();
         (request.min_revision, request.max_result_bytes) = (feed.revision, Some(SMALL_RESULT_BYTES));
+        request.includes_purges = true;
         loop {
             if is_reserved {
                 (request.wait_ms, request.max_result_bytes) = (RESERVED_WAIT_MS, None);

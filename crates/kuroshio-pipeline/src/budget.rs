@@ -30,6 +30,7 @@ pub struct NodeBudget {
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
     results: Arc<ByteBudget>,
+    copies: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ExpansionBudget>; 2],
     move_chunks: Arc<ByteBudget>,
@@ -54,6 +55,7 @@ impl NodeBudget {
             pipeline_count: AtomicUsize::new(0),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
+            copies: ByteBudget::new("the read replicas", max_cache_bytes / 8 * 7),
             expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
             move_chunks: ByteBudget::new("the unacknowledged chunks of moves", max_in_flight_bytes / 4),
             large_apply_lock: Mutex::default(),
@@ -64,6 +66,11 @@ impl NodeBudget {
     /// Returns the budget of the read results that the node is collecting or has not sent yet.
     pub fn get_result_budget(&self) -> &Arc<ByteBudget> {
         &self.results
+    }
+
+    /// Returns the budget of the rows of read replicas. They take their memory from the caches.
+    pub fn get_copy_budget(&self) -> &Arc<ByteBudget> {
+        &self.copies
     }
 
     /// Returns the budget of the bundles that need far more memory than their size. They count as in flight too.
@@ -167,8 +174,9 @@ impl BudgetShare {
 
     /// Returns whether the node's caches are full and this pipeline holds more than an equal part.
     pub fn must_shrink_cache(&self) -> bool {
-        self.cache.get_node_bytes(&self.node.cache_bytes) > self.node.max_cache_bytes
-            && self.cache.own_bytes > self.node.max_cache_bytes / self.node.pipeline_count.load(Relaxed)
+        let max_bytes = self.node.max_cache_bytes.saturating_sub(self.node.copies.get_reserved_bytes());
+        self.cache.get_node_bytes(&self.node.cache_bytes) > max_bytes
+            && self.cache.own_bytes > max_bytes / self.node.pipeline_count.load(Relaxed)
     }
 
     pub fn publish_usage(&mut self) {

@@ -102,6 +102,7 @@ pub(crate) struct FeedRead {
     pub after: FeedPosition,
     pub last_sequence: u64,
     pub selection: Selection,
+    pub includes_purges: bool,
     /// The snapshot holds the events from `trimmed` to `applied`.
     pub trimmed: FeedPosition,
     pub applied: FeedPosition,
@@ -125,6 +126,7 @@ impl FeedRead {
             after,
             last_sequence: bounds.last_sequence.min(after.sequence.saturating_add(request.limit.into())),
             selection: Selection::new(request),
+            includes_purges: request.includes_purges,
             trimmed: bounds.trimmed,
             applied,
             unapplied_records: Vec::new(),
@@ -251,7 +253,7 @@ impl FeedRead {
                 Ok(())
             })?;
             let mut event_bytes = ELEMENT_OVERHEAD_BYTES;
-            if matches!(self.selection, Selection::Export(_)) {
+            if self.includes_purges || matches!(self.selection, Selection::Export(_)) {
                 for &(key, end) in &reader.purges {
                     event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + end.len();
                     let value = Some(Value::from(end.to_vec()));

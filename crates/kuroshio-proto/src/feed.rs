@@ -23,6 +23,8 @@ pub struct ChangesRequest {
     pub filter: FeedFilter,
     /// Whether a follower is asked before the leader. Only nodes set it, for a busy feed.
     pub prefers_follower: bool,
+    /// Whether events begin with the pseudo changes of their purges. See [`crate::transfer`]. Only a node sets it.
+    pub includes_purges: bool,
     /// See [`crate::ReadRequest::min_revision`].
     pub min_revision: u64,
     /// See [`crate::ReadRequest::max_result_bytes`].
@@ -39,6 +41,7 @@ impl Default for ChangesRequest {
             prefix: None,
             filter: FeedFilter::default(),
             prefers_follower: false,
+            includes_purges: false,
             min_revision: 0,
             max_result_bytes: None,
         }

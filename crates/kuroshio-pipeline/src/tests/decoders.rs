@@ -92,7 +92,7 @@ proptest! {
         store.write_batch(&batch).unwrap();
         let view = StoreView { snapshot: &*store.take_snapshot(), key_space, mode: ReadMode::Blocking };
         let limit = crate::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), None);
-        let mut feed_read = FeedRead { limit, after: 0.into(), last_sequence: 3, selection: Selection::Export(Default::default()), trimmed: 0.into(), applied: 3.into(), unapplied_records: Vec::new(), suspended: None };
+        let mut feed_read = FeedRead { limit, after: 0.into(), last_sequence: 3, selection: Selection::Export(Default::default()), includes_purges: true, trimmed: 0.into(), applied: 3.into(), unapplied_records: Vec::new(), suspended: None };
         let results = [
             Row::load_record(view, &get_key()).is_ok(),
             find_records(view, &list_ids(), &mut create_reservations()).is_ok(),
