@@ -86,6 +86,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Redundancy between regions](decisions/transport-redundancy.md)
 - [Arguments and large integers in the TypeScript SDK](decisions/typescript-arguments.md)
 - [Batches in the TypeScript SDK](decisions/typescript-batching.md)
+- [Concurrent `transact` calls of one client](decisions/transaction-queue.md)
 - [The TypeScript SDK](decisions/typescript-sdk.md)
 - [Shards, paths and nodes that look alive](decisions/unreachable-parts.md)
 - [Recording JavaScript clients under faults](decisions/verify-javascript-clients.md)

@@ -16,7 +16,7 @@ use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::{CallOptions, Deadline};
 use crate::ranking::run_comparisons;
 use crate::throttle::ThrottleKey;
-use crate::transaction::ValueCache;
+use crate::transaction::{TransactionQueues, ValueCache};
 use crate::{ClientConfig, ClientMetrics, Database};
 
 /// The field number and length that precede a request in a batch.
@@ -44,6 +44,7 @@ pub(crate) struct ClientState {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) stubs: Vec<watch::Receiver<GatewayStub>>,
     pub(crate) cache: ValueCache,
+    pub(crate) transaction_queues: TransactionQueues,
     pub(crate) bindings: Mutex<BindingTable>,
     next_tag: AtomicU64,
     /// Dropping the set aborts the tasks.
@@ -82,6 +83,7 @@ impl Client {
             shared,
             stubs,
             cache,
+            transaction_queues: TransactionQueues::new(),
             bindings: Mutex::default(),
             next_tag,
             _background_tasks: background_tasks,

@@ -30,9 +30,10 @@ pub struct ClientConfig {
     pub min_retries_per_s: u32,
     /// The number of unfinished calls at which a new call fails with `Overloaded`.
     pub max_pending_call_count: usize,
-    /// The capacity of the cache of [`Database::transact`](crate::Database::transact), over all databases.
+    /// The capacity of the cache of [`Database::transact`](crate::Database::transact), over all databases. Every read and
+    /// commit updates it, which 0 disables.
     pub transaction_cache_bytes: u64,
-    /// The number of times that `transact` runs its function before it returns a conflict.
+    /// The number of conflicting runs after which `transact` fails. Conflicts between the client's own transactions do not count.
     pub max_transaction_run_count: u32,
 }
 

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::dispatcher::Deadline;
 use crate::retry::draw_backoff;
+use crate::transaction::CacheUpdate;
 use crate::{Client, CommitOutcome};
 
 const LIST_PAGE_ENTRY_COUNT: u32 = 1000;
@@ -52,10 +53,15 @@ impl Database {
 
     /// Commits `bundle`, or returns the recorded outcome of `request_id`.
     pub async fn commit_with_id(&self, request_id: RequestId, bundle: impl Into<Bundle>) -> CommitOutcome {
-        let result = match self.start_commit(&request_id, bundle.into(), None) {
+        let bundle = bundle.into();
+        let cache_update = CacheUpdate::for_commit(self, &bundle);
+        let result = match self.start_commit(&request_id, bundle, None) {
             Ok(call) => call.await.and_then(extract_outcome),
             Err(error) => Err(error),
         };
+        if let (Some(update), Ok(outcome)) = (cache_update, &result) {
+            update.record_outcome(outcome);
+        }
         CommitOutcome::from_result(request_id, result)
     }
 
@@ -76,16 +82,24 @@ impl Database {
         bundle: impl Into<Bundle>,
         read: ReadRequest,
     ) -> (CommitOutcome, Result<ReadResponse, RequestError>) {
+        let bundle = bundle.into();
+        let cache_updates = CacheUpdate::for_commit(self, &bundle).zip(CacheUpdate::for_read(self, &read));
         let call = async {
             read.validate_in_commit()?;
             require_client_fields(&read).map_err(InvalidRequest::mark_outside_bundle)?;
-            let response = self.start_commit(&request_id, bundle.into(), Some(read.clone().into()))?.await?;
+            let response = self.start_commit(&request_id, bundle, Some(read.clone().into()))?.await?;
             response.into_outcome_reply().ok_or_else(describe_mismatched_reply)
         };
         let reply = match call.await {
             Ok(reply) => reply,
             Err(error) => return (CommitOutcome::from_result(request_id, Err(error.clone())), Err(error)),
         };
+        if let Some((commit_update, read_update)) = cache_updates {
+            commit_update.record_outcome(&reply.outcome);
+            if let Some(Ok(response)) = &reply.read {
+                read_update.record_response(response);
+            }
+        }
         let result = match reply.read {
             Some(Ok(response)) => Ok(response),
             Some(Err(error)) if !error.reason.is_retryable() => Err(error.into()),
@@ -155,6 +169,7 @@ impl Database {
         request.validate_limits()?;
         require_client_fields(&request)?;
         let expected_lengths = (request.keys.len(), request.ranges.len(), request.ranks.len());
+        let cache_update = CacheUpdate::for_read(self, &request);
         let call = self.client.start_call(
             &self.name,
             Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)),
@@ -165,6 +180,9 @@ impl Database {
                 if (response.entries.len(), response.ranges.len(), response.ranks.len())
                     == expected_lengths =>
             {
+                if let Some(update) = cache_update {
+                    update.record_response(&response);
+                }
                 Ok(response)
             }
             _ => Err(describe_mismatched_reply()),

@@ -3,6 +3,7 @@
 import { quoteString } from "./json.js";
 import {
   copyKey,
+  copyRange,
   encodeKey,
   encodePart,
   encodeRange,
@@ -61,6 +62,20 @@ export interface CounterBounds {
   clamp?: boolean;
 }
 
+/**
+ * A check or mutation, with what the cache of `transact` learns from it. Keys and values are JSON text.
+ * @internal
+ */
+export interface BundleElement {
+  text: string;
+  /** The only key that it checks or writes. */
+  key?: string;
+  /** The value that a set leaves, or `null` for a deletion. */
+  value?: string | null;
+  deletedRange?: KeyRange;
+  isPush?: boolean;
+}
+
 const TTL_FIELDS = { ttlMs: parsePositive };
 const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...TTL_FIELDS };
 const UNUSED_ENTRY_FIELDS = { value: () => undefined, expiresAtMs: () => undefined };
@@ -97,8 +112,10 @@ export function parseAddOptions(options: AddOptions | undefined): CounterBounds 
  * of calls; to add mutations in separate statements, start with `new BundleBuilder<MutationResult[]>()`.
  */
 export class BundleBuilder<Results extends MutationResult[] = []> {
-  #checks = "";
-  #mutations = "";
+  /** @internal */
+  readonly checks: BundleElement[] = [];
+  /** @internal */
+  readonly mutations: BundleElement[] = [];
 
   constructor() {
     checkArgumentCount("BundleBuilder", arguments.length, 0);
@@ -110,9 +127,7 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     if (versionstamp !== null && !(typeof versionstamp === "string" && /^[\da-f]{20}$/i.test(versionstamp))) {
       throw describeMismatch("versionstamp", versionstamp, "20 hex digits, or null for an absent key");
     }
-    return this.#appendCheck(
-      `{"key":${formatWireKey("key", key)},"versionstamp":${versionstamp && `"${versionstamp}"`}}`,
-    );
+    return this.#appendKeyCheck(key, `"versionstamp":${versionstamp && `"${versionstamp}"`}`);
   }
 
   checkAbsent(key: Key): this {
@@ -123,19 +138,19 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   /** Requires that `key` has the type and content of `value`. */
   checkEquals(key: Key, value: Value): this {
     checkArgumentCount("checkEquals", arguments.length, 2);
-    return this.#appendCheck(`{"key":${formatWireKey("key", key)},"equals":${formatValue(value)}}`);
+    return this.#appendKeyCheck(key, `"equals":${formatValue(value)}`);
   }
 
   /** Requires a counter of at least `bound`. An absent key is 0. */
   checkAtLeast(key: Key, bound: Integer): this {
     checkArgumentCount("checkAtLeast", arguments.length, 2);
-    return this.#appendCheck(`{"key":${formatWireKey("key", key)},"at_least":"${parseSigned("bound", bound)}"}`);
+    return this.#appendKeyCheck(key, `"at_least":"${parseSigned("bound", bound)}"`);
   }
 
   /** Requires a counter of at most `bound`. An absent key is 0. */
   checkAtMost(key: Key, bound: Integer): this {
     checkArgumentCount("checkAtMost", arguments.length, 2);
-    return this.#appendCheck(`{"key":${formatWireKey("key", key)},"at_most":"${parseSigned("bound", bound)}"}`);
+    return this.#appendKeyCheck(key, `"at_most":"${parseSigned("bound", bound)}"`);
   }
 
   /** Requires that the keys and versionstamps that a read covered are unchanged. */
@@ -148,28 +163,27 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   checkCountAtMost(range: KeyRange, count: number): this {
     checkArgumentCount("checkCountAtMost", arguments.length, 2);
     return this.#appendCheck(
-      JSON.stringify({
-        range: encodeRange("range", range),
-        count_at_most: parseUnsigned("count", count).toString(),
-      }),
+      JSON.stringify({ range: encodeRange("range", range), count_at_most: parseUnsigned("count", count).toString() }),
     );
   }
 
   /** Replaces the value and the TTL of `key`. */
   setValue(key: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("setValue", arguments.length, 3);
-    const fields = `"op":"set","key":${formatWireKey("key", key)}${formatTtlField(options)}`;
-    return this.#appendMutation(`{${fields},"value":${formatValue(value)}}`);
+    const [ttlField, valueText] = [formatTtlField(options), formatValue(value)];
+    return this.#appendKeyMutation("set", key, `${ttlField},"value":${valueText}`, valueText);
   }
 
   deleteKey(key: Key): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("deleteKey", arguments.length, 1);
-    return this.#appendMutation(`{"op":"delete","key":${formatWireKey("key", key)}}`);
+    return this.#appendKeyMutation("delete", key, "", null);
   }
 
   deleteRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("deleteRange", arguments.length, 1);
-    return this.#appendMutation(JSON.stringify({ op: "delete_range", range: encodeRange("range", range) }));
+    const deletedRange = copyRange("range", range);
+    const text = JSON.stringify({ op: "delete_range", range: encodeRange("range", deletedRange) });
+    return this.#appendMutation(text, { deletedRange });
   }
 
   /** Makes every key of `range` absent, however many there are. The feed and `sizeBytes` show their removal later. */
@@ -203,7 +217,7 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   pushValue(prefix: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, { key: Key }]> {
     checkArgumentCount("pushValue", arguments.length, 3);
     const fields = `"op":"push","prefix":${formatWireKey("prefix", prefix)}${formatTtlField(options)}`;
-    return this.#appendMutation(`{${fields},"value":${formatValue(value)}}`);
+    return this.#appendMutation(`{${fields},"value":${formatValue(value)}}`, { isPush: true });
   }
 
   /** Removes the first `count` entries under `prefix`. The result is those entries. */
@@ -244,7 +258,7 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   patchDocument(key: Key, patch: readonly PatchOperation[]): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("patchDocument", arguments.length, 2);
     const operations = formatPatchOperations("patch", patch).join(",");
-    return this.#appendMutation(`{"op":"patch","key":${formatWireKey("key", key)},"patch":[${operations}]}`);
+    return this.#appendKeyMutation("patch", key, `,"patch":[${operations}]`);
   }
 
   /** Submits `score` for `member` of the ranked set under `prefix`. The result is the member's resulting score. */
@@ -270,22 +284,36 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   formatRequest(requestId: string): string {
     checkArgumentCount("formatRequest", arguments.length, 1);
     const idText = quoteString(parseString("requestId", requestId));
+    const [checks, mutations] = [this.checks, this.mutations].map((list) => list.map(({ text }) => text).join(","));
     // Unlike a concatenation, `join` returns one flat string, so a call in flight keeps none of the parts alive.
-    return ['{"request_id":', idText, ',"checks":[', this.#checks, '],"mutations":[', this.#mutations, "]}"].join("");
+    return ['{"request_id":', idText, ',"checks":[', checks, '],"mutations":[', mutations, "]}"].join("");
   }
 
-  #appendCheck(checkText: string): this {
-    this.#checks += this.#checks ? `,${checkText}` : checkText;
+  #appendCheck(text: string, key?: string): this {
+    this.checks.push({ text, key });
     return this;
   }
 
-  #appendCounter(op: string, key: Key, amount: Integer, optionFields: string) {
-    const fields = `"op":"${op}","key":${formatWireKey("key", key)},"amount":"${parseSigned("amount", amount)}"`;
-    return this.#appendMutation<{ value: bigint }>(`{${fields}${optionFields}}`);
+  #appendKeyCheck(key: Key, condition: string): this {
+    const keyText = formatWireKey("key", key);
+    return this.#appendCheck(`{"key":${keyText},${condition}}`, keyText);
   }
 
-  #appendMutation<Result extends MutationResult>(mutationText: string): BundleBuilder<[...Results, Result]> {
-    this.#mutations += this.#mutations ? `,${mutationText}` : mutationText;
+  #appendCounter(op: string, key: Key, amount: Integer, optionFields: string) {
+    const fields = `,"amount":"${parseSigned("amount", amount)}"${optionFields}`;
+    return this.#appendKeyMutation<{ value: bigint }>(op, key, fields);
+  }
+
+  #appendKeyMutation<Result extends MutationResult>(op: string, key: Key, fields: string, value?: string | null) {
+    const keyText = formatWireKey("key", key);
+    return this.#appendMutation<Result>(`{"op":"${op}","key":${keyText}${fields}}`, { key: keyText, value });
+  }
+
+  #appendMutation<Result extends MutationResult>(
+    text: string,
+    effect?: Omit<BundleElement, "text">,
+  ): BundleBuilder<[...Results, Result]> {
+    this.mutations.push({ text, ...effect });
     return this as BundleBuilder<MutationResult[]> as BundleBuilder<[...Results, Result]>;
   }
 }

@@ -26,13 +26,14 @@ import {
 } from "./admin.js";
 import { BindingTable } from "./binding.js";
 import { resolveConfig, type ClientConfig } from "./config.js";
-import { Database, formatDatabasePath, requestIncarnation } from "./database.js";
+import { Database, formatDatabasePath, requestIncarnation, type TransactionState } from "./database.js";
 import { appendQuery, Dispatcher, type ClientMetrics } from "./dispatcher.js";
 import { RequestError, type ErrorReason } from "./errors.js";
 import { FeedPoller } from "./feed.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { ValueCache } from "./transaction/cache.js";
+import { TransactionQueues } from "./transaction/queue.js";
 import {
   allowUndefined,
   checkArgumentCount,
@@ -73,7 +74,7 @@ function formatTokenPath(id: string): string {
  */
 export class Client {
   readonly #dispatcher: Dispatcher;
-  readonly #cache: ValueCache;
+  readonly #transactions: TransactionState;
   readonly #feedPoller = new FeedPoller();
   readonly #bindings = new BindingTable((name, startMs) => requestIncarnation(this.#dispatcher, name, startMs));
 
@@ -81,13 +82,16 @@ export class Client {
     checkArgumentCount("Client", arguments.length, 1);
     const resolvedConfig = resolveConfig(config);
     this.#dispatcher = new Dispatcher(resolvedConfig);
-    this.#cache = new ValueCache(resolvedConfig.transactionCacheBytes);
+    this.#transactions = {
+      cache: new ValueCache(resolvedConfig.transactionCacheBytes),
+      queues: new TransactionQueues(),
+    };
   }
 
   /** Returns a handle without a request. */
   getDatabase(name: string): Database {
     checkArgumentCount("getDatabase", arguments.length, 1);
-    return new Database(name, this.#dispatcher, this.#cache, this.#feedPoller, this.#bindings);
+    return new Database(name, this.#dispatcher, this.#transactions, this.#feedPoller, this.#bindings);
   }
 
   getMetrics(): ClientMetrics {

@@ -32,9 +32,9 @@ export interface ClientConfig {
   minRetriesPerS?: number;
   /** The number of unfinished calls at which a new call fails with `overloaded`. The default is 20,000. */
   maxPendingCallCount?: number;
-  /** The capacity of the cache of `transact`, over all databases. The default is 16 MiB. */
+  /** The capacity of the cache of `transact`, which all reads and commits update. The default is 16 MiB. */
   transactionCacheBytes?: number;
-  /** The number of times that `transact` runs its function before it fails with a conflict. The default is 20. */
+  /** The number of conflicts, other than among its own calls, after which `transact` fails. The default is 20. */
   maxTransactionRunCount?: number;
   /** Sends the requests. The default is `node:http` on Node.js, and the global `fetch` elsewhere. */
   fetch?: (url: string, init: RequestInit) => Promise<Response>;

@@ -24,12 +24,14 @@ import {
   type Consistency,
   type FeedEvent,
   type FeedPage,
+  type FormattedRead,
   type ReadRequest,
   type ReadResult,
   type WireCommitRead,
 } from "./read.js";
 import { generateRequestId, isStringId } from "./request-id.js";
 import type { ValueCache } from "./transaction/cache.js";
+import type { Submission, TransactionQueues } from "./transaction/queue.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
 import {
   allowUndefined,
@@ -58,6 +60,15 @@ const MAX_WAIT_MS = 60_000n;
 type RequestClass = "commit" | "cancel" | Consistency;
 
 type OutcomeOperation = "commit" | "cancel" | "lookup";
+
+/**
+ * What the calls of `transact` of one client share.
+ * @internal
+ */
+export interface TransactionState {
+  cache: ValueCache;
+  queues: TransactionQueues;
+}
 
 export interface ListOptions {
   /** The most entries in total. The default is all. */
@@ -105,18 +116,24 @@ export class Database {
   readonly #path: string;
   readonly #nameText: string;
   readonly #dispatcher: Dispatcher;
-  readonly #cache: ValueCache;
+  readonly #transactions: TransactionState;
   readonly #feedPoller: FeedPoller;
   readonly #bindings: BindingTable;
   #incarnation: bigint | undefined;
 
   /** @internal */
-  constructor(name: string, dispatcher: Dispatcher, cache: ValueCache, feedPoller: FeedPoller, bindings: BindingTable) {
+  constructor(
+    name: string,
+    dispatcher: Dispatcher,
+    transactions: TransactionState,
+    feedPoller: FeedPoller,
+    bindings: BindingTable,
+  ) {
     this.name = name;
     this.#path = formatDatabasePath(name);
     this.#nameText = JSON.stringify(name);
     this.#dispatcher = dispatcher;
-    this.#cache = cache;
+    this.#transactions = transactions;
     this.#feedPoller = feedPoller;
     this.#bindings = bindings;
   }
@@ -136,7 +153,7 @@ export class Database {
    */
   bindIncarnation(incarnation: number | bigint): Database {
     checkArgumentCount("bindIncarnation", arguments.length, 1);
-    const database = new Database(this.name, this.#dispatcher, this.#cache, this.#feedPoller, this.#bindings);
+    const database = new Database(this.name, this.#dispatcher, this.#transactions, this.#feedPoller, this.#bindings);
     database.#incarnation = BigInt(parseUnsigned("incarnation", incarnation));
     return database;
   }
@@ -149,8 +166,9 @@ export class Database {
     checkArgumentCount("commit", arguments.length, 2);
     if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
     const request = this.#buildRequest("commit", "commit", bundle.formatRequest(requestId));
+    const cacheOutcome = this.#transactions.cache.prepareCommit(this.name, bundle);
     // An `await` would keep `bundle` alive during the round trip.
-    return this.#requestOutcome(requestId, request, "commit") as Promise<CommitOutcome<Results>>;
+    return this.#requestOutcome(requestId, request, "commit", cacheOutcome) as Promise<CommitOutcome<Results>>;
   }
 
   /**
@@ -168,7 +186,11 @@ export class Database {
     if (read.consistency !== "strong") throw describeMismatch("request.consistency", read.consistency, "strong");
     const body = `${bundle.formatRequest(requestId).slice(0, -1)},"read":${read.body}}`;
     const callRequest = this.#buildRequest("commit", "commit", body, read.maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
-    const outcome = (await this.#requestOutcome(requestId, callRequest, "commit")) as CommitAndReadOutcome<Results>;
+    const { cache } = this.#transactions;
+    const cacheResult = cache.prepareRead(this.name, read);
+    const call = this.#requestOutcome(requestId, callRequest, "commit", cache.prepareCommit(this.name, bundle));
+    const outcome = (await call) as CommitAndReadOutcome<Results>;
+    if (outcome.read) cacheResult?.(outcome.read);
     if (!outcome.readError?.retryable) return outcome;
     try {
       return { ...outcome, read: await this.#sendRead(read), readError: undefined };
@@ -221,8 +243,17 @@ export class Database {
     return { method: "POST", path, body, batchLine, throttleKey, database: this.name, isReadOnly };
   }
 
-  #requestOutcome(requestId: string, request: CallRequest, operation: OutcomeOperation): Promise<CommitOutcome> {
-    const decodeReply = (reply: WireOutcome & WireCommitRead) => addCommitRead(decodeOutcome(requestId, reply), reply);
+  #requestOutcome(
+    requestId: string,
+    request: CallRequest,
+    operation: OutcomeOperation,
+    cacheOutcome?: (outcome: CommitOutcome) => void,
+  ): Promise<CommitOutcome> {
+    const decodeReply = (reply: WireOutcome & WireCommitRead) => {
+      const outcome = decodeOutcome(requestId, reply);
+      cacheOutcome?.(outcome);
+      return addCommitRead(outcome, reply);
+    };
     const send = (incarnation?: bigint, startMs?: number) =>
       this.#dispatcher.sendRequest(bindRequest(request, incarnation), decodeReply, { startMs });
     let result;
@@ -243,9 +274,13 @@ export class Database {
     return await this.#sendRead(formatReadRequest(request));
   }
 
-  async #sendRead({ body, maxEntryCount, consistency }: ReturnType<typeof formatReadRequest>): Promise<ReadResult> {
+  async #sendRead(read: FormattedRead): Promise<ReadResult> {
+    const { body, maxEntryCount, consistency } = read;
     const callRequest = this.#buildRequest("read", consistency, body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
-    return await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
+    const cacheResult = this.#transactions.cache.prepareRead(this.name, read);
+    const result = await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
+    cacheResult?.(result);
+    return result;
   }
 
   /** Reads one key, and returns `null` if it is absent. */
@@ -302,7 +337,8 @@ export class Database {
    *
    * It costs one round trip if the client's cache holds the current value of each key that it reads, and two if the
    * cache is cold or stale. A run may see stale or mutually inconsistent values, and is then discarded, so the
-   * function must have no other effects. It is never run again while an earlier run can commit.
+   * function must have no other effects. It is never run again while an earlier run can commit. Calls of one
+   * client that would conflict with each other wait, run in turn, and share one commit.
    *
    * Throws what the function threw from current reads, a `RequestError` if a read failed, a `CommitError`, or a
    * `TooManyConflictsError`.
@@ -311,6 +347,15 @@ export class Database {
     const remedy = "it takes no request id or options; use commit(bundle, requestId), or read and set a marker key";
     checkArgumentCount("transact", arguments.length, 1, remedy);
     parseFunction("transactionFunction", transactionFunction);
-    return await runTransaction(this, this.#cache, this.#dispatcher.config.maxTransactionRunCount, transactionFunction);
+    const { cache, queues } = this.#transactions;
+    const submitRun = (submission: Submission) =>
+      queues.submitRun(this, `${this.#incarnation}/${this.name}`, submission);
+    return await runTransaction(
+      this,
+      cache,
+      submitRun,
+      this.#dispatcher.config.maxTransactionRunCount,
+      transactionFunction,
+    );
   }
 }

@@ -145,8 +145,15 @@ export function formatReadRequest(request: ReadRequest) {
   let maxEntryCount = fields.keys?.length ?? 0;
   for (const { count, limit } of fields.ranges ?? []) maxEntryCount += count ? 0 : Number(limit ?? Infinity);
   for (const { around = 0, limit } of fields.ranks ?? []) maxEntryCount += limit ?? 2 * around + 1;
-  return { body: JSON.stringify(fields), maxEntryCount, consistency: fields.consistency ?? "strong" };
+  return {
+    body: JSON.stringify(fields),
+    maxEntryCount,
+    consistency: fields.consistency ?? "strong",
+    wireKeys: fields.keys ?? [],
+  };
 }
+
+export type FormattedRead = ReturnType<typeof formatReadRequest>;
 
 export function decodeReadResult(reply: WireReadResult): ReadResult {
   return {

@@ -49,6 +49,8 @@ impl Connector for ClusterFile {
     async fn connect_region(&self, region: usize, timeouts: Timeouts) -> Result<Arc<dyn Connection>> {
         let defaults = self.build_client_config(&self.regions[region]);
         let config = ClientConfig {
+            // No workload calls `transact`.
+            transaction_cache_bytes: 0,
             attempt_timeout: timeouts.attempt,
             total_timeout: timeouts.total,
             overload_timeout: if timeouts.waits_during_overload {

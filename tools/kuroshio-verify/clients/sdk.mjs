@@ -8,20 +8,37 @@ const { BundleBuilder, Client, CommitError, RequestError, TooManyConflictsError 
   pathToFileURL(modulePath)
 );
 
-const createClients = (options) =>
-  [...new Set(config.nodes.map(({ region }) => region))].map((region) => {
-    const gatewayUrls = config.nodes.filter((node) => node.region === region).map(({ url }) => url);
-    return new Client({
-      gatewayUrls,
-      token: config.token,
-      maxTransactionRunCount: 5,
-      ...config.sdkOptions,
-      ...options,
-    });
-  });
-const clients = createClients({ totalTimeoutMs: 10_000 });
-const shortTimeoutClients = createClients({ attemptTimeoutMs: 70, totalTimeoutMs: 400 });
-const getDatabase = (name) => chooseElement(Math.random() < 0.1 ? shortTimeoutClients : clients).getDatabase(name);
+/** Returns a function that chooses a client. One call in ten has short timeouts. */
+function createClientSet() {
+  const [regions, clients] = [[...new Set(config.nodes.map(({ region }) => region))], new Map()];
+  return (hasShortTimeouts = Math.random() < 0.1) => {
+    const region = chooseElement(regions);
+    const name = `${region} ${hasShortTimeouts}`;
+    if (!clients.has(name)) {
+      const gatewayUrls = config.nodes.filter((node) => node.region === region).map(({ url }) => url);
+      const timeouts = hasShortTimeouts ? { attemptTimeoutMs: 70, totalTimeoutMs: 400 } : { totalTimeoutMs: 10_000 };
+      const options = { gatewayUrls, token: config.token, maxTransactionRunCount: 5, ...config.sdkOptions };
+      clients.set(name, new Client({ ...options, ...timeouts }));
+    }
+    return clients.get(name);
+  };
+}
+
+const chooseClient = createClientSet();
+const getDatabase = (name) => chooseClient().getDatabase(name);
+const transactionSlots = [{ chooseClient, busyDatabases: new Set() }];
+
+/** The checker expects a bundle per transaction, so concurrent ones use different clients, which cannot combine them. */
+async function transactAlone(database, transactionFunction) {
+  let slot = transactionSlots.find(({ busyDatabases }) => !busyDatabases.has(database));
+  if (!slot) transactionSlots.push((slot = { chooseClient: createClientSet(), busyDatabases: new Set() }));
+  slot.busyDatabases.add(database);
+  try {
+    return await slot.chooseClient().getDatabase(database).transact(transactionFunction);
+  } finally {
+    slot.busyDatabases.delete(database);
+  }
+}
 
 function parseValue(value) {
   if ("int" in value) return BigInt(value.int);
@@ -128,12 +145,12 @@ await serveCommands({
       throw error;
     };
     const describeOutput = ({ commit }) => ({ status: "committed", versionstamp: commit?.versionstamp });
-    const result = await getDatabase(database).transact(runTransaction).then(describeOutput, describeError);
+    const result = await transactAlone(database, runTransaction).then(describeOutput, describeError);
     return formatResult({ entries: [], counts: [], ...reads, ...result, runCount });
   },
 
   async subscribe({ database, after }, sendResult, signal) {
-    const events = chooseElement(clients)
+    const events = chooseClient(false)
       .getDatabase(database)
       .watchChanges({ after: BigInt(after), signal });
     for await (const event of events) sendResult(formatResult(event));

@@ -4,24 +4,32 @@
 //! commits once, with a check for everything that it read. A failed check carries the key's current value, so
 //! the next run needs no read. A run that has nothing to commit validates its reads instead. Hence every result
 //! that the caller sees, errors included, comes from a run whose reads were one snapshot that was current
-//! during the call.
+//! during the call. The [`queue`] orders and combines the commits that would conflict with each other.
 
+mod batch;
 mod cache;
+mod footprint;
+mod queue;
 mod read_set;
 mod write_set;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{self, AbortHandle, Abortable};
+use futures::future::{self, AbortHandle, AbortRegistration, Abortable, OptionFuture};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
-    Bounds, Bundle, Commit, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation,
-    MutationResult, RangeRead, RejectionReason, RequestError, RequestId, Unknown, Value,
+    Bounds, Bundle, Commit, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation, RangeRead,
+    Rejection, RequestError, RequestId, Unknown, Value,
 };
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-pub(crate) use cache::ValueCache;
+use batch::Run;
+use cache::canonicalize_value;
+pub(crate) use cache::{CacheUpdate, ValueCache};
+use footprint::Footprint;
+pub(crate) use queue::TransactionQueues;
+use queue::{Ticket, Turn, Verdict, submit_run};
 use read_set::ReadSet;
 use write_set::WriteSet;
 
@@ -40,7 +48,7 @@ const FIRST_VALIDATION_READ_COUNT: u64 = 256;
 pub struct TransactionOutput<T> {
     /// What the last run returned.
     pub value: T,
-    /// The commit of its writes, or `None` if it wrote nothing.
+    /// The commit of its writes, or `None` if it wrote nothing. Combined calls have the same versionstamp.
     pub commit: Option<Commit>,
 }
 
@@ -56,13 +64,13 @@ pub enum TransactionError<E> {
     /// The writes are invalid, or were rejected for a reason other than a conflict.
     #[error("the transaction was not committed: {0}")]
     NotCommitted(NotCommitted),
-    /// Each of the `max_transaction_run_count` runs met a conflict.
+    /// Each of the `max_transaction_run_count` runs met a conflict with a write from outside the client's transactions.
     #[error("the transaction met a conflict in each of its {0} runs")]
     TooManyConflicts(u32),
     /// The writes may have committed, or may still commit. Resolve this with [`Database::cancel`].
     #[error("the outcome of request {request_id} is unknown: {cause}")]
     Unknown {
-        /// The id of the commit.
+        /// The id of the commit, which combined calls share.
         request_id: RequestId,
         /// The reason that there is no final answer.
         cause: Unknown,
@@ -73,6 +81,9 @@ pub enum TransactionError<E> {
 pub struct Transaction {
     reads: ReadSet,
     writes: WriteSet,
+    mutations: Vec<Mutation>,
+    /// Whether a counter update fails on the value that the client has last seen.
+    expects_rejection: bool,
     /// Ends the transaction even if the function ignores the error.
     read_error: Option<RequestError>,
     read_count: u64,
@@ -167,24 +178,23 @@ impl Transaction {
         self.append_set(key, value.into(), Some(convert_to_expiry(ttl)));
     }
 
-    fn append_set(&mut self, key: Key, mut value: Value, expiry: Option<Expiry>) {
-        // The cache must hold what the gateway stores. Invalid JSON stays as it is, and the commit refuses it.
-        if let Value::Json(text) = &value
-            && let Ok(Ok(canonical_value)) = str::from_utf8(text).map(Value::from_json_text)
-        {
-            value = canonical_value;
-        }
-        self.writes.append_mutation(Mutation::Set { key, value, expiry });
+    fn append_set(&mut self, key: Key, value: Value, expiry: Option<Expiry>) {
+        self.append_mutation(Mutation::Set { key, value: canonicalize_value(value), expiry });
+    }
+
+    fn append_mutation(&mut self, mutation: Mutation) {
+        self.writes.record_mutation(&mutation);
+        self.mutations.push(mutation);
     }
 
     /// Removes `key` if it exists.
     pub fn delete_key(&mut self, key: Key) {
-        self.writes.append_mutation(Mutation::Delete { key });
+        self.append_mutation(Mutation::Delete { key });
     }
 
     /// Removes every key in `range`.
     pub fn delete_range(&mut self, range: KeyRange) {
-        self.writes.append_mutation(Mutation::DeleteRange { range });
+        self.append_mutation(Mutation::DeleteRange { range });
     }
 
     /// Adds `amount` to a counter. This causes no conflict unless the run also reads the counter.
@@ -194,52 +204,47 @@ impl Transaction {
 
     /// Applies a bounded addition, a minimum or a maximum. `ttl` applies only if this creates the key.
     pub fn update_counter(&mut self, key: Key, operation: CounterOperation, ttl: Option<Duration>) {
-        self.writes.append_mutation(Mutation::Counter { key, operation, expiry: ttl.map(convert_to_expiry) });
+        let stored_value = self.reads.guess_value(&key);
+        if stored_value.is_some() || self.writes.is_replaced(&key) {
+            self.expects_rejection |= match self.writes.apply_to_value(&key, stored_value.flatten()) {
+                None => operation.compute_result(None).is_err(),
+                Some(Value::Int(counter)) => operation.compute_result(Some(counter)).is_err(),
+                Some(_) => true,
+            };
+        }
+        self.append_mutation(Mutation::Counter { key, operation, expiry: ttl.map(convert_to_expiry) });
     }
 
     /// Appends `value` to the queue under `prefix`. The commit generates its key, so the run cannot read it.
     pub fn push_value(&mut self, prefix: Key, value: impl Into<Value>) {
-        self.writes.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None });
+        self.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None });
     }
 
-    /// Commits the writes with one check for each read.
-    async fn commit_writes(&self, database: &Database) -> CommitOutcome {
-        let checks = self.reads.build_checks();
-        if checks.len() > MAX_CHECK_COUNT {
-            let message = format!(
-                "the transaction writes and has read {} keys and range pages, expected at most {MAX_CHECK_COUNT}",
-                checks.len()
-            );
-            return CommitOutcome::NotCommitted(NotCommitted::Invalid(InvalidRequest::new_too_large(
-                message,
-            )));
-        }
-        database.commit(Bundle { checks, mutations: self.writes.mutations.clone() }).await
+    fn start_run(&mut self, conflict_count: u32, turn: Option<&Turn>) -> AbortRegistration {
+        self.reads.start_run(conflict_count);
+        self.writes = turn.map(|turn| turn.view.writes.clone()).unwrap_or_default();
+        self.mutations.clear();
+        (self.expects_rejection, self.read_count, self.read_error) = (false, 0, None);
+        let registration;
+        (self.abort_handle, registration) = AbortHandle::new_pair();
+        registration
     }
 
-    /// Caches the state in which `commit` left the keys that the run read or wrote.
-    fn record_commit(&mut self, commit: &Commit) {
-        let sequence = commit.versionstamp.sequence;
-        let mut final_values = BTreeMap::new();
-        for key in self.reads.list_used_keys().into_iter().filter(|key| self.writes.is_replaced(key)) {
-            final_values.insert(key.clone(), self.writes.apply_to_value(&key, None));
-        }
-        for (mutation, result) in self.writes.mutations.iter().zip(&commit.results) {
-            match (mutation, result) {
-                (Mutation::Counter { key, .. }, MutationResult::Value(value))
-                    if !self.writes.is_replaced(key) =>
-                {
-                    final_values.insert(key.clone(), Some(value.clone()));
-                }
-                (Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. }, _) => {
-                    final_values.insert(key.clone(), self.writes.apply_to_value(key, None));
-                }
-                _ => {}
+    /// Returns the writes with one check for each read, or the limit that they violate.
+    fn finish_run(&mut self) -> Result<Run, InvalidRequest> {
+        let bundle =
+            Bundle { checks: self.reads.build_checks(), mutations: std::mem::take(&mut self.mutations) };
+        if !bundle.mutations.is_empty() {
+            if bundle.checks.len() > MAX_CHECK_COUNT {
+                return Err(InvalidRequest::new_too_large(format!(
+                    "the transaction writes and has read {} keys and range pages, expected at most {MAX_CHECK_COUNT}",
+                    bundle.checks.len()
+                )));
             }
+            bundle.validate_limits()?;
         }
-        for (key, value) in final_values {
-            self.reads.record_state(key, value.map(|value| (value, commit.versionstamp)), sequence);
-        }
+        let (reads, footprint) = (self.reads.list_checked_reads(), Footprint::from_bundle(&bundle));
+        Ok(Run { bundle, reads, footprint, expects_rejection: self.expects_rejection })
     }
 }
 
@@ -250,6 +255,8 @@ impl Database {
     /// if the cache is cold or stale. A run may see stale or mutually inconsistent values, and is then discarded,
     /// so `function` must have no other effects. It is never run again while an earlier run can still commit.
     /// A run that writes may read at most 100 keys and range pages.
+    ///
+    /// Calls of one client that would conflict with each other wait, run in turn, and share one commit.
     pub async fn transact<T, E>(
         &self,
         mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
@@ -258,62 +265,86 @@ impl Database {
         let mut transaction = Transaction {
             reads: ReadSet::new(self.clone()),
             writes: WriteSet::default(),
+            mutations: Vec::new(),
+            expects_rejection: false,
             read_error: None,
             read_count: 0,
             abort_handle: AbortHandle::new_pair().0,
         };
-        for run_index in 0..max_run_count {
-            if let Some(failure_count) = run_index.checked_sub(UNDELAYED_RUN_COUNT) {
-                sleep(draw_backoff(failure_count)).await;
-                // What the last rejection carried is stale after the delay.
-                transaction.reads.refresh_reads().await.map_err(TransactionError::Read)?;
+        let (mut ticket, mut next_turn) = (Ticket::new(), None::<oneshot::Receiver<Turn>>);
+        let (mut conflict_count, mut has_conflicted) = (0, false);
+        loop {
+            if has_conflicted {
+                conflict_count += 1;
+                if conflict_count == max_run_count {
+                    return Err(TransactionError::TooManyConflicts(max_run_count));
+                }
+                if let Some(failure_count) = conflict_count.checked_sub(UNDELAYED_RUN_COUNT) {
+                    next_turn = None;
+                    sleep(draw_backoff(failure_count)).await;
+                    // What the last rejection carried is stale after the delay.
+                    transaction.reads.refresh_reads().await.map_err(TransactionError::Read)?;
+                }
             }
-            transaction.reads.start_run(run_index);
-            transaction.writes = WriteSet::default();
-            let (abort_handle, registration) = AbortHandle::new_pair();
-            (transaction.abort_handle, transaction.read_count, transaction.read_error) =
-                (abort_handle, 0, None);
+            has_conflicted = true;
+            let turn = OptionFuture::from(next_turn.take()).await.and_then(Result::ok);
+            if let Some(turn) = &turn {
+                transaction.reads.start_turn(turn);
+                // A later validation of a rejected run would conflict with the next batch.
+                if turn.is_separate {
+                    let _ = transaction.reads.refresh_reads().await;
+                }
+            }
+            let registration = transaction.start_run(conflict_count, turn.as_ref());
             let Ok(result) = Abortable::new(function(&mut transaction), registration).await else { continue };
-            let unvalidated_result = match (transaction.read_error.take(), result) {
+            let mut result = match (transaction.read_error.take(), result) {
                 // A stale value can lead to an invalid key.
                 (Some(error @ RequestError::Invalid(_)), _) => Err(TransactionError::Read(error)),
                 (Some(error), _) => return Err(TransactionError::Read(error)),
-                (None, Err(error)) => Err(TransactionError::Aborted(error)),
-                (None, Ok(value)) if transaction.writes.mutations.is_empty() => {
-                    Ok(TransactionOutput { value, commit: None })
-                }
-                (None, Ok(value)) => {
-                    let outcome = transaction.commit_writes(self).await;
-                    let Some(outcome) = transaction.reads.resolve_outcome(outcome).await else { continue };
-                    match outcome {
-                        CommitOutcome::Committed(commit) => {
-                            transaction.record_commit(&commit);
-                            return Ok(TransactionOutput { value, commit: Some(commit) });
-                        }
-                        CommitOutcome::Unknown { request_id, cause } => {
-                            return Err(TransactionError::Unknown { request_id, cause });
-                        }
-                        CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
-                            if rejection.reason == RejectionReason::CheckFailed =>
-                        {
-                            transaction.reads.apply_rejection(&rejection);
-                            continue;
-                        }
-                        CommitOutcome::NotCommitted(cause) => {
-                            // A mutation is evaluated only after all checks have held.
-                            if matches!(&cause, NotCommitted::Rejected(rejection) if rejection.mutation_index.is_some())
-                            {
-                                return Err(TransactionError::NotCommitted(cause));
-                            }
-                            Err(TransactionError::NotCommitted(cause))
-                        }
-                    }
-                }
+                (None, result) => result.map_err(TransactionError::Aborted),
             };
+            let mut run = None;
+            if result.is_ok() && !transaction.mutations.is_empty() {
+                match transaction.finish_run() {
+                    Ok(valid_run) => run = Some(valid_run),
+                    Err(error) => result = Err(TransactionError::NotCommitted(NotCommitted::Invalid(error))),
+                }
+            }
+            // No read can validate a result that follows from the uncommitted writes of other calls.
+            if run.is_none() && turn.as_ref().is_some_and(|turn| !turn.view.writes.is_empty()) {
+                transaction.mutations.clear();
+                run = transaction.finish_run().ok();
+            }
+            if let Some(run) = run {
+                let is_outdated = transaction.reads.is_outdated();
+                let (outcome, indexes) = match submit_run(self, &mut ticket, turn, run, is_outdated).await {
+                    Verdict::Finished(outcome, indexes) => (outcome, indexes),
+                    Verdict::Repeat { rejection, is_conflict, turn } => {
+                        rejection.inspect(|rejection| transaction.reads.apply_rejection(rejection));
+                        (has_conflicted, next_turn) = (is_conflict, Some(turn));
+                        continue;
+                    }
+                };
+                let Some(outcome) = transaction.reads.resolve_outcome(outcome).await else { continue };
+                match indexes.select_results(&outcome) {
+                    CommitOutcome::Committed(commit) => {
+                        return result.map(|value| TransactionOutput { value, commit: Some(commit) });
+                    }
+                    CommitOutcome::Unknown { request_id, cause } => {
+                        return Err(TransactionError::Unknown { request_id, cause });
+                    }
+                    // A mutation is evaluated only after all checks have held.
+                    CommitOutcome::NotCommitted(
+                        cause @ NotCommitted::Rejected(Rejection { mutation_index: Some(_), .. }),
+                    ) => return Err(TransactionError::NotCommitted(cause)),
+                    CommitOutcome::NotCommitted(cause) => result = Err(TransactionError::NotCommitted(cause)),
+                }
+            } else if let Some(turn) = turn {
+                turn.share_reads(transaction.reads.list_checked_reads());
+            }
             if transaction.reads.validate_reads().await.map_err(TransactionError::Read)? {
-                return unvalidated_result;
+                return result.map(|value| TransactionOutput { value, commit: None });
             }
         }
-        Err(TransactionError::TooManyConflicts(max_run_count))
     }
 }

@@ -5,33 +5,61 @@
 //! true. If all observations of a run share that number, they form one snapshot that was current during the call.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use kuroshio_proto::limits::{
     MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT,
 };
 use kuroshio_proto::{
-    ChangesRequest, Check, Entry, FeedPosition, Key, RangeRead, RangeResult, ReadRequest, Rejection,
-    RequestError, UnknownReason, Value,
+    ChangesRequest, Check, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, ReadRequest,
+    Rejection, RequestError, UnknownReason, Value,
 };
 
 use super::cache::{KeyState, convert_to_state};
+use super::queue::Turn;
 use crate::{CommitOutcome, Database};
 
 const FEED_PAGE_EVENT_COUNT: u64 = 1000;
 
 struct Observation<T> {
     content: T,
-    /// `None` for a value from the cache.
+    /// `None` for a value from the cache or from another call.
     confirmed_sequence: Option<u64>,
     /// Whether the current run has read it.
     is_used: bool,
 }
 
+impl<T> Observation<T> {
+    fn new_unconfirmed(content: T) -> Self {
+        Self { content, confirmed_sequence: None, is_used: true }
+    }
+}
+
+/// The content of an observation on which a run depends.
+#[derive(Clone)]
+pub(super) enum CheckedRead {
+    Key(Key, KeyState),
+    Page(RangeRead, Arc<RangeResult>),
+}
+
+impl CheckedRead {
+    pub(super) fn overlaps_range(&self, range: &KeyRange) -> bool {
+        match self {
+            Self::Key(key, _) => range.contains_key(key),
+            Self::Page(_, page) => page.token.range.start < range.end && range.start < page.token.range.end,
+        }
+    }
+
+    pub(super) fn count_range_keys(&self) -> u32 {
+        if let Self::Page(_, page) = self { page.count } else { 0 }
+    }
+}
+
 pub(super) struct ReadSet {
     database: Database,
     keys: BTreeMap<Key, Observation<KeyState>>,
-    pages: Vec<(RangeRead, Observation<RangeResult>)>,
+    pages: Vec<(RangeRead, Observation<Arc<RangeResult>>)>,
     /// After a conflict the cache is suspect, and a function could meet one further stale key in each run.
     uses_cache: bool,
     /// The earliest expiry of the keys that `read_in_parts` last read.
@@ -52,8 +80,48 @@ impl ReadSet {
         }
     }
 
-    pub(super) fn start_run(&mut self, run_index: u32) {
-        self.uses_cache = run_index == 0;
+    /// Replaces the observations that the client's other calls have outdated, and adds those of the batch of `turn`.
+    pub(super) fn start_turn(&mut self, turn: &Turn) {
+        let (cache, name) = (&self.database.client.0.cache, &self.database.name);
+        for (key, observation) in &mut self.keys {
+            // The previous run may have read the key from the writes of another call.
+            observation.is_used = true;
+            if cache.has_other_version(name, key, &observation.content)
+                && let Some(content) = cache.get_state(name, key)
+            {
+                *observation = Observation::new_unconfirmed(content);
+            }
+        }
+        self.pages.retain(|(_, page)| page.is_used && !turn.stale_ranges.contains(&page.content.token.range));
+        for read in turn.view.reads.iter().cloned() {
+            match read {
+                CheckedRead::Key(key, content) => {
+                    drop(self.keys.insert(key, Observation::new_unconfirmed(content)))
+                }
+                CheckedRead::Page(read, content) => {
+                    self.pages.retain(|(other_read, _)| *other_read != read);
+                    self.pages.push((read, Observation::new_unconfirmed(content)));
+                }
+            }
+        }
+    }
+
+    /// Returns whether the client has seen a later version of a key that the run used.
+    pub(super) fn is_outdated(&self) -> bool {
+        let (cache, name) = (&self.database.client.0.cache, &self.database.name);
+        self.iter_used_keys()
+            .any(|(key, observation)| cache.has_other_version(name, key, &observation.content))
+    }
+
+    /// Returns the probable value of `key` if one is known. The run does not depend on it.
+    pub(super) fn guess_value(&self, key: &Key) -> Option<Option<Value>> {
+        let state = self.database.client.0.cache.get_state(&self.database.name, key);
+        let state = state.or_else(|| Some(self.keys.get(key)?.content.clone()))?;
+        Some(state.map(|(value, _)| value))
+    }
+
+    pub(super) fn start_run(&mut self, conflict_count: u32) {
+        self.uses_cache = conflict_count == 0;
         self.keys.values_mut().for_each(|observation| observation.is_used = false);
         self.pages.iter_mut().for_each(|(_, observation)| observation.is_used = false);
     }
@@ -67,7 +135,7 @@ impl ReadSet {
             } else if self.uses_cache
                 && let Some(content) = self.database.client.0.cache.get_state(&self.database.name, &key)
             {
-                self.keys.insert(key, Observation { content, confirmed_sequence: None, is_used: true });
+                self.keys.insert(key, Observation::new_unconfirmed(content));
             } else {
                 missing_keys.push(key);
             }
@@ -123,23 +191,25 @@ impl ReadSet {
         if let Some((_, observation)) = self.pages.iter_mut().find(|(earlier_read, _)| *earlier_read == read)
         {
             observation.is_used = true;
-            return Ok(observation.content.clone());
+            return Ok(RangeResult::clone(&observation.content));
         }
         let (page, sequence) = self.database.read_page(read.clone()).await?;
         self.pages.push((
             read,
-            Observation { content: page.clone(), confirmed_sequence: Some(sequence), is_used: true },
+            Observation {
+                content: Arc::new(page.clone()),
+                confirmed_sequence: Some(sequence),
+                is_used: true,
+            },
         ));
         Ok(page)
     }
 
-    /// Stores the durable `content` of `key` at `sequence`, here and in the cache.
-    pub(super) fn record_state(&mut self, key: Key, content: KeyState, sequence: u64) {
-        self.database.client.0.cache.insert_state(&self.database.name, &key, content.clone());
+    fn record_state(&mut self, key: Key, content: KeyState, sequence: u64) {
         self.keys.insert(key, Observation { content, confirmed_sequence: Some(sequence), is_used: true });
     }
 
-    pub(super) fn list_used_keys(&self) -> Vec<Key> {
+    fn list_used_keys(&self) -> Vec<Key> {
         self.iter_used_keys().map(|(key, _)| key.clone()).collect()
     }
 
@@ -147,8 +217,16 @@ impl ReadSet {
         self.keys.iter().filter(|(_, observation)| observation.is_used)
     }
 
-    fn iter_used_pages(&self) -> impl Iterator<Item = &Observation<RangeResult>> {
+    fn iter_used_pages(&self) -> impl Iterator<Item = &Observation<Arc<RangeResult>>> {
         self.pages.iter().map(|(_, observation)| observation).filter(|observation| observation.is_used)
+    }
+
+    /// Returns one element per element of [`Self::build_checks`].
+    pub(super) fn list_checked_reads(&self) -> Vec<CheckedRead> {
+        let keys =
+            self.iter_used_keys().map(|(key, state)| CheckedRead::Key(key.clone(), state.content.clone()));
+        let pages = self.pages.iter().filter(|(_, page)| page.is_used);
+        keys.chain(pages.map(|(read, page)| CheckedRead::Page(read.clone(), page.content.clone()))).collect()
     }
 
     /// Returns one check per used key, then one per used page.
@@ -176,9 +254,12 @@ impl ReadSet {
 
     /// Handles the `outcome` of a run that may have written only because the cache was stale. Returns `None` if it was,
     /// and the commit was refused, and no copy of it can commit.
-    pub(super) async fn resolve_outcome(&mut self, outcome: CommitOutcome) -> Option<CommitOutcome> {
+    pub(super) async fn resolve_outcome(
+        &mut self,
+        outcome: Arc<CommitOutcome>,
+    ) -> Option<Arc<CommitOutcome>> {
         use UnknownReason::{DiskFull, PermissionDenied, RateLimited, RequestIdQuotaExceeded};
-        let CommitOutcome::Unknown { request_id, cause } = &outcome else { return Some(outcome) };
+        let CommitOutcome::Unknown { request_id, cause } = &*outcome else { return Some(outcome) };
         let can_read =
             matches!(cause.reason, RateLimited | PermissionDenied | DiskFull | RequestIdQuotaExceeded);
         let checks = self.build_checks();
@@ -196,7 +277,7 @@ impl ReadSet {
         match self.database.cancel(request_id.clone()).await {
             CommitOutcome::NotCommitted(_) => None,
             CommitOutcome::Unknown { .. } => Some(outcome),
-            committed => Some(committed),
+            committed => Some(Arc::new(committed)),
         }
     }
 
@@ -288,7 +369,7 @@ impl ReadSet {
     /// Reads the used keys again, and discards the used pages that have changed, in one round trip.
     pub(super) async fn refresh_reads(&mut self) -> Result<(), RequestError> {
         let keys = self.list_used_keys();
-        let recount_page = |page: &Observation<RangeResult>| RangeRead {
+        let recount_page = |page: &Observation<Arc<RangeResult>>| RangeRead {
             range: page.content.token.range.clone(),
             limit: (page.content.count + 1).min(MAX_RANGE_KEY_COUNT),
             reverse: false,

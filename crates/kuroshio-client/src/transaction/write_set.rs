@@ -1,4 +1,4 @@
-//! The mutations of one run, with an index that lets the run read its own writes.
+//! An index of mutations, which lets a run read its own writes and those of the earlier runs of its batch.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +15,8 @@ enum PendingWrite {
     Update(Vec<CounterOperation>),
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct WriteSet {
-    pub(super) mutations: Vec<Mutation>,
     /// Takes precedence over `deleted_ranges`.
     writes: BTreeMap<Key, PendingWrite>,
     deleted_ranges: Vec<KeyRange>,
@@ -34,8 +33,8 @@ fn update_value(value: Option<Value>, operation: CounterOperation) -> Option<Val
 }
 
 impl WriteSet {
-    pub(super) fn append_mutation(&mut self, mutation: Mutation) {
-        match &mutation {
+    pub(super) fn record_mutation(&mut self, mutation: &Mutation) {
+        match mutation {
             Mutation::Set { key, value, .. } => {
                 self.writes.insert(key.clone(), PendingWrite::Replace(Some(value.clone())));
             }
@@ -57,7 +56,15 @@ impl WriteSet {
             // The key of a push does not exist before the commit.
             _ => {}
         }
-        self.mutations.push(mutation);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.deleted_ranges.is_empty()
+    }
+
+    /// Returns whether a run would take some keys of `range` to be absent without reading them.
+    pub(super) fn has_deletion_in(&self, range: &KeyRange) -> bool {
+        self.count_deleted_keys(range) > 0
     }
 
     fn find_write(&self, key: &Key) -> Option<PendingWrite> {

@@ -6,3 +6,4 @@ mod health;
 mod mock_database;
 mod mock_gateway;
 mod transaction;
+mod transaction_queue;

@@ -324,6 +324,52 @@ async fn counters_and_deletions_warm_the_cache() {
 }
 
 #[tokio::test]
+async fn reads_and_commits_keep_the_cache_current() {
+    let fixture = Fixture::start(|_| {}).await;
+    let database = &fixture.database;
+    let _ = database
+        .commit(BundleBuilder::new().set_value(key!["gold"], 1).add_to_counter(key!["gold"], 999))
+        .await;
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(900), 1));
+    fixture.set_value(key!["gold"], 800);
+    database.get_entry(key!["gold"]).await.unwrap();
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(700), 1));
+    fixture.set_value(key!["gold"], 600);
+    database.list_entries(KeyRange::from_prefix(&key![]), false).try_next().await.unwrap();
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(500), 1));
+    fixture.set_value(key!["gold"], 400);
+    let _ = database.commit(BundleBuilder::new().check_absent(key!["gold"])).await;
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(300), 1));
+}
+
+#[tokio::test]
+async fn cache_holds_the_stored_value_of_a_key_that_a_bundle_sets_and_then_changes() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (key, document) = (key!["active", 1], Value::Json(r#"{"b": 1, "a": 2}"#.into()));
+    let set =
+        |key: &Key, value: &Value| Mutation::Set { key: key.clone(), value: value.clone(), expiry: None };
+    let pop = |prefix, into| Mutation::Pop { prefix, count: 1, min_count: 1, into };
+    let operations = vec![PatchOperation { path: "/a".into(), action: PatchAction::Remove }];
+    for later_mutations in [
+        Vec::new(),
+        vec![Mutation::Patch { key: key.clone(), operations }],
+        vec![
+            pop(key!["active"], None),
+            set(&key!["queued", 1], &Value::Int(7)),
+            pop(key!["queued"], Some(key!["active"])),
+        ],
+    ] {
+        let mutations = [vec![set(&key, &document)], later_mutations].concat();
+        let outcome = fixture.database.commit(Bundle { checks: Vec::new(), mutations }).await;
+        assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+        let output =
+            fixture.database.transact(async |transaction| transaction.get_value(key.clone()).await).await;
+        let stored = fixture.model.lock().list_entries(&KeyRange::from_prefix(&key!["active"])).remove(0);
+        assert_eq!(output.unwrap().value, Some(stored.value));
+    }
+}
+
+#[tokio::test]
 async fn listing_follows_pages_in_both_directions() {
     let fixture = Fixture::start(|_| {}).await;
     fixture.model.lock().max_page_length = Some(3);

@@ -10,11 +10,12 @@
 import type { BundleBuilder } from "../bundle.js";
 import type { Database } from "../database.js";
 import { RequestError } from "../errors.js";
-import { compareValidKeys, containsKey, type Key } from "../key.js";
+import { compareValidKeys, containsKey, RANGE_FIELDS, type Key, type KeyRange } from "../key.js";
 import type { MutationResult, Rejected } from "../outcome.js";
 import { formatReadRequest, type RangeRead } from "../read.js";
 import { formatValue, type Entry } from "../value.js";
-import type { KeyState, ValueCache } from "./cache.js";
+import { convertToState, type KeyState, type ValueCache } from "./cache.js";
+import type { Turn } from "./queue.js";
 import { formatKey, parseKey, type KeyText, type ValueText } from "./text.js";
 
 /** The limits of one read request. */
@@ -25,7 +26,7 @@ const FEED_PAGE_EVENT_COUNT = 1000;
 
 interface Observation<T> {
   content: T;
-  /** `undefined` for a value from the cache. */
+  /** `undefined` for a value from the cache or from another call. */
   confirmedSequence?: bigint;
   /** Whether the current run has read it. */
   isUsed: boolean;
@@ -43,8 +44,12 @@ function findMinExpiryMs(entries: readonly (Entry | null)[]): number {
   return entries.reduce((minimum, entry) => Math.min(minimum, Number(entry?.expiresAtMs ?? Infinity)), Infinity);
 }
 
-function convertToState(entry: Entry | null | undefined): KeyState {
-  return entry ? { value: formatValue(entry.value, { isParsed: true }), versionstamp: entry.versionstamp } : null;
+/** The content of an observation on which a run depends. */
+export type CheckedRead = { key: KeyText; state: KeyState } | { readText: string; page: Page };
+
+/** Returns a range that includes the keys of `page`. */
+export function getPageRange({ read }: Page): KeyRange {
+  return Object.fromEntries(Object.entries(read).filter(([name]) => name in RANGE_FIELDS)) as KeyRange;
 }
 
 function listUsed<T>(observations: Map<string, Observation<T>>): [string, Observation<T>][] {
@@ -63,7 +68,8 @@ export class ReadSet {
   readonly #pages = new Map<string, Observation<Page>>();
   /** The keys that the next read request will contain. */
   #batch?: { keys: Set<KeyText>; completion: Promise<void> };
-  #runCount = 0;
+  /** After a conflict the cache is suspect, and a function could meet one further stale key in each run. */
+  #usesCache = true;
   /** The earliest expiry of the keys that `refreshReads` last read. */
   #minExpiryMs = Infinity;
   /** The sequence numbers of the snapshots that it read, by position. */
@@ -74,8 +80,37 @@ export class ReadSet {
     private readonly cache: ValueCache,
   ) {}
 
-  startRun(): void {
-    this.#runCount++;
+  /** Replaces the observations that the client's other calls have outdated, and adds those of the batch of the turn. */
+  startTurn({ reads, staleRanges }: Turn): void {
+    for (const [key, observation] of this.#keys) {
+      // The previous run may have read the key from the writes of another call.
+      observation.isUsed = true;
+      if (!this.cache.hasOtherVersion(this.database.name, key, observation.content)) continue;
+      this.#keys.set(key, { content: this.cache.getState(this.database.name, key) ?? null, isUsed: true });
+    }
+    for (const [readText, { content, isUsed }] of this.#pages) {
+      if (!isUsed || staleRanges.hasRange(getPageRange(content))) this.#pages.delete(readText);
+    }
+    for (const read of reads) {
+      if ("key" in read) this.#keys.set(read.key, { content: read.state, isUsed: true });
+      else this.#pages.set(read.readText, { content: read.page, isUsed: true });
+    }
+  }
+
+  /** Returns whether the client has seen a later version of a key that the run used. */
+  isOutdated(): boolean {
+    return this.#listUsedStates().some(([key, state]) => this.cache.hasOtherVersion(this.database.name, key, state));
+  }
+
+  /** Returns the probable value of `key` if one is known. The run does not depend on it. */
+  guessValue(key: KeyText): ValueText | null | undefined {
+    const cachedState = this.cache.getState(this.database.name, key);
+    const state = cachedState === undefined ? this.#keys.get(key)?.content : cachedState;
+    return state && state.value;
+  }
+
+  startRun(conflictCount: number): void {
+    this.#usesCache = conflictCount === 0;
     for (const observation of [...this.#keys.values(), ...this.#pages.values()]) observation.isUsed = false;
   }
 
@@ -84,8 +119,7 @@ export class ReadSet {
     let completion;
     for (const key of keys) {
       const observation = this.#keys.get(key);
-      // After a conflict the cache is suspect, and a function could meet one further stale key in each run.
-      const content = observation || this.#runCount > 1 ? undefined : this.cache.getState(this.database.name, key);
+      const content = observation || !this.#usesCache ? undefined : this.cache.getState(this.database.name, key);
       if (observation) {
         observation.isUsed = true;
       } else if (content !== undefined) {
@@ -103,7 +137,7 @@ export class ReadSet {
     const keys = [...this.#batch!.keys];
     this.#batch = undefined;
     for (const [key, content, sequence] of (await this.#readInParts(keys, [])).states) {
-      if (!this.#keys.has(key)) this.recordState(key, content, sequence);
+      if (!this.#keys.has(key)) this.#recordState(key, content, sequence);
     }
   }
 
@@ -152,9 +186,7 @@ export class ReadSet {
     return observation.content;
   }
 
-  /** Stores the durable `content` of `key` at `sequence`, here and in the cache. */
-  recordState(key: KeyText, content: KeyState, sequence: bigint): void {
-    this.cache.insertState(this.database.name, key, content);
+  #recordState(key: KeyText, content: KeyState, sequence: bigint): void {
     this.#keys.set(key, { content, confirmedSequence: sequence, isUsed: true });
   }
 
@@ -166,12 +198,13 @@ export class ReadSet {
     for (const [, { content }] of listUsed(this.#pages)) bundle.checkRangeUnchanged(content.rangeToken);
   }
 
-  /** Returns the number of keys and pages that the run depends on. */
-  countUsedReads(): number {
-    return listUsed(this.#keys).length + listUsed(this.#pages).length;
+  /** Returns one element per check of `appendChecks`. */
+  listCheckedReads(): CheckedRead[] {
+    const pages = listUsed(this.#pages).map(([readText, { content }]) => ({ readText, page: content }));
+    return [...this.#listUsedStates().map(([key, state]) => ({ key, state })), ...pages];
   }
 
-  listUsedStates(): [KeyText, KeyState][] {
+  #listUsedStates(): [KeyText, KeyState][] {
     return listUsed(this.#keys).map(([key, { content }]) => [key, content]);
   }
 
@@ -185,9 +218,9 @@ export class ReadSet {
   /** Learns from a rejection of the checks. It lists every failed check, so the others held. */
   applyRejection({ failedChecks, sequence }: Rejected): void {
     const failures = new Map(failedChecks.map(({ index, entry }) => [index, entry]));
-    const states = this.listUsedStates();
+    const states = this.#listUsedStates();
     states.forEach(([key, state], index) => {
-      this.recordState(key, failures.has(index) ? convertToState(failures.get(index)) : state, sequence);
+      this.#recordState(key, failures.has(index) ? convertToState(failures.get(index)) : state, sequence);
     });
     this.#confirmPages((index) => (failures.has(states.length + index) ? undefined : sequence));
   }
@@ -251,7 +284,7 @@ export class ReadSet {
 
   /** Reads the used keys again and recounts the used pages, in one round trip. Returns whether nothing has changed. */
   async refreshReads(): Promise<boolean> {
-    const states = this.listUsedStates();
+    const states = this.#listUsedStates();
     // A count of as many keys as the page had yields the same token if the page is unchanged.
     const ranges = listUsed(this.#pages).map(([, { content }]) => ({
       ...content.read,
@@ -263,7 +296,7 @@ export class ReadSet {
       ranges,
     );
     [this.#minExpiryMs, this.#snapshots] = [current.minExpiryMs, current.snapshots];
-    for (const state of current.states) this.recordState(...state);
+    for (const state of current.states) this.#recordState(...state);
     const getPageSequence = (index: number, page: Page) =>
       current.tokens[index]?.rangeToken === page.rangeToken ? current.tokens[index].sequence : undefined;
     return (

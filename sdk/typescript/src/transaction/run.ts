@@ -5,20 +5,21 @@
  * once, with a check for everything that it read. A failed check carries the key's current value, so the next run
  * needs no read. A run that has nothing to commit validates its reads instead. Hence every result that the caller
  * sees, exceptions included, comes from a run whose reads were one snapshot that was current during the call.
+ * The queue orders and combines the commits that would conflict with each other.
  */
 
 import type { Database } from "../database.js";
 import type { ErrorReason } from "../errors.js";
 import { CommitError, type CommitOutcome, type Committed, type Unknown } from "../outcome.js";
 import { drawBackoffMs, sleepFor } from "../retry.js";
+import { MAX_CHECK_COUNT } from "./batch.js";
 import type { ValueCache } from "./cache.js";
+import { getFailedMutationIndex, Ticket, type Submission, type Turn, type Verdict } from "./queue.js";
 import { ReadSet } from "./read-set.js";
 import { TransactionRun, type Transaction } from "./transaction.js";
 
 /** A stale cache explains the first conflict. Later ones mean contention, which a random delay reduces. */
 const UNDELAYED_RUN_COUNT = 3;
-/** The limit on the checks of a bundle. */
-const MAX_CHECKED_READ_COUNT = 100;
 /** The reasons with which a database refuses commits while it serves reads and has capacity for them. */
 const WRITE_REFUSALS: ErrorReason[] = ["rate_limited", "permission_denied", "disk_full", "request_id_quota_exceeded"];
 
@@ -27,11 +28,11 @@ export type TransactionFunction<T> = (transaction: Transaction) => T | Promise<T
 export interface TransactionOutput<T> {
   /** What the last run returned. */
   value: T;
-  /** The commit of its writes, or `null` if it wrote nothing. */
+  /** The commit of its writes, or `null` if it wrote nothing. Combined calls have the same request id and versionstamp. */
   commit: Committed | null;
 }
 
-/** Every run met a conflict. Nothing was committed. */
+/** Every run met a conflict with a write from outside the client's transactions. Nothing was committed. */
 export class TooManyConflictsError extends Error {
   override readonly name = "TooManyConflictsError";
 
@@ -61,50 +62,67 @@ async function resolveUnknownOutcome(
 export async function runTransaction<T>(
   database: Database,
   cache: ValueCache,
+  submitRun: (submission: Submission) => Promise<Verdict>,
   maxRunCount: number,
   transactionFunction: TransactionFunction<T>,
 ): Promise<TransactionOutput<T>> {
   const reads = new ReadSet(database, cache);
-  for (let runIndex = 0; runIndex < maxRunCount; runIndex++) {
-    if (runIndex >= UNDELAYED_RUN_COUNT) {
-      await sleepFor(drawBackoffMs(runIndex - UNDELAYED_RUN_COUNT));
+  const ticket = new Ticket();
+  let nextTurn: Promise<Turn> | undefined;
+  for (let conflictCount = 0; conflictCount < maxRunCount; conflictCount++) {
+    if (!nextTurn && conflictCount >= UNDELAYED_RUN_COUNT) {
+      await sleepFor(drawBackoffMs(conflictCount - UNDELAYED_RUN_COUNT));
       // What the last rejection carried is stale after the delay.
       await reads.refreshReads();
     }
-    const run = new TransactionRun(reads);
+    const turn = nextTurn && (await nextTurn);
+    nextTurn = undefined;
+    if (turn) reads.startTurn(turn);
+    // A later validation of a rejected run would conflict with the next batch.
+    if (turn?.isSeparate) await reads.refreshReads().catch(() => undefined);
+    const run = new TransactionRun(reads, conflictCount, turn?.writes);
     let result: { value: T } | { error: unknown };
     try {
       result = { value: (await Promise.race([transactionFunction(run), run.cancellation])) as T };
     } catch (error) {
       result = { error };
     }
-    const bundle = await run.finishRun();
+    await run.finishRun();
+    if (run.readError) result = { error: run.readError };
+    // A stale value can lead to an invalid key, so only that read error needs validation.
+    const hasFailed = run.readError && run.readError.reason !== "invalid_request";
+    const shouldCommit = "value" in result && run.hasMutations();
+    // No read can validate a result that follows from the uncommitted writes of other calls.
+    const shouldSubmit = shouldCommit || turn?.writes.isEmpty() === false;
+    if (run.isDiscarded || hasFailed || !shouldSubmit) turn?.endTurn({ reads: reads.listCheckedReads() });
     if (run.isDiscarded) continue;
-    if (run.readError) {
-      // A stale value can lead to an invalid key, so only that error needs validation.
-      if (run.readError.reason !== "invalid_request") throw run.readError;
-      result = { error: run.readError };
-    } else if (bundle && "value" in result) {
-      const reply = await database.commit(bundle);
+    if (hasFailed) throw run.readError!;
+    if (shouldSubmit) {
+      const repeatsAtOnce = conflictCount + 1 < Math.min(maxRunCount, UNDELAYED_RUN_COUNT);
+      const isOutdated = reads.isOutdated();
+      const verdict = await submitRun({ ticket, repeatsAtOnce, run: run.buildRun(shouldCommit), turn, isOutdated });
+      if ("turn" in verdict) {
+        if (verdict.rejection) reads.applyRejection(verdict.rejection);
+        if (!verdict.isConflict) conflictCount--;
+        nextTurn = verdict.turn;
+        continue;
+      }
+      const reply = verdict.outcome;
       const outcome = reply.status === "unknown" ? await resolveUnknownOutcome(database, reads, reply) : reply;
       if (!outcome) continue;
       if (outcome.status === "committed") {
-        run.recordCommit(outcome);
-        return { value: result.value, commit: outcome };
-      }
-      if (outcome.status === "not_committed" && outcome.reason === "check_failed") {
-        reads.applyRejection(outcome);
-        continue;
+        const results = verdict.indexes.mutationIndexes.map((index) => outcome.results[index ?? -1] ?? {});
+        return { value: (result as { value: T }).value, commit: { ...outcome, results } };
       }
       // A mutation is evaluated only after all checks have held.
-      const hadCurrentReads = "mutationIndex" in outcome && outcome.mutationIndex !== undefined;
+      const hadCurrentReads = getFailedMutationIndex(outcome) !== undefined;
       if (outcome.status === "unknown" || hadCurrentReads) throw new CommitError(outcome);
-      const readCount = reads.countUsedReads();
-      if (outcome.reason === "invalid_request" && readCount > MAX_CHECKED_READ_COUNT) {
+      const readCount = verdict.indexes.checkIndexes.length;
+      if (outcome.reason === "invalid_request" && readCount > MAX_CHECK_COUNT) {
         // The server's message names the checks, which the caller did not write.
         outcome.message =
           `the transaction writes and has ${readCount} reads of keys and range pages, ` +
-          `expected at most ${MAX_CHECKED_READ_COUNT}; read adjacent keys with one listValues`;
+          `expected at most ${MAX_CHECK_COUNT}; read adjacent keys with one listValues`;
       }
       result = { error: new CommitError(outcome) };
     }

@@ -1,14 +1,16 @@
 /** One run of a transaction function. */
 
-import { BundleBuilder, parseAddOptions, type AddOptions, type TtlOptions } from "../bundle.js";
+import { BundleBuilder, parseAddOptions, type AddOptions, type CounterBounds, type TtlOptions } from "../bundle.js";
 import { RequestError } from "../errors.js";
 import { compareValidKeys, containsKey, copyRange, encodeKeys, type Key, type KeyRange } from "../key.js";
-import type { Committed, MutationResult } from "../outcome.js";
+import type { MutationResult } from "../outcome.js";
 import { allowUndefined, checkArgumentCount, parseBoolean, parseFields, parseTotalLimit } from "../validation.js";
 import { formatValue, type Integer, type Value } from "../value.js";
-import { MAX_PAGE_ENTRY_COUNT, type Page, type ReadSet } from "./read-set.js";
+import type { Run } from "./batch.js";
+import { Footprint, KeySet } from "./footprint.js";
+import { getPageRange, MAX_PAGE_ENTRY_COUNT, type Page, type ReadSet } from "./read-set.js";
 import { formatKey, parseKey, parseValue, type KeyText } from "./text.js";
-import { applyWrite, createAddition, isReplacement, WriteSet } from "./write-set.js";
+import { applyWrite, createAddition, isReplacement, WriteSet, type CounterUpdate } from "./write-set.js";
 
 /**
  * A run's reads are validated after this many, and whenever their number has doubled, because a function may loop for
@@ -57,9 +59,10 @@ export class TransactionRun implements Transaction {
   /** Ends the transaction even if the function ignores the error. */
   readError?: RequestError;
   readonly #bundle = new BundleBuilder<MutationResult[]>();
-  readonly #writes = new WriteSet();
-  /** One element per mutation: the key of a counter, whose result is its new value. */
-  readonly #counterKeys: (KeyText | undefined)[] = [];
+  readonly #writes: WriteSet;
+  readonly #pushedRanges = new KeySet();
+  /** Whether a counter update fails on the value that the client has last seen. */
+  #expectsRejection = false;
   readonly #readCompletions: Promise<unknown>[] = [];
   readonly #reads: ReadSet;
   #isFinished = false;
@@ -72,9 +75,10 @@ export class TransactionRun implements Transaction {
   readonly cancellation = new Promise<void>((resolve) => (this.#discardRun = resolve));
   isDiscarded = false;
 
-  constructor(reads: ReadSet) {
+  constructor(reads: ReadSet, conflictCount: number, earlierWrites: WriteSet | undefined) {
     this.#reads = reads;
-    reads.startRun();
+    this.#writes = earlierWrites?.takeSnapshot() ?? new WriteSet();
+    reads.startRun(conflictCount);
   }
 
   getValue(key: Key): Promise<Value | null> {
@@ -164,60 +168,80 @@ export class TransactionRun implements Transaction {
 
   addToCounter(key: Key, amount: Integer, options?: AddOptions): void {
     checkArgumentCount("addToCounter", arguments.length, 3);
-    this.#appendMutation((bundle) => bundle.addToCounter(key, amount, options), formatKey(key));
-    this.#writes.updateCounter(formatKey(key), createAddition(BigInt(amount), parseAddOptions(options)));
+    this.#appendMutation((bundle) => bundle.addToCounter(key, amount, options));
+    const bounds = parseAddOptions(options);
+    this.#updateCounter(formatKey(key), createAddition(BigInt(amount), bounds), bounds);
   }
 
   keepMinimum(key: Key, amount: Integer, options?: TtlOptions): void {
     checkArgumentCount("keepMinimum", arguments.length, 3);
-    this.#appendMutation((bundle) => bundle.keepMinimum(key, amount, options), formatKey(key));
+    this.#appendMutation((bundle) => bundle.keepMinimum(key, amount, options));
     const operand = BigInt(amount);
-    this.#writes.updateCounter(formatKey(key), (counter = operand) => (counter < operand ? counter : operand));
+    this.#updateCounter(formatKey(key), (counter = operand) => (counter < operand ? counter : operand));
   }
 
   keepMaximum(key: Key, amount: Integer, options?: TtlOptions): void {
     checkArgumentCount("keepMaximum", arguments.length, 3);
-    this.#appendMutation((bundle) => bundle.keepMaximum(key, amount, options), formatKey(key));
+    this.#appendMutation((bundle) => bundle.keepMaximum(key, amount, options));
     const operand = BigInt(amount);
-    this.#writes.updateCounter(formatKey(key), (counter = operand) => (counter > operand ? counter : operand));
+    this.#updateCounter(formatKey(key), (counter = operand) => (counter > operand ? counter : operand));
   }
 
   pushValue(prefix: Key, value: Value, options?: TtlOptions): void {
     checkArgumentCount("pushValue", arguments.length, 3);
     this.#appendMutation((bundle) => bundle.pushValue(prefix, value, options));
+    this.#pushedRanges.insertRange(copyRange("range", { prefix }));
   }
 
-  /**
-   * Ends the run, after the reads that the function did not await. Returns its bundle with a check for each read, or
-   * `undefined` if it wrote nothing.
-   */
-  async finishRun(): Promise<BundleBuilder<MutationResult[]> | undefined> {
+  /** Ends the run, after the reads that the function did not await. */
+  async finishRun(): Promise<void> {
     this.#isFinished = true;
     await Promise.race([Promise.all(this.#readCompletions), this.cancellation]);
-    if (this.#counterKeys.length === 0) return undefined;
+  }
+
+  hasMutations(): boolean {
+    return this.#bundle.mutations.length > 0;
+  }
+
+  /** Returns a check for each read of the finished run, and its mutations if it `shouldCommit`. */
+  buildRun(shouldCommit: boolean): Run {
     this.#reads.appendChecks(this.#bundle);
-    return this.#bundle;
-  }
-
-  /** Caches the state in which `commit` left the keys that the run read or wrote. */
-  recordCommit({ results, versionstamp, sequence }: Committed): void {
-    const counterValues = new Map(this.#counterKeys.map((key, index) => [key, results[index]?.value]));
-    const readStates = new Map(this.#reads.listUsedStates());
-    for (const key of new Set([...readStates.keys(), ...this.#writes.listWrittenKeys()])) {
-      const write = this.#writes.findWrite(key);
-      let state = readStates.get(key) ?? null;
-      if (write) {
-        const value = isReplacement(write) ? write.replacement : formatValue(counterValues.get(key)!);
-        state = value === null ? null : { value, versionstamp };
-      }
-      this.#reads.recordState(key, state, sequence);
+    const [reads, footprint] = [this.#reads.listCheckedReads(), new Footprint()];
+    for (const read of reads) {
+      if ("key" in read) footprint.reads.insertKey(read.key);
+      else footprint.reads.insertRange(getPageRange(read.page));
     }
+    for (const { key, deletedRange } of this.#bundle.mutations) {
+      if (key) footprint.writes.insertKey(key);
+      if (deletedRange) footprint.writes.insertRange(deletedRange);
+    }
+    footprint.writes.updateCounts(this.#pushedRanges, 1);
+    return {
+      checks: this.#bundle.checks,
+      reads,
+      mutations: shouldCommit ? this.#bundle.mutations : [],
+      writes: this.#writes,
+      pushedRanges: this.#pushedRanges,
+      footprint,
+      expectsRejection: this.#expectsRejection,
+    };
   }
 
-  #appendMutation(appendTo: (bundle: BundleBuilder<MutationResult[]>) => void, counterKey?: KeyText): void {
+  #updateCounter(key: KeyText, update: CounterUpdate, { min, max }: CounterBounds = {}): void {
+    this.#writes.updateCounter(key, update);
+    const [write, storedValue] = [this.#writes.findWrite(key), this.#reads.guessValue(key)];
+    if (storedValue === undefined && !isReplacement(write)) return;
+    const result = parseValue(applyWrite(write, storedValue ?? null)!);
+    this.#expectsRejection ||=
+      typeof result !== "bigint" ||
+      result !== BigInt.asIntN(64, result) ||
+      result < (min ?? result) ||
+      result > (max ?? result);
+  }
+
+  #appendMutation(appendTo: (bundle: BundleBuilder<MutationResult[]>) => void): void {
     this.#requireUnfinished();
     appendTo(this.#bundle);
-    this.#counterKeys.push(counterKey);
   }
 
   #trackRead<T>(startRead: () => Promise<T>): Promise<T> {

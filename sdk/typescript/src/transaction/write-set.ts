@@ -1,4 +1,4 @@
-/** An index of a run's mutations that lets the run read its own writes. */
+/** An index of mutations, which lets a run read its own writes and those of the earlier runs of its batch. */
 
 import type { CounterBounds } from "../bundle.js";
 import { compareValidKeys, computePrefixEnd, containsKey, type Key, type KeyRange } from "../key.js";
@@ -46,6 +46,10 @@ export class WriteSet {
 
   takeSnapshot(): WriteSet {
     return new WriteSet(new Map(this.writes), [...this.deletedRanges]);
+  }
+
+  isEmpty(): boolean {
+    return this.writes.size === 0 && this.deletedRanges.length === 0;
   }
 
   replaceValue(key: KeyText, replacement: ValueText | null): void {
@@ -135,6 +139,6 @@ function getEnd({ prefix = [], end }: KeyRange): Key | undefined {
 }
 
 /** Returns false only if no key lies in both ranges. */
-function canOverlap(left: KeyRange, right: KeyRange): boolean {
+export function canOverlap(left: KeyRange, right: KeyRange): boolean {
   return compareBounds(getStart(left), getEnd(right)) < 0 && compareBounds(getStart(right), getEnd(left)) < 0;
 }
