@@ -45,12 +45,12 @@ checks were short because they reserved nothing, and the budget has to be passed
   follower. The simulator's invariant failed in 4 of 600 seeds. That omission is now the planted bug.
 - A copy could take half of what was left, repeatedly, which converges to zero. Copies and preallocation now have an absolute floor too.
 - Random runs write only a few kB per second. On disks with 4 KiB free they caught the planted bug in 1% of the seeds, and 1 of 600 failed
-  without it, probably through Raft states and membership entries. They now leave at least 64 KiB, and a separate kind of run writes 2.5 MB
+  without it, through [Raft states](../bugs/fixed/raft-states-fill-disk.md). A separate kind of run writes 2.5 MB
   of rows. It catches the planted bug in 7 of its 13 seeds below 400.
 
 ## Limits
 
-- Raft states, membership entries, a leader's first entry and the catalog file have no reservation. They rely on the last 1/128 of the floor, 1 MiB by default.
+- The catalog file, the log's manifest and the empty frame of a start have no reservation. They rely on the last 1/256 of the floor, 512 KiB by default.
 - The sizes of flushes and of range compactions are estimates. A foreign file that takes reserved space can still end a running write.
 - A range deletion reserves its worst case: four times the database, and at most 80 MB. With less unreserved space it is refused, which it was not before.
 - Pops and deletes are still refused once they have used their allowance, because their records and feed events take space before they free any.

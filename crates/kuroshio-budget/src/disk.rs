@@ -38,13 +38,16 @@ pub enum DiskPriority {
     Reclamation,
     /// Entries that a leader has accepted. Small ones, such as the deletion of a database, fit even if a flush does not.
     Log,
+    /// Each write to the log, which may be a vote or a truncation. It may use the space that entries have reserved, because
+    /// only a leader commits those and thus ends their reservations.
+    LogWrite,
 }
 
 impl DiskPriority {
     /// All priorities, in order.
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 10] = {
         use DiskPriority::*;
-        [Growth, Expiry, Compaction, Repair, Pop, Delete, Read, Reclamation, Log]
+        [Growth, Expiry, Compaction, Repair, Pop, Delete, Read, Reclamation, Log, LogWrite]
     };
 }
 
@@ -74,7 +77,7 @@ impl DiskCredit {
             Growth | Expiry | Pop | Delete | Read => {
                 self.has_space(priority) && size_bytes <= self.get_bytes(Read)
             }
-            Compaction | Repair | Reclamation | Log => size_bytes <= self.get_bytes(priority),
+            Compaction | Repair | Reclamation | Log | LogWrite => size_bytes <= self.get_bytes(priority),
         }
     }
 
@@ -128,7 +131,8 @@ impl DiskSpace {
     }
 
     /// `removal_bytes` is the space that was charged for removals since the disk reached its reserve.
-    fn compute_credit(&self, [data_bytes, temporary_bytes]: [u64; 2], removal_bytes: u64) -> DiskCredit {
+    fn compute_credit(&self, reserved_sizes: KindSizes, removal_bytes: u64) -> DiskCredit {
+        let [data_bytes, temporary_bytes, log_write_bytes] = reserved_sizes;
         let (margin_bytes, floor_bytes) = (self.margin_bytes, self.get_floor_bytes());
         // `compaction_bytes` includes the flush and the copies, so the priorities that leave it free do not count them again.
         let free_bytes = self.free_bytes.saturating_sub(data_bytes);
@@ -164,6 +168,10 @@ impl DiskSpace {
                 let free_bytes = if self.can_flush() { unreserved_bytes } else { free_bytes };
                 subtract_floor(floor_bytes / 32).max(small_bytes.min(free_bytes.saturating_sub(small_bytes)))
             }
+            DiskPriority::LogWrite => {
+                let flush_bytes = if self.can_flush() { self.flush_bytes } else { 0 };
+                self.free_bytes.saturating_sub(flush_bytes + log_write_bytes + floor_bytes / 256)
+            }
         }))
     }
 }
@@ -175,16 +183,21 @@ pub enum SpaceKind {
     Data,
     /// Copies, which free their sources, and upper bounds, which a smaller reservation replaces.
     Temporary,
+    /// Writes to the log. Their entries are also `Data`, so only [`DiskPriority::LogWrite`] counts them.
+    LogWrite,
 }
+
+/// A size for each [`SpaceKind`].
+type KindSizes<Size = u64> = [Size; 3];
 
 /// The disk space of one node. It is unlimited until the first measurement.
 #[derive(Debug)]
 pub struct DiskBudget {
     space: DiskSpace<AtomicU64>,
-    /// By [`SpaceKind`]: the size of the reservations, plus `used_bytes`.
-    reserved_bytes: [AtomicU64; 2],
-    /// By [`SpaceKind`]: the space that holders have used, and that no completed measurement covers.
-    used_bytes: [AtomicU64; 2],
+    /// The size of the reservations, plus `used_bytes`.
+    reserved_bytes: KindSizes<AtomicU64>,
+    /// The space that holders have used, and that no completed measurement covers.
+    used_bytes: KindSizes<AtomicU64>,
     removal_bytes: AtomicU64,
 }
 
@@ -244,11 +257,11 @@ impl DiskBudget {
         self.compute_credit(self.get_reserved_sizes())
     }
 
-    fn get_reserved_sizes(&self) -> [u64; 2] {
+    fn get_reserved_sizes(&self) -> KindSizes {
         self.reserved_bytes.each_ref().map(|size_bytes| size_bytes.load(SeqCst))
     }
 
-    fn compute_credit(&self, reserved_sizes: [u64; 2]) -> DiskCredit {
+    fn compute_credit(&self, reserved_sizes: KindSizes) -> DiskCredit {
         self.get_space().compute_credit(reserved_sizes, self.removal_bytes.load(SeqCst))
     }
 
@@ -442,8 +455,16 @@ mod tests {
     fn only_small_entries_may_use_the_space_of_a_flush() {
         let budget = create_budget(DiskSpace { flush_bytes: 60 * MIB, ..build_space(30) });
         assert!(!budget.can_flush());
-        for priority in DiskPriority::ALL {
+        for priority in DiskPriority::ALL.into_iter().filter(|&priority| priority != LogWrite) {
             assert_eq!(budget.get_credit().get_bytes(priority), if priority == Log { MIB } else { 0 });
         }
+    }
+
+    #[test]
+    fn log_writes_may_use_the_space_of_unapplied_entries_but_not_that_of_a_flush() {
+        let budget = create_budget(DiskSpace { flush_bytes: 20 * MIB, ..build_space(30) });
+        budget.create_reservation(SpaceKind::Data).set_size(100 * MIB);
+        let writes = std::iter::from_fn(|| budget.try_reserve(SpaceKind::LogWrite, LogWrite, MIB));
+        assert_eq!(writes.count(), 9);
     }
 }

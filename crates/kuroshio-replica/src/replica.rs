@@ -264,8 +264,8 @@ impl Replica {
         self.check_log_progress();
         self.context.update_entry_reservation();
         self.assert_invariants();
-        outputs
-            .extend(self.context.writes.submit_records(self.context.clock.time_us, self.context.raft.term));
+        self.context.writes.submit_records(self.context.clock.time_us, self.context.raft.term);
+        outputs.extend(self.context.writes.poll_append(&self.context.config.disk_budget));
         outputs.append(&mut self.context.outbox.outputs);
         if !self.context.outbox.replies.is_empty() {
             outputs.push(ReplicaOutput::Replies(std::mem::take(&mut self.context.outbox.replies)));

@@ -2,10 +2,14 @@
 //!
 //! Writes become durable in order. A held message is released once every record that was queued before it is
 //! durable, so a peer observes the same messages as from a replica that writes synchronously.
+//!
+//! A write that gets no disk space waits here, with all later ones. To the rest of the replica, that is a stalled disk.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use kuroshio_storage::LogRecord;
+use kuroshio_budget::{DiskBudget, DiskReservation};
+use kuroshio_storage::{LogRecord, try_reserve_frames};
 
 use crate::entry_log::EntryPosition;
 use crate::membership::Address;
@@ -20,6 +24,8 @@ struct PendingWrite {
     submitted_us: u64,
     term: u64,
     last_entry: Option<EntryPosition>,
+    /// It also covers the earlier writes that have none.
+    reservation: Option<DiskReservation>,
 }
 
 pub(crate) struct HeldMessage {
@@ -43,6 +49,8 @@ pub(crate) struct WriteQueue {
     last_entry: Option<EntryPosition>,
     submitted_id: u64,
     pending: VecDeque<PendingWrite>,
+    /// The records of the last `pending` writes, which wait for disk space.
+    unreserved_records: Vec<LogRecord>,
     held_messages: VecDeque<HeldMessage>,
     pub durable_id: u64,
     pub durable_term: u64,
@@ -77,15 +85,28 @@ impl WriteQueue {
         self.pending.front().map(|write| write.submitted_us)
     }
 
-    pub fn submit_records(&mut self, time_us: u64, term: u64) -> Option<ReplicaOutput> {
+    pub fn submit_records(&mut self, time_us: u64, term: u64) {
         if self.records.is_empty() {
-            return None;
+            return;
         }
         self.submitted_id += 1;
         let (id, last_entry) = (self.submitted_id, self.last_entry.take());
-        self.pending.push_back(PendingWrite { id, submitted_us: time_us, term, last_entry });
-        let records = std::mem::take(&mut self.records);
-        Some(ReplicaOutput::AppendLog { write_id: id, records, needs_sync: true })
+        self.pending.push_back(PendingWrite {
+            id,
+            submitted_us: time_us,
+            term,
+            last_entry,
+            reservation: None,
+        });
+        self.unreserved_records.append(&mut self.records);
+    }
+
+    /// Returns the submitted records as one append, once their space is reserved.
+    pub fn poll_append(&mut self, budget: &Arc<DiskBudget>) -> Option<ReplicaOutput> {
+        let write = self.pending.back_mut().filter(|_| !self.unreserved_records.is_empty())?;
+        write.reservation = Some(try_reserve_frames(budget, &[&self.unreserved_records])?);
+        let records = std::mem::take(&mut self.unreserved_records);
+        Some(ReplicaOutput::AppendLog { write_id: write.id, records, needs_sync: true })
     }
 
     /// Records that the writes up to `write_id` are durable, and returns their last entry.

@@ -176,8 +176,7 @@ impl SimulationConfig {
                 max_spare_segment_count: random.random_range(0..=2),
                 target_size_bytes: random.choose_value(&[4 << 10, 32 << 10, 256 << 20]),
             },
-            // Raft states have no reservation, so 1/128 of the reserve must hold those of a run.
-            disk_reserve_bytes: random.choose_value(&[2 << 20, 16 << 20]),
+            disk_reserve_bytes: random.choose_value(&[128 << 10, 128 << 10, 16 << 20]),
             max_in_flight_bytes: random.choose_value(&[24 << 10, 256 << 20, 256 << 20]),
             max_cache_bytes: random.choose_value(&[0, 6 << 10, 16 << 10, 64 << 20]),
             replica_memory_bytes: random.random_ratio(1, 8).then_some(16 << 20),

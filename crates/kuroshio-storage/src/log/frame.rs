@@ -14,7 +14,9 @@
 //! does a tenant's value that imitates a frame, because the salt is random.
 
 use std::fmt;
+use std::sync::Arc;
 
+use kuroshio_budget::{DiskBudget, DiskPriority, DiskReservation, SpaceKind};
 use kuroshio_proto::codec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -23,6 +25,13 @@ use crate::StorageError;
 
 const WORD_BYTES: usize = 8;
 const HEADER_BYTES: usize = 6 * WORD_BYTES;
+
+/// Reserves the disk space of a frame for each element of `frames`, if all fit.
+pub fn try_reserve_frames(budget: &Arc<DiskBudget>, frames: &[&[LogRecord]]) -> Option<DiskReservation> {
+    let record_bytes: usize = frames.iter().copied().flatten().map(LogRecord::get_size_bytes).sum();
+    let size_bytes = frames.len() * (HEADER_BYTES + WORD_BYTES) + record_bytes;
+    budget.try_reserve(SpaceKind::LogWrite, DiskPriority::LogWrite, size_bytes as u64)
+}
 
 /// A byte position in the log. Positions are ordered as they are written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -34,6 +34,7 @@ use self::reader::SharedState;
 use self::recovery::Recovery;
 use crate::{File, FileSystem, StorageError, WritePacer};
 
+pub use frame::try_reserve_frames;
 pub use reader::LogReader;
 pub use record::*;
 
@@ -47,7 +48,8 @@ const MAX_IDLE_BUFFER_BYTES: usize = 4 << 20;
 /// The sizes of a [`Log`]. They may differ between starts.
 #[derive(Debug, Clone)]
 pub struct LogOptions {
-    /// The size at which a segment is full. A segment grows beyond it until the next one is prepared.
+    /// The size at which a segment is full. A segment grows beyond it until the next one is prepared, and the disk has space
+    /// for the copy of the states.
     pub segment_bytes: u64,
     /// The number of obsolete segments that are kept for reuse. A truncation frees a little more than
     /// `target_size_bytes`, and each segment that it removes must be filled with zeros again.
@@ -184,6 +186,9 @@ impl Log {
     fn append_frame(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
         self.check_failure()?;
         if self.end.offset >= self.options.get_segment_bytes(self.end.segment)
+            && self.next_segment.is_some()
+            && let Some(_reservation) =
+                try_reserve_frames(self.reader.file_system.get_budget(), &[&[], &self.copy_states()])
             && let Some(next_segment) = self.next_segment.take()
         {
             assert_eq!(
@@ -198,12 +203,15 @@ impl Log {
             self.publish_segments();
         }
         if self.end.offset == 0 {
-            let states: Vec<_> = (self.reader.shared.lock().index.iter_states())
-                .map(|(shard, payload)| LogRecord::State { shard, payload: payload.clone() })
-                .collect();
-            self.write_frame(&states, false)?;
+            self.write_frame(&self.copy_states(), false)?;
         }
         self.write_frame(records, false)
+    }
+
+    fn copy_states(&self) -> Vec<LogRecord> {
+        (self.reader.shared.lock().index.iter_states())
+            .map(|(shard, payload)| LogRecord::State { shard, payload: payload.clone() })
+            .collect()
     }
 
     /// Makes every appended record durable, and then frees the segments that are no longer needed.

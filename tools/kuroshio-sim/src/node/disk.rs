@@ -87,6 +87,17 @@ impl Disk {
         );
     }
 
+    /// A file system reuses no block before its release is durable, so the foreign file cannot have the space of a file
+    /// that reappears.
+    pub fn simulate_power_loss(&mut self) {
+        let measure_files = |disk: &Self| disk.file_system.get_used_bytes() + disk.history.get_used_bytes();
+        let used_bytes = measure_files(self);
+        self.file_system.simulate_power_loss();
+        self.history.simulate_power_loss();
+        let restored_bytes = measure_files(self).saturating_sub(used_bytes);
+        self.foreign_bytes = self.foreign_bytes.saturating_sub(restored_bytes);
+    }
+
     pub fn erase_data(&mut self, id: DiskId, random: &mut Random) {
         *self = Self { watermarks: std::mem::take(&mut self.watermarks), ..Self::new(id, random) };
     }

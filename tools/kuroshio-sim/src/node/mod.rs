@@ -159,8 +159,7 @@ impl Node {
     pub fn cut_power(&mut self, environment: &mut Environment) {
         self.drop_process(environment);
         self.refused_peers = None;
-        self.disk.file_system.simulate_power_loss();
-        self.disk.history.simulate_power_loss();
+        self.disk.simulate_power_loss();
     }
 
     /// Gives the stopped node an empty data directory.

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use kuroshio_proto::Consistency;
-use kuroshio_replica::Role;
-use kuroshio_sim::{IoFault, LinkFault, RollbackScope, Simulation, SimulationConfig, build_fast_placement};
+use kuroshio_replica::{JobKind, Role};
+use kuroshio_sim::{
+    IoFault, JobFault, LinkFault, RollbackScope, Simulation, SimulationConfig, build_fast_placement,
+};
 use kuroshio_storage::FileOperation;
 
 use crate::scenario::*;
@@ -143,5 +145,38 @@ fn fault_model_keeps_latent_damage_of_future_founders_to_a_minority() {
         simulation.run_for(3 * SECOND);
         simulation.end_faults();
         simulation.wait_until_placed();
+    }
+}
+
+/// The simulator fails a run in which a node uses the last of its space.
+#[test]
+fn elections_and_membership_changes_do_not_fill_a_disk() {
+    for segment_bytes in [1 << 10, 16 << 10] {
+        let mut scenario = Scenario::start(|Setup { config, .. }| {
+            (config.disk_reserve_bytes, config.log.segment_bytes) = (128 << 10, segment_bytes);
+        });
+        scenario.commit_increments(3);
+        // Without a flush, no segment of the log is reused.
+        scenario.simulation.inject_job_fault(
+            C,
+            JobKind::Flush,
+            JobFault::StallAll(scenario.simulation.get_time_us() + 300_000_000),
+        );
+        scenario.simulation.write_foreign_file(C, 4 << 10);
+        for round in 0..600 {
+            let (shard, leader) = (scenario.shard, scenario.wait_for_leader_after(0));
+            let term = scenario.get_status(leader).term;
+            if round % 100 == 0 {
+                scenario.simulation.set_members(shard, vec![A, [SPARE, B][round / 100 % 2], C]);
+            }
+            scenario.simulation.run_for(50 * MILLISECOND);
+            scenario.simulation.fail_pipeline(shard, leader);
+            scenario.wait_for_leader_after(term);
+        }
+        assert_eq!(scenario.read_gold(), 3);
+        scenario.simulation.end_faults();
+        scenario.make_leader(C);
+        scenario.commit_increments(1);
+        scenario.finish();
     }
 }
