@@ -34,9 +34,9 @@ pub(crate) struct Query {
 }
 
 impl Query {
-    /// Returns whether this is a read that the committed state may answer now.
-    pub fn is_ready_read(&self) -> bool {
-        let evidence = StateEvidence { is_confirmed: self.is_confirmed };
+    /// Returns whether this is a read that the committed state at `sequence` may answer now.
+    pub fn is_ready_read(&self, sequence: u64) -> bool {
+        let evidence = StateEvidence { sequence, is_confirmed: self.is_confirmed };
         matches!(&self.kind, QueryKind::Read { request, .. } if request.get_freshness().is_satisfied_by(evidence))
     }
 }
@@ -47,6 +47,10 @@ pub(crate) enum QueryKind {
         request: Arc<ReadRequest>,
         start_time_ms: Option<u64>,
         /// The clock round whose completion ends its wait for a current quorum time.
+        clock_round: Option<u64>,
+    },
+    ReadIndex {
+        known_fence_checksum: u64,
         clock_round: Option<u64>,
     },
     Changes {

@@ -89,7 +89,7 @@ impl SnapshotRead {
     /// Returns the read in `operation`, unless it requires the leader. No state above `max_revision` serves it.
     pub fn from_operation(operation: Operation, max_revision: Option<u64>) -> Option<Self> {
         let kind = match operation {
-            Operation::Read(request) if !request.get_freshness().requires_leader() => {
+            Operation::Read(request) if !request.get_freshness().requires_read_index() => {
                 ReadKind::Rows { request, suspended: None }
             }
             Operation::Changes(request) => ReadKind::Feed { request, unapplied: None },

@@ -42,11 +42,12 @@ impl RequestClass {
             _ if database.is_system() => Self::Control,
             Operation::Commit { .. } => Self::Commit,
             Operation::Cancel(_) => Self::Cancel,
-            Operation::Read(read) if !read.get_freshness().requires_leader() => Self::EventualRead,
+            Operation::Read(read) if !read.get_freshness().requires_read_index() => Self::EventualRead,
             Operation::Read(_) | Operation::Lookup(_) => Self::Read,
             Operation::Changes(_) => Self::Feed,
             Operation::Describe
             | Operation::MergeFences { .. }
+            | Operation::ReadIndex { .. }
             | Operation::Configure { .. }
             | Operation::Delete { .. }
             | Operation::Shard(_)

@@ -22,7 +22,7 @@ pub struct OutcomeReply {
 impl ReadRequest {
     /// Like [`Self::validate_limits`], for the read of a commit.
     pub fn validate_in_commit(&self) -> Result<(), InvalidRequest> {
-        let result = match self.get_freshness().requires_leader() {
+        let result = match self.get_freshness().requires_read_index() {
             true => self.validate_limits(),
             false => Err(InvalidRequest::new("consistency is eventual, expected strong")),
         };

@@ -73,6 +73,11 @@ pub enum Operation {
         /// See [`FenceSet::select_unknown_fences`].
         known_checksum: u64,
     },
+    /// Returns the [`crate::ReadIndex`] after a read barrier. It fails if an ordinary strong read would.
+    ReadIndex {
+        /// See [`FenceSet::select_unknown_fences`].
+        known_fence_checksum: u64,
+    },
 }
 
 impl Operation {
@@ -254,6 +259,8 @@ pub enum Response {
     Incarnation(u64),
     /// Answers `MergeFences`.
     Fences(FenceSet),
+    /// Answers `ReadIndex`.
+    ReadIndex(crate::ReadIndex),
 }
 
 /// The result of an [`Operation`].
@@ -315,7 +322,7 @@ impl ShardRequest {
     pub fn new(route: impl Into<FencedRoute>, operation: &Operation) -> Self {
         let FencedRoute { route, max_revision, authentication } = route.into();
         let (allows_follower, wait_ms) = match operation {
-            Operation::Read(read) => (!read.get_freshness().requires_leader(), 0),
+            Operation::Read(read) => (!read.get_freshness().requires_read_index(), 0),
             Operation::Changes(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };

@@ -27,6 +27,8 @@ pub struct ReadRequest {
     pub ranks: Vec<RankRead>,
     /// The required freshness.
     pub consistency: Consistency,
+    /// The lowest sequence number that an eventual read accepts. If the database has not reached it, the read is strong.
+    pub min_sequence: Option<u64>,
     /// Disables `READ_PAGE_BYTES`, for KV Connect clients, which take a short result for the end of a range.
     pub is_unpaged: bool,
     /// The catalog revision that a replica must have reached to answer, so that it never answers from a deleted

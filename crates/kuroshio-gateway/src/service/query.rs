@@ -85,12 +85,12 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
 
 /// Returns whether `operation` is a read that a follower may answer, whose result needs the token lease on arrival.
 pub(super) fn is_leaderless_read(operation: &Operation) -> bool {
-    matches!(operation, Operation::Read(request) if !request.get_freshness().requires_leader())
+    matches!(operation, Operation::Read(request) if !request.get_freshness().requires_read_index())
 }
 
 /// Returns `request` in a form that no replica answers from a deleted database.
 pub fn bind_read(catalog: &Catalog, database: &AuthorizedDatabase, mut request: ReadRequest) -> ReadRequest {
-    if !request.get_freshness().requires_leader() && !catalog.has_read_lease(database) {
+    if !request.get_freshness().requires_read_index() && !catalog.has_read_lease(database) {
         request.consistency = Consistency::Strong;
     }
     ReadRequest { min_revision: database.min_revision, ..request }

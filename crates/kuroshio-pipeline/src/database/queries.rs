@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{ChangesResponse, RequestId, Response, ShardReply, UnknownReason};
+use kuroshio_proto::{ChangesResponse, ReadIndex, RequestId, Response, ShardReply, UnknownReason};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -118,7 +118,9 @@ impl Database {
     ) -> Result<(), StorageError> {
         let header = &self.committed.header;
         match &query.kind {
-            QueryKind::Read { request, .. } if query.is_ready_read() && can_serve_read(header, request) => {
+            QueryKind::Read { request, .. }
+                if query.is_ready_read(header.sequence) && can_serve_read(header, request) =>
+            {
                 return self.start_read(query, attempt, context);
             }
             QueryKind::Changes { request, .. } => {
@@ -138,8 +140,13 @@ impl Database {
             QueryKind::Changes { request, .. } => request.min_revision,
             _ => 0,
         });
-        if let (Some(shard), QueryKind::Read { .. } | QueryKind::Changes { .. } | QueryKind::Lookup(..)) =
-            (header.conflicting_shard, &query.kind)
+        if let (
+            Some(shard),
+            QueryKind::Read { .. }
+            | QueryKind::ReadIndex { .. }
+            | QueryKind::Changes { .. }
+            | QueryKind::Lookup(..),
+        ) = (header.conflicting_shard, &query.kind)
         {
             self.answer_query(query, encode_diverged_copy(shard), context);
             return Ok(());
@@ -150,7 +157,7 @@ impl Database {
             {
                 encode_load_mismatch(true)
             }
-            QueryKind::Changes { .. } | QueryKind::Lookup(..)
+            QueryKind::ReadIndex { .. } | QueryKind::Changes { .. } | QueryKind::Lookup(..)
                 if is_active && header.settings.load_id.is_some() =>
             {
                 encode_load_mismatch(true)
@@ -185,6 +192,22 @@ impl Database {
             QueryKind::Lookup(id, reservation) if is_active => {
                 let (id, reservation) = (id.clone(), reservation.take());
                 return self.find_outcome(query, id, reservation, context);
+            }
+            QueryKind::ReadIndex { known_fence_checksum, clock_round } if is_active => {
+                if self.awaits_clock_round(clock_round, context) {
+                    context.gate.hold_query(self.id, query);
+                    return Ok(());
+                }
+                encode_result(&Ok(Response::ReadIndex(ReadIndex {
+                    position: header.get_position(),
+                    revision: header.revision,
+                    current_time_ms: context.quorum_time.estimate_ms,
+                    fences: context
+                        .gate
+                        .token_fences
+                        .get_fences()
+                        .select_unknown_fences(*known_fence_checksum),
+                })))
             }
             QueryKind::Describe { start_time_ms } if is_active => {
                 let mut status = self.committed.get_status(context.quorum_time.estimate_ms);

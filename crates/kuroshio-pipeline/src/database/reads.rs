@@ -87,7 +87,7 @@ impl Database {
     ) -> Option<Query> {
         let must_wait =
             is_turn_over || self.waiting_reads.has_queued_read() || !self.has_read_capacity(context);
-        if !(query.is_ready_read() && must_wait) {
+        if !(query.is_ready_read(self.committed.header.sequence) && must_wait) {
             return Some(query);
         }
         let deadline_us = context.gate.get_deadline_us(&query.waiter);
@@ -125,6 +125,15 @@ impl Database {
         }
     }
 
+    /// The first quorum that confirms a barrier may include a slow clock, by which an expired key would still exist.
+    /// A query then repeats the barrier until a further voter has answered, or its `clock_round` ends without one.
+    pub(super) fn awaits_clock_round(&self, clock_round: &mut Option<u64>, context: &Context) -> bool {
+        !context.quorum_time.is_current
+            && self.committed.contents.earliest_deadline_ms.is_some()
+            && context.quorum_time.completed_round
+                < *clock_round.get_or_insert(context.quorum_time.next_round)
+    }
+
     /// Starts an attempt of the read in `query`, which the committed state may answer.
     pub(super) fn start_read(
         &mut self,
@@ -135,20 +144,12 @@ impl Database {
         let QueryKind::Read { request, start_time_ms, clock_round } = &mut query.kind else {
             unreachable!("the caller found a read")
         };
-        // The first quorum that confirms a barrier may include a slow clock, by which an expired key would still exist.
-        // The read then repeats the barrier until a further voter has answered, or its clock round ends without one.
-        if !context.quorum_time.is_current
-            && query.is_confirmed
-            && start_time_ms.is_none()
-            && self.committed.contents.earliest_deadline_ms.is_some()
-            && context.quorum_time.completed_round
-                < *clock_round.get_or_insert(context.quorum_time.next_round)
-        {
+        if query.is_confirmed && start_time_ms.is_none() && self.awaits_clock_round(clock_round, context) {
             context.gate.hold_query(self.id, query);
             return Ok(());
         }
         let (request, header) = (Arc::clone(request), &self.committed.header);
-        let current_time_ms = if request.get_freshness().requires_leader() {
+        let current_time_ms = if query.is_confirmed {
             *start_time_ms.get_or_insert(context.quorum_time.estimate_ms)
         } else {
             0
