@@ -193,7 +193,7 @@ impl Fetch {
 }
 
 /// Returns the lookups of the rows of `keys` in `snapshot`, if there are any.
-pub fn build_prefetch<'a>(
+pub(crate) fn build_prefetch<'a>(
     shard: ShardId,
     snapshot: &Arc<dyn StoreSnapshot>,
     database: DatabaseId,

@@ -29,7 +29,6 @@ mod export;
 mod feed;
 mod feed_retention;
 mod fetch;
-mod follower_feed;
 mod format;
 mod gate;
 mod history_writes;
@@ -55,14 +54,13 @@ mod sequencer;
 mod state_reader;
 #[cfg(test)]
 mod tests;
+mod unapplied_index;
 mod write_set;
 mod writer;
 
 pub use applier::Applier;
 pub use budget::NodeBudget;
 pub use config::PipelineConfig;
-pub use fetch::build_prefetch;
-pub use follower_feed::FeedIndex;
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{
     DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,
@@ -73,4 +71,5 @@ pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
 pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};
-pub use state_reader::SnapshotRead;
+pub use state_reader::{CommittedView, ReadProgress, SnapshotRead};
+pub use unapplied_index::UnappliedIndex;

@@ -43,13 +43,8 @@ pub(crate) fn read_request_ids(
     view: StoreView<'_>,
     now_ms: u64,
 ) -> Result<Option<ReadResponse>, ReadError> {
-    let ([], [read], []) = (&request.keys[..], &request.ranges[..], &request.ranks[..]) else {
-        return Ok(None);
-    };
-    let Some(first_id) = parse_request_key(&read.range.start) else { return Ok(None) };
-    if read.range.end != REQUEST_KEY_RANGE.end || read.reverse || read.count_only {
-        return Ok(None);
-    }
+    let Some(first_id) = find_first_request_id(request) else { return Ok(None) };
+    let read = &request.ranges[0];
     let header = Descriptor::load_record(view)?.header;
     let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new(), value_bytes: 0 };
     view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
@@ -77,6 +72,13 @@ pub(crate) fn read_request_ids(
         ranges,
         ranks: Vec::new(),
     }))
+}
+
+/// Returns the id at which `request` starts, if it reads request ids instead of rows.
+pub(crate) fn find_first_request_id(request: &ReadRequest) -> Option<&[u8]> {
+    let ([], [read], []) = (&request.keys[..], &request.ranges[..], &request.ranks[..]) else { return None };
+    parse_request_key(&read.range.start)
+        .filter(|_| read.range.end == REQUEST_KEY_RANGE.end && !read.reverse && !read.count_only)
 }
 
 /// The source of the pseudo entries of feed events. An event holds only the id, so that a commit writes its outcome once.

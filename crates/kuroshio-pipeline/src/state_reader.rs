@@ -1,23 +1,24 @@
-//! Decides which reads and feed pages a committed state can serve, for the leader and the followers alike.
+//! Decides which reads and feed pages a committed state can serve, for leaders, followers and read replicas alike.
 //!
-//! Nothing here depends on the role of the replica. The leader refuses or holds every other request, and a follower
-//! redirects it. [`SnapshotRead`] executes a request without a pipeline.
+//! Nothing here depends on the role of the replica. The leader refuses or holds every other request, and a copy
+//! redirects it. [`SnapshotRead`] executes a request on a [`CommittedView`], without a pipeline.
 
-use std::task::Poll;
+use std::sync::{Arc, OnceLock};
 
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, FeedPosition, Key, Operation, ReadRequest, ShardId, ShardReply,
+    ChangesRequest, DatabaseId, FeedPosition, Operation, ReadRequest, ShardId, ShardReply, StateEvidence,
 };
-use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
+use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use crate::feed::{FeedRead, Selection};
-use crate::follower_feed::{FeedIndex, UnappliedFeed};
+use crate::fetch::build_prefetch;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::entry::DatabasePosition;
 use crate::format::layout::{KeySpace, StoreView};
-use crate::job::convert_blocking_error;
 use crate::read::CapturedRead;
+use crate::request_export::find_first_request_id;
 use crate::result_meter::ResultLimit;
+use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
 
 fn is_readable(header: &Header) -> bool {
     header.is_active() && header.conflicting_shard.is_none()
@@ -67,31 +68,97 @@ impl FeedBounds {
     }
 }
 
-/// An eventual read or a feed request that a store snapshot may serve, with its progress.
+/// One committed state of a database.
+#[derive(Clone)]
+pub struct CommittedView {
+    key_space: KeySpace,
+    snapshot: Arc<dyn StoreSnapshot>,
+    /// Unless it is given, the first read loads it from `snapshot`.
+    descriptor: Arc<OnceLock<Descriptor>>,
+}
+
+impl CommittedView {
+    /// Returns the state that a `snapshot` of the store holds.
+    pub fn from_snapshot(shard: ShardId, database: DatabaseId, snapshot: Arc<dyn StoreSnapshot>) -> Self {
+        Self { key_space: KeySpace { shard, database }, snapshot, descriptor: Arc::default() }
+    }
+
+    /// Returns the state of `descriptor`. It serves no feed page, so `snapshot` needs only the rows.
+    pub(crate) fn from_descriptor(
+        key_space: KeySpace,
+        snapshot: Arc<dyn StoreSnapshot>,
+        descriptor: Descriptor,
+    ) -> Self {
+        Self { key_space, snapshot, descriptor: Arc::new(descriptor.into()) }
+    }
+
+    /// Returns the lookups of the point reads among `reads`, and makes this view use their results.
+    pub fn attach_prefetch<'a>(
+        &mut self,
+        reads: impl Iterator<Item = &'a SnapshotRead>,
+    ) -> Option<Arc<Prefetch>> {
+        let keys = reads.flat_map(|read| match &read.kind {
+            ReadKind::Rows(RowRead { request, .. }) if request.has_only_keys() => &request.keys[..],
+            _ => &[],
+        });
+        let prefetch = build_prefetch(self.key_space.shard, &self.snapshot, self.key_space.database, keys)?;
+        self.snapshot = prefetch.clone();
+        Some(prefetch)
+    }
+
+    fn load_state(&self, mode: ReadMode) -> Result<(StoreView<'_>, &Descriptor), ReadError> {
+        let view = StoreView { snapshot: &*self.snapshot, key_space: self.key_space, mode };
+        if let Some(descriptor) = self.descriptor.get() {
+            return Ok((view, descriptor));
+        }
+        let descriptor = Descriptor::load_record(view)?;
+        Ok((view, self.descriptor.get_or_init(|| descriptor)))
+    }
+}
+
+/// The result of one slice of a [`SnapshotRead`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum ReadProgress {
+    /// The read has ended with this reply.
+    Answered(ShardReply),
+    /// The read continues in [`SnapshotRead::read_slice`], on the same view.
+    Suspended,
+    /// The state is too old: a read needs a read index, and a long poll a further event.
+    Stale,
+    /// The state cannot serve the request, or the read has met an overdue key or passed one slice of expired rows.
+    NeedsLeader,
+}
+
+/// A read or a feed request that a [`CommittedView`] may serve, with its progress.
 pub struct SnapshotRead {
     kind: ReadKind,
     max_revision: Option<u64>,
 }
 
 enum ReadKind {
-    Rows { request: ReadRequest, suspended: Option<Box<CapturedRead>> },
+    Rows(RowRead),
     Feed { request: ChangesRequest, unapplied: Option<UnappliedFeed> },
 }
 
+struct RowRead {
+    request: ReadRequest,
+    /// That of the read index, once the state includes one.
+    current_time_ms: Option<u64>,
+    suspended: Option<Box<CapturedRead>>,
+}
+
 impl From<ReadRequest> for SnapshotRead {
-    /// Ignores the consistency of `request`.
     fn from(request: ReadRequest) -> Self {
-        Self { kind: ReadKind::Rows { request, suspended: None }, max_revision: None }
+        let read = RowRead { request, current_time_ms: None, suspended: None };
+        Self { kind: ReadKind::Rows(read), max_revision: None }
     }
 }
 
 impl SnapshotRead {
-    /// Returns the read in `operation`, unless it requires the leader. No state above `max_revision` serves it.
+    /// Returns the read or the feed request in `operation`. No state above `max_revision` serves it.
     pub fn from_operation(operation: Operation, max_revision: Option<u64>) -> Option<Self> {
         let kind = match operation {
-            Operation::Read(request) if !request.get_freshness().requires_read_index() => {
-                ReadKind::Rows { request, suspended: None }
-            }
+            Operation::Read(request) => Self::from(request).kind,
             Operation::Changes(request) => ReadKind::Feed { request, unapplied: None },
             _ => return None,
         };
@@ -103,93 +170,148 @@ impl SnapshotRead {
         matches!(self.kind, ReadKind::Feed { .. })
     }
 
-    /// Returns the keys of a read without ranges.
-    pub fn get_point_keys(&self) -> &[Key] {
-        match &self.kind {
-            ReadKind::Rows { request, .. } if request.has_only_keys() => &request.keys,
-            _ => &[],
+    /// Returns whether this is a read with ranges or ranks.
+    pub fn is_scan(&self) -> bool {
+        matches!(&self.kind, ReadKind::Rows(read) if !read.request.has_only_keys())
+    }
+
+    /// Returns whether every state is [`ReadProgress::Stale`] before [`Self::confirm_state`].
+    pub fn requires_read_index(&self) -> bool {
+        matches!(&self.kind, ReadKind::Rows(read) if read.request.get_freshness().requires_read_index())
+    }
+
+    /// States that all later views include a read index with `current_time_ms`, which was requested after this read arrived.
+    pub fn confirm_state(&mut self, current_time_ms: u64) {
+        if let ReadKind::Rows(read) = &mut self.kind {
+            read.current_time_ms = Some(current_time_ms);
         }
     }
 
-    /// Copies the unapplied events that a feed request needs. The snapshot must include every entry before those of
-    /// `index`, and may include more.
-    pub fn capture_unapplied_events(&mut self, index: &FeedIndex, database: DatabaseId) {
+    /// Copies the unapplied events that a feed request needs. Its view must be a snapshot of the store that includes
+    /// every entry before those of `index`, and may include more.
+    pub fn capture_unapplied_events(&mut self, index: &UnappliedIndex, database: DatabaseId) {
         if let ReadKind::Feed { request, unapplied } = &mut self.kind {
             *unapplied = index.select_feed(database, request);
         }
     }
 
-    /// Reads one slice. It blocks. After `Pending`, call it again with the same `snapshot`.
-    ///
-    /// The reply is `None` if the leader must answer: the state cannot serve the request, a feed page would have no
-    /// event, or a read has passed one slice of expired rows.
+    /// Reads one slice. It blocks.
     pub fn read_slice(
         &mut self,
-        shard: ShardId,
-        snapshot: &dyn StoreSnapshot,
-        database: DatabaseId,
-        limit: ResultLimit,
-    ) -> Result<Poll<Option<ShardReply>>, StorageError> {
-        let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-        let applied = Descriptor::load_record(view).map_err(convert_blocking_error)?;
-        if self.max_revision.is_some_and(|max_revision| applied.header.revision > max_revision) {
-            return Ok(Poll::Ready(None));
+        view: &CommittedView,
+        limit: &ResultLimit,
+    ) -> Result<ReadProgress, StorageError> {
+        self.execute_read(view, limit, None).map_err(ReadError::into_storage_error)
+    }
+
+    /// Like [`Self::read_slice`], for an event loop. It subtracts the read's cost in point reads from `allowed_read_count`.
+    /// A read that costs more or needs the disk is suspended, and so is every feed page.
+    pub fn read_cached_slice(
+        &mut self,
+        view: &CommittedView,
+        limit: &ResultLimit,
+        allowed_read_count: &mut usize,
+    ) -> Result<ReadProgress, StorageError> {
+        match self.execute_read(view, limit, Some(allowed_read_count)) {
+            Err(ReadError::NotCached) => Ok(ReadProgress::Suspended),
+            result => result.map_err(ReadError::into_storage_error),
         }
-        let result = match &mut self.kind {
-            ReadKind::Rows { request, suspended } => read_rows(view, &applied, request, suspended, limit),
+    }
+
+    fn execute_read(
+        &mut self,
+        view: &CommittedView,
+        limit: &ResultLimit,
+        allowed_read_count: Option<&mut usize>,
+    ) -> Result<ReadProgress, ReadError> {
+        let mode = if allowed_read_count.is_some() { ReadMode::CachedOnly } else { ReadMode::Blocking };
+        let (view, descriptor) = view.load_state(mode)?;
+        if self.max_revision.is_some_and(|max_revision| descriptor.header.revision > max_revision) {
+            return Ok(ReadProgress::NeedsLeader);
+        }
+        match &mut self.kind {
+            ReadKind::Rows(read) => read.read_rows(view, descriptor, limit, allowed_read_count),
             ReadKind::Feed { request, unapplied } => {
-                read_feed_page(view, &applied, request, unapplied.take(), limit).map(Poll::Ready)
+                read_feed_page(view, descriptor, request, unapplied.as_ref(), limit)
             }
-        };
-        result.map_err(convert_blocking_error)
+        }
     }
 }
 
-fn read_rows(
-    view: StoreView<'_>,
-    descriptor: &Descriptor,
-    request: &ReadRequest,
-    suspended: &mut Option<Box<CapturedRead>>,
-    limit: ResultLimit,
-) -> Result<Poll<Option<ShardReply>>, ReadError> {
-    let header = &descriptor.header;
-    if !can_serve_read(header, request) {
-        return Ok(Poll::Ready(header.get_forwarding().map(ShardReply::Moved)));
+impl RowRead {
+    fn read_rows(
+        &mut self,
+        view: StoreView<'_>,
+        descriptor: &Descriptor,
+        limit: &ResultLimit,
+        allowed_read_count: Option<&mut usize>,
+    ) -> Result<ReadProgress, ReadError> {
+        let (request, header) = (&self.request, &descriptor.header);
+        // A view may lack the request records of its state.
+        if !can_serve_read(header, request) || find_first_request_id(request).is_some() {
+            let reply = header.get_forwarding().map(ShardReply::Moved);
+            return Ok(reply.map_or(ReadProgress::NeedsLeader, ReadProgress::Answered));
+        }
+        let evidence =
+            StateEvidence { sequence: header.sequence, is_confirmed: self.current_time_ms.is_some() };
+        if !request.get_freshness().is_satisfied_by(evidence) {
+            return Ok(ReadProgress::Stale);
+        }
+        let mut read = match self.suspended.take() {
+            Some(read) => *read,
+            None => CapturedRead::without_overlay(
+                request,
+                descriptor,
+                self.current_time_ms.unwrap_or(0),
+                limit.clone(),
+            ),
+        };
+        if let Some(read_count) = allowed_read_count {
+            *read_count = read_count.checked_sub(read.count_reads(request)).ok_or(ReadError::NotCached)?;
+        }
+        let output = read.execute_read(request, view);
+        if read.is_suspended() {
+            self.suspended = Some(Box::new(read));
+            return output.map(|_| ReadProgress::Suspended);
+        }
+        let output = output?;
+        if output.is_interrupted || !output.overdue_keys.is_empty() {
+            return Ok(ReadProgress::NeedsLeader);
+        }
+        Ok(ReadProgress::Answered(ShardReply::from_encoding(output.reply, output.reservation)))
     }
-    let mut read = match suspended.take() {
-        Some(read) => *read,
-        None => CapturedRead::without_overlay(request, descriptor, header.time_ms, limit),
-    };
-    let output = read.execute_read(request, view)?;
-    if read.is_suspended() {
-        *suspended = Some(Box::new(read));
-        return Ok(Poll::Pending);
-    }
-    let reply = ShardReply::from_encoding(output.reply, output.reservation);
-    Ok(Poll::Ready((!output.is_interrupted).then_some(reply)))
 }
 
 fn read_feed_page(
     view: StoreView<'_>,
     applied: &Descriptor,
     request: &ChangesRequest,
-    unapplied: Option<UnappliedFeed>,
-    limit: ResultLimit,
-) -> Result<Option<ShardReply>, ReadError> {
+    unapplied: Option<&UnappliedFeed>,
+    limit: &ResultLimit,
+) -> Result<ReadProgress, ReadError> {
     let (mut bounds, applied_sequence) = (FeedBounds::new(applied), applied.header.sequence);
     let unapplied = unapplied.filter(|feed| feed.has_successor(DatabasePosition::from(applied)));
-    if let Some(feed) = &unapplied {
+    if let Some(feed) = unapplied {
         bounds.append_bounds(feed.bounds);
     }
     if Selection::is_export(request.prefix.as_ref()) {
         // The index has no request records.
         bounds.last_sequence = applied_sequence;
+    } else if bounds.is_servable && request.wait_ms > 0 && request.after >= Some(bounds.last_sequence) {
+        return Ok(ReadProgress::Stale);
     }
-    let Some(after) = bounds.find_page_start(request).filter(|_| request.limit > 0) else { return Ok(None) };
-    let mut read = FeedRead::new(request, after, bounds, applied.header.get_position(), limit);
-    let records = unapplied.into_iter().flat_map(|feed| feed.records);
+    let Some(after) = bounds.find_page_start(request).filter(|_| request.limit > 0) else {
+        return Ok(ReadProgress::NeedsLeader);
+    };
+    if view.mode == ReadMode::CachedOnly {
+        return Ok(ReadProgress::Suspended);
+    }
+    let mut read = FeedRead::new(request, after, bounds, applied.header.get_position(), limit.clone());
+    let records = unapplied.into_iter().flat_map(|feed| &feed.records);
     read.unapplied_records.extend(
-        records.filter(|&(last_sequence, _)| last_sequence > applied_sequence).map(|(_, record)| record),
+        records
+            .filter(|(last_sequence, _)| *last_sequence > applied_sequence)
+            .map(|(_, record)| record.clone()),
     );
-    Ok(read.read_page(view)?.map(ShardReply::Done))
+    Ok(read.read_page(view)?.map(ShardReply::Done).map_or(ReadProgress::NeedsLeader, ReadProgress::Answered))
 }

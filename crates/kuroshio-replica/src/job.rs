@@ -22,7 +22,7 @@ pub enum JobKind {
     Evaluate,
     /// Writes committed entries to the store.
     Apply,
-    /// Serves eventual reads on a follower.
+    /// Serves reads and feed pages on a follower.
     Read,
     /// Reads the log for a follower that lags.
     ReadLog,

@@ -10,6 +10,7 @@ mod append_window;
 mod catch_up;
 mod heartbeats;
 mod quorum_clock;
+mod read_index;
 mod reconfiguration;
 mod replication;
 mod running_job;
@@ -63,6 +64,8 @@ pub(crate) struct Leader {
     heartbeat_us: u64,
     /// The unconfirmed read barriers, each after the first round that confirms it.
     barriers: VecDeque<(u64, u64)>,
+    /// In arrival order.
+    read_indexes: Vec<read_index::WaitingReadIndex>,
     quorum_clock: QuorumClock,
     /// An injected fault: evaluated batches stay in the pipeline.
     is_writer_paused: bool,
@@ -96,6 +99,7 @@ impl Leader {
             round_started_us: 0,
             heartbeat_us: 0,
             barriers: VecDeque::new(),
+            read_indexes: Vec::new(),
             quorum_clock: QuorumClock::default(),
             is_writer_paused: false,
             is_voter_stopping: false,
@@ -267,10 +271,6 @@ impl Leader {
                 self.barriers.push_back((self.round + 1, barrier));
             }
         }
-        if self.barriers.back().is_some_and(|&(round, _)| round > self.round) {
-            let delay_us = if self.barriers.len() == 1 { 0 } else { BARRIER_ROUND_INTERVAL_US };
-            self.heartbeat_us = self.heartbeat_us.min(self.round_started_us + delay_us);
-        }
         while let Some(job) = pipeline.poll_job() {
             self.job_count += 1;
             let job_number = self.job_count;
@@ -305,10 +305,19 @@ impl Leader {
             .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
         self.quorum_clock.requested_round = pipeline.get_requested_round();
         self.schedule_clock_round(context);
+        if self.barriers.back().is_some_and(|&(round, _)| round > self.round) {
+            self.schedule_barrier_round(self.barriers.len() > 1);
+        }
         for data in entries {
             self.uncommitted_indexes.push_back((context.propose_entry(Entry(data)), time_us));
         }
         Ok(())
+    }
+
+    /// Advances the next heartbeat round, which something awaits.
+    fn schedule_barrier_round(&mut self, is_previous_round_awaited: bool) {
+        let delay_us = if is_previous_round_awaited { BARRIER_ROUND_INTERVAL_US } else { 0 };
+        self.heartbeat_us = self.heartbeat_us.min(self.round_started_us + delay_us);
     }
 
     /// Returns the last round that a quorum has answered.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kuroshio_budget::DiskCredit;
 use kuroshio_proto::codec::{self, DecodeError};
-use kuroshio_proto::{NodeId, TransitGuard};
+use kuroshio_proto::{FenceSet, NodeId, TransitGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::Placement;
@@ -49,6 +49,12 @@ pub(crate) enum Body {
     HeartbeatReply(HeartbeatReply),
     /// The sender is no longer quiescent, and its election timeout is running.
     HeartbeatRequest,
+    ReadIndexRequest(ReadIndexRequest),
+    /// Without an `index`, the leader does not serve yet.
+    ReadIndexReply {
+        nonce: u64,
+        index: Option<ShardReadIndex>,
+    },
     /// Answers a heartbeat for a replica that is lost or cannot complete its recovery.
     ReplicaUnavailable,
     VoteRequest {
@@ -157,6 +163,21 @@ pub(crate) struct HeartbeatReply {
     pub is_quiescent: bool,
     /// Whether the sender's host is shutting down.
     pub is_stopping: bool,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ReadIndexRequest {
+    pub nonce: u64,
+    /// See `FenceSet::select_unknown_fences`.
+    pub known_fence_checksum: u64,
+}
+
+/// Like `ReadIndex`, for all databases of a shard.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ShardReadIndex {
+    pub committed: EntryPosition,
+    pub current_time_ms: u64,
+    pub fences: FenceSet,
 }
 
 /// Whether a follower's store holds an incomplete snapshot.
@@ -327,6 +348,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
                 && entries.iter().all(Entry::is_valid)
                 && [previous.term].into_iter().chain(entry_terms).chain([term]).is_sorted()
         }
+        Body::ReadIndexReply { index, .. } => index.iter().all(|index| is_position_valid(index.committed)),
         Body::AppendRejected { index, hint } => hint.index <= *index,
         Body::VoteRequest { last, .. } => term > 0 && is_position_valid(*last),
         Body::VoteReply { .. } | Body::Heartbeat(_) | Body::TimeoutNow => term > 0,
@@ -352,6 +374,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::HeartbeatReply(_)
         | Body::HeartbeatRequest
         | Body::ReplicaUnavailable
+        | Body::ReadIndexRequest(_)
         | Body::Snapshot(_, SnapshotMessage::KeepAlive { .. })
         | Body::SnapshotReply(..)
         | Body::Recover(_)

@@ -13,6 +13,7 @@ mod leader_steps;
 mod lifecycle;
 mod log_monitor;
 mod quiescence;
+mod read_index;
 mod recovery;
 mod requests;
 mod snapshot_receiver;
@@ -20,6 +21,7 @@ mod startup;
 mod status;
 mod transitions;
 mod truncation;
+mod unapplied_entries;
 
 use bytes::Bytes;
 use kuroshio_proto::{NodeId, Now};
@@ -114,6 +116,8 @@ impl Replica {
                     | Body::SnapshotAssignment { .. }
                     | Body::Snapshot(..)
                     | Body::SnapshotReply(..)
+                    | Body::ReadIndexRequest(_)
+                    | Body::ReadIndexReply { .. }
             )
         {
             self.context.detector.record_message(from, &self.context.clock);
@@ -152,6 +156,12 @@ impl Replica {
                 if self.context.handle_snapshot_reply(sender, transfer, reply) {
                     self.with_leader(|leader, _| leader.handle_snapshot_finished(sender.id));
                 }
+            }
+            Body::ReadIndexRequest(request) => {
+                self.with_leader(|leader, _| leader.handle_read_index_request(sender, header, request));
+            }
+            Body::ReadIndexReply { nonce, index } => {
+                self.follower_reads.read_indexes.handle_reply(nonce, index)
             }
             Body::Append(_) | Body::Heartbeat(_) | Body::TimeoutNow | Body::SnapshotAssignment { .. }
                 if !self.accept_leader(sender, header.term) => {}
@@ -252,6 +262,7 @@ impl Replica {
             self.advance_recovery();
             self.release_held_messages();
             self.advance_follower();
+            self.commit_read_indexes();
             self.advance_election();
             self.advance_leader()?;
             self.context.advance_outgoing_snapshots();
@@ -260,6 +271,7 @@ impl Replica {
             self.report_group();
         }
         self.advance_requests();
+        self.advance_follower_reads()?;
         self.advance_quiescence();
         self.check_log_progress();
         self.context.update_entry_reservation();
@@ -278,7 +290,10 @@ impl Replica {
     pub fn get_next_deadline_us(&self) -> u64 {
         let has_unreported_entries =
             |leader: &Leader| leader.has_unreported_entries(self.context.store.applied.index);
-        if self.has_request_backlog() || self.role.as_leader().is_some_and(has_unreported_entries) {
+        if self.has_request_backlog()
+            || self.follower_reads.has_backlog()
+            || self.role.as_leader().is_some_and(has_unreported_entries)
+        {
             return self.context.clock.now.monotonic_us;
         }
         // Timers that are not listed tolerate the delay until the clock's next periodic wake-up.
@@ -297,7 +312,8 @@ impl Replica {
         let deadline_us =
             self.context.clock.convert_deadline(deadlines.into_iter().flatten().min().unwrap_or(u64::MAX));
         let pipeline = self.role.as_leader().and_then(|leader| leader.get_pipeline());
-        deadline_us.min(pipeline.and_then(|pipeline| pipeline.get_next_deadline_us()).unwrap_or(u64::MAX))
+        let pipeline_us = pipeline.and_then(|pipeline| pipeline.get_next_deadline_us());
+        pipeline_us.into_iter().chain(self.follower_reads.get_next_deadline_us()).fold(deadline_us, u64::min)
     }
 
     fn report_group(&mut self) {

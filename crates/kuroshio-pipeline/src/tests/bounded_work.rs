@@ -6,7 +6,7 @@ use kuroshio_storage::{StateStore, Table};
 
 use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, start_host};
-use crate::{PipelineConfig, SnapshotRead};
+use crate::{CommittedView, PipelineConfig, ReadProgress, SnapshotRead};
 
 const BACKLOG_ROW_COUNT: u64 = 50_000;
 const MAX_TURN_ROW_COUNT: u64 = 8192;
@@ -151,8 +151,10 @@ fn follower_passes_one_slice_per_read_and_leaves_the_answer_to_the_leader_meanwh
     let is_answered = [(); 5].map(|()| {
         let (snapshot, limit) =
             (host.replica.store.take_snapshot(), host.budget.build_result_limit(NodeId(0), None));
-        let result = SnapshotRead::from(build_head_read()).read_slice(SHARD, &*snapshot, DATABASE, limit);
-        matches!(result.unwrap(), std::task::Poll::Ready(Some(_)))
+        let mut read = SnapshotRead::from(build_head_read());
+        read.confirm_state(0);
+        let result = read.read_slice(&CommittedView::from_snapshot(SHARD, DATABASE, snapshot), &limit);
+        matches!(result.unwrap(), ReadProgress::Answered(_))
     });
     assert_eq!(is_answered, [false, false, false, true, true]);
 }

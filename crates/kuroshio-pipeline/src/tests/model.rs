@@ -8,10 +8,12 @@
 //! `KUROSHIO_PIPELINE_SEEDS=START..END` selects other seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use kuroshio_proto::*;
-use kuroshio_storage::{MemoryStore, MemoryStoreOptions, ScanLimits, StateStore, Table};
+use kuroshio_storage::{MemoryStore, MemoryStoreOptions, ScanLimits, StateStore, StoreSnapshot, Table};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,7 +26,9 @@ use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::Section;
 use crate::format::row::Row;
-use crate::{NodeBudget, PipelineConfig, SnapshotRead};
+use crate::{
+    CommittedView, NodeBudget, PipelineConfig, ReadProgress, ResultLimit, SnapshotRead, UnappliedIndex,
+};
 
 const STEP_COUNT: u64 = 1500;
 
@@ -79,6 +83,8 @@ struct Simulation {
     host: Host,
     /// Applies each entry by itself, as soon as it commits.
     follower: Replica,
+    /// An earlier snapshot of `follower`, and the entries since.
+    unapplied: Option<(Arc<dyn StoreSnapshot>, UnappliedIndex)>,
     generator: Generator,
     models: BTreeMap<DatabaseId, Model>,
     pending: BTreeMap<u64, Pending>,
@@ -123,6 +129,7 @@ impl Simulation {
         Self {
             host: Host::new(store, budget, config),
             follower: Replica::new(MemoryStore::new()),
+            unapplied: None,
             generator,
             models: ids.map(|id| (id, Model::default())).collect(),
             pending: BTreeMap::new(),
@@ -348,6 +355,10 @@ impl Simulation {
     }
 
     fn replay_entry(&mut self, entry: &Bytes) {
+        let (_, index) = self
+            .unapplied
+            .get_or_insert_with(|| (self.follower.store.take_snapshot(), UnappliedIndex::default()));
+        index.add_entry(self.host.term, entry, drop).unwrap();
         self.follower.apply_entries(&[(self.host.term, entry.clone())]);
         for batch in decode_entry(entry).unwrap().1 {
             let batch = batch.unwrap();
@@ -356,19 +367,28 @@ impl Simulation {
         }
     }
 
+    /// Returns the committed state, from an earlier snapshot and the entries since if that is possible.
+    fn build_follower_view(&mut self, database: DatabaseId, limit: &ResultLimit) -> CommittedView {
+        self.unapplied.take_if(|_| self.step.is_multiple_of(4));
+        while let Some((base, index)) = &mut self.unapplied {
+            match index.build_view(Route { shard: SHARD, database }, base, &limit.budget, &mut 3).unwrap() {
+                Poll::Pending => self.count_path("partial_layer", 1),
+                Poll::Ready(Some(view)) => return view,
+                Poll::Ready(None) => break,
+            }
+        }
+        CommittedView::from_snapshot(SHARD, database, self.follower.store.take_snapshot())
+    }
+
     fn read_follower(&mut self) {
         let (database, request) = (self.choose_database(), self.generator.generate_read());
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
-        let result = SnapshotRead::from(request.clone()).read_slice(
-            SHARD,
-            &*self.follower.store.take_snapshot(),
-            database,
-            limit,
-        );
-        let std::task::Poll::Ready(reply) = result.unwrap() else { panic!("a generated read has one slice") };
+        let mut read = SnapshotRead::from(request.clone());
+        read.confirm_state(0);
+        let progress = read.read_slice(&self.build_follower_view(database, &limit), &limit).unwrap();
         let model = self.models.get_mut(&database).unwrap();
-        assert_eq!(reply.is_some(), model.descriptor.header.is_active());
-        if let Some(ShardReply::Done(reply)) = reply {
+        assert_eq!(matches!(progress, ReadProgress::Answered(_)), model.descriptor.header.is_active());
+        if let ReadProgress::Answered(ShardReply::Done(reply)) = progress {
             let Ok(Response::Read(response)) = codec::decode::<OperationResult>(&reply).unwrap() else {
                 panic!("the reply is not a read")
             };

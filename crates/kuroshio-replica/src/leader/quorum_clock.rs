@@ -10,8 +10,8 @@ use std::collections::VecDeque;
 use kuroshio_pipeline::QuorumTime;
 use kuroshio_proto::Now;
 
+use super::Leader;
 use super::replication::Peer;
-use super::{BARRIER_ROUND_INTERVAL_US, Leader};
 use crate::context::Context;
 
 /// A follower's time in one of its messages.
@@ -81,7 +81,7 @@ impl Leader {
     }
 
     /// Returns the lowest time that a quorum has not passed, or `u64::MAX` if too few clocks are known.
-    fn find_upper_bound_ms(
+    pub(super) fn find_upper_bound_ms(
         &self,
         context: &Context,
         own_time_ms: u64,
@@ -240,8 +240,7 @@ impl Leader {
                 bounds.recheck_round > Some(self.round) || bounds.limit_ms < bounds.confirmed_ms + max_skew_ms
             });
         if clock.requested_round > self.round || awaits_readings {
-            let delay_us = if clock.completed.round == self.round { 0 } else { BARRIER_ROUND_INTERVAL_US };
-            self.heartbeat_us = self.heartbeat_us.min(self.round_started_us + delay_us);
+            self.schedule_barrier_round(clock.completed.round < self.round);
         }
     }
 }

@@ -107,6 +107,7 @@ impl Replica {
         leader.advance_reconfiguration(context);
         leader.begin_outgoing_snapshots(context);
         leader.send_appends(context);
+        leader.answer_read_indexes(context);
         if context.clock.time_us >= leader.get_heartbeat_deadline_us() {
             let is_settled = self.is_settled();
             self.with_leader(|leader, context| leader.send_heartbeats(context, is_settled));

@@ -224,6 +224,5 @@ impl Replica {
         if !self.requests.held.is_empty() && !self.should_hold_requests() {
             self.redirect_held_requests();
         }
-        self.start_follower_reads();
     }
 }

@@ -97,6 +97,14 @@ pub struct ReplicaMetrics {
     pub imposed_membership_count: u64,
     /// Requests refused because they waited too long for the leader's CPU.
     pub shed_request_count: u64,
+    /// Reads and feed requests that it answered without leading.
+    pub follower_read_count: u64,
+    /// Those of them that had a read index.
+    pub confirmed_follower_read_count: u64,
+    /// Reads and feed requests that it accepted without leading, and then redirected.
+    pub redirected_follower_read_count: u64,
+    /// Read indexes requested.
+    pub read_index_count: u64,
     /// Apply jobs completed.
     pub apply_count: u64,
     /// Truncations of the log.

@@ -578,7 +578,12 @@ impl Cluster {
             self.read_minimums.insert(token, self.get_last_sequence());
         }
         let mut request = ShardRequest::new(Route { shard: SHARD, database: DATABASE }, operation);
-        request.allows_follower |= matches!(operation, Operation::Changes(_));
+        request.allows_follower |= matches!(operation, Operation::Read(_) | Operation::Changes(_));
+        self.send_shard_request(index, request)
+    }
+
+    pub fn send_shard_request(&mut self, index: usize, request: ShardRequest) -> u64 {
+        let token = self.serial_number;
         self.schedule_event(0, index, Event::Request(token, request));
         token
     }

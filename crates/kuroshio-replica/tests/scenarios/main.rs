@@ -4,6 +4,7 @@ mod catch_up;
 mod clock_rounds;
 mod cluster;
 mod elections;
+mod follower_reads;
 mod large_entries;
 mod long_scans;
 mod membership;

@@ -20,12 +20,16 @@ fn list_leaders(cluster: &Cluster) -> Vec<usize> {
     (0..cluster.nodes.len()).filter(is_leader).collect()
 }
 
-/// Sends commits and strong reads to every node that considers itself the leader.
+/// Sends commits to every node that considers itself the leader, and strong reads to every replica.
 fn run_load(cluster: &mut Cluster) {
     for _ in 0..cluster.random.random_range(1..20) {
         for leader in list_leaders(cluster) {
             cluster.send_commit(leader);
-            cluster.send_request(leader, &build_read(Consistency::Strong));
+        }
+        for index in 0..cluster.nodes.len() {
+            if cluster.find_replica(index).is_some() {
+                cluster.send_request(index, &build_read(Consistency::Strong));
+            }
         }
         let duration_us = cluster.random.random_range(0..40 * MS);
         cluster.run_for(duration_us);

@@ -100,8 +100,6 @@ fn follower_serves_eventual_reads_only_when_caught_up() {
     let mut cluster = Cluster::start(3, |_| {});
     cluster.commit_many(3);
     cluster.assert_convergence(&[0, 1, 2]);
-    let token = cluster.send_request(1, &build_read(Consistency::Strong));
-    assert_eq!(cluster.wait_for_reply(token), ShardReply::NotLeader(Some(get_node_id(0))));
     let token = cluster.send_request(1, &build_read(Consistency::Eventual));
     let result = decode_result(&cluster.wait_for_reply(token));
     assert!(matches!(&result, Some(Ok(Response::Read(read))) if read.sequence == 4), "{result:?}");

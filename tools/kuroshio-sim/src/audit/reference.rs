@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, NodeBudget, SnapshotRead};
+use kuroshio_pipeline::{Applier, CommittedView, NodeBudget, ReadProgress, SnapshotRead};
 use kuroshio_proto::{Consistency, DatabaseId, NodeId, ReadRequest, Response, ShardId, ShardReply};
 use kuroshio_routing::decode_result;
 use kuroshio_storage::{
@@ -79,9 +79,9 @@ impl ReferenceState {
     pub fn read_sequence(&self, database: DatabaseId) -> Option<u64> {
         let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
-        let reply =
-            SnapshotRead::from(request).read_slice(self.shard, &*self.store.take_snapshot(), database, limit);
-        let std::task::Poll::Ready(Some(ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. })) =
+        let view = CommittedView::from_snapshot(self.shard, database, self.store.take_snapshot());
+        let reply = SnapshotRead::from(request).read_slice(&view, &limit);
+        let ReadProgress::Answered(ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. }) =
             reply.expect("the reference store has no fault")
         else {
             return None;

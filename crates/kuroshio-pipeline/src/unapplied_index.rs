@@ -1,21 +1,26 @@
-//! Indexes a follower's unapplied events, so that the subscribers of a busy database do not load its leader.
+//! Indexes a follower's committed, unapplied entries, so that it serves reads and feed pages one message behind its leader.
 //!
-//! A committed event never changes, so any replica that has one may return it. A follower applies entries late, and
-//! therefore also takes events from its committed, unapplied entries, under the applier's epoch and predecessor test.
-//! Every answer that is not a page with events is left to the leader.
-//!
-//! [`FeedIndex`] decodes each of those entries once, so a poll costs only the events that it returns.
+//! A follower applies entries in runs, hundreds of milliseconds late. [`UnappliedIndex`] decodes each entry once, under
+//! the applier's epoch and predecessor test. A poll then costs only the events that it returns. The rows of a database
+//! enter a [`RowLayer`] only once it is read, and their values remain slices of the entries.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bumpalo::Bump;
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{ChangesRequest, DatabaseId};
-use kuroshio_storage::StorageError;
+use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_proto::{ChangesRequest, DatabaseId, Route};
+use kuroshio_storage::{LayeredSnapshot, RowLayer, StorageError, StoreSnapshot, Table};
 
+use crate::applier::visit_writes;
 use crate::feed::get_first_required_sequence;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchKind, DatabasePosition, decode_entry, iter_writes};
-use crate::format::layout::Section;
-use crate::state_reader::FeedBounds;
+use crate::format::layout::{KeySpace, Section};
+use crate::state_reader::{CommittedView, FeedBounds};
 
 /// The feed records of a database's consecutive unapplied batches, which lead from `start` to `end`.
 pub(crate) struct UnappliedFeed {
@@ -35,34 +40,130 @@ impl UnappliedFeed {
     }
 }
 
-/// The batches of consecutive committed entries, by database.
+/// The rows that a database's consecutive unapplied batches write.
 #[derive(Default)]
-pub struct FeedIndex {
-    feeds: HashMap<DatabaseId, UnappliedFeed>,
+struct UnappliedRows {
+    /// The record after the last batch.
+    descriptor: Bytes,
+    layer: RowLayer,
+    /// Covers `layer`.
+    reservation: Option<Reservation>,
+    /// The writes of each batch after those of `layer`.
+    remaining_writes: VecDeque<Bytes>,
 }
 
-impl FeedIndex {
-    /// Adds the next committed `entry`, and returns the number of its valid batches.
-    pub fn add_entry(&mut self, raft_term: u64, entry: &Bytes) -> Result<usize, StorageError> {
+impl UnappliedRows {
+    /// Adds the rows of one batch to the layer, and returns their number, or `None` if `budget` has no space for them.
+    fn layer_writes(
+        &mut self,
+        key_space: KeySpace,
+        writes: &Bytes,
+        budget: &Arc<ByteBudget>,
+    ) -> Result<Option<usize>, StorageError> {
+        // Every bundle of a batch may write the same key.
+        let (arena, mut rows) = (Bump::new(), HashMap::default());
+        visit_writes(writes, true, &arena, |(section, suffix, value)| {
+            if section.get_table() == Table::Data {
+                rows.insert(key_space.build_key(section, suffix), value);
+            }
+        })?;
+        let measure_row = |key: &[u8]| RowLayer::ROW_OVERHEAD_BYTES + key.len();
+        // All layers are one holder, so they leave memory to the results of every node.
+        let reservation = self.reservation.get_or_insert_with(|| budget.create_reservation(Some(u64::MAX)));
+        if reservation.add_bulk_bytes(rows.keys().map(|key| measure_row(key)).sum()).is_err() {
+            return Ok(None);
+        }
+        for (key, value) in &rows {
+            if self.layer.insert_row(key, value.map(|value| writes.slice_ref(value))).is_some() {
+                reservation.release_bytes(measure_row(key));
+            }
+        }
+        Ok(Some(rows.len()))
+    }
+}
+
+struct UnappliedDatabase {
+    feed: UnappliedFeed,
+    /// `None` if a batch does more than its writes, or if the rows exceed the memory budget.
+    rows: Option<UnappliedRows>,
+}
+
+/// The batches of consecutive committed entries, by database.
+#[derive(Default)]
+pub struct UnappliedIndex {
+    databases: HashMap<DatabaseId, UnappliedDatabase>,
+}
+
+impl UnappliedIndex {
+    /// Adds the next committed `entry`, and calls `visit_database` for each of its valid batches.
+    pub fn add_entry(
+        &mut self,
+        raft_term: u64,
+        entry: &Bytes,
+        mut visit_database: impl FnMut(DatabaseId),
+    ) -> Result<(), StorageError> {
         let (evaluation_term, batches) = decode_entry(entry)?;
-        let mut batch_count = 0;
         for batch in batches.take_while(|_| evaluation_term == raft_term) {
             let batch = batch?;
             let descriptor = Descriptor::decode_record(batch.descriptor)?;
             let (start, bounds) = (batch.predecessor, FeedBounds::new(&descriptor));
-            let empty_feed = UnappliedFeed { start, end: start, bounds, records: Vec::new() };
-            let feed = self.feeds.entry(batch.database).or_insert(empty_feed);
+            let UnappliedDatabase { feed, rows } =
+                self.databases.entry(batch.database).or_insert_with(|| {
+                    let feed = UnappliedFeed { start, end: start, bounds, records: Vec::new() };
+                    UnappliedDatabase { feed, rows: Some(UnappliedRows::default()) }
+                });
+            let is_ordinary = batch.kind == BatchKind::Ordinary && batch.predecessor == feed.end;
             feed.bounds.append_bounds(bounds);
-            feed.bounds.is_servable &= batch.kind == BatchKind::Ordinary && batch.predecessor == feed.end;
+            feed.bounds.is_servable &= is_ordinary;
             feed.end = DatabasePosition::from(&descriptor);
             for write in iter_writes(batch.writes) {
                 if let (Section::Feed, _, Some(record)) = write? {
                     feed.records.push((feed.end.sequence, entry.slice_ref(record)));
                 }
             }
-            batch_count += 1;
+            rows.take_if(|_| !is_ordinary);
+            if let Some(rows) = rows {
+                rows.descriptor = entry.slice_ref(batch.descriptor);
+                rows.remaining_writes.push_back(entry.slice_ref(batch.writes));
+            }
+            visit_database(batch.database);
         }
-        Ok(batch_count)
+        Ok(())
+    }
+
+    /// Returns the state of a database after the last added entry, or `None` if that needs an apply. `base` must include
+    /// every entry before the added ones, and none after them.
+    ///
+    /// It subtracts the newly layered rows from `allowed_row_count`, and is pending if more remain at 0.
+    pub fn build_view(
+        &mut self,
+        Route { shard, database }: Route,
+        base: &Arc<dyn StoreSnapshot>,
+        budget: &Arc<ByteBudget>,
+        allowed_row_count: &mut usize,
+    ) -> Result<Poll<Option<CommittedView>>, StorageError> {
+        let Some(unapplied) = self.databases.get_mut(&database) else {
+            return Ok(Poll::Ready(Some(CommittedView::from_snapshot(shard, database, base.clone()))));
+        };
+        let key_space = KeySpace { shard, database };
+        while let Some(rows) = &mut unapplied.rows {
+            if let Some(writes) = rows.remaining_writes.pop_front_if(|_| *allowed_row_count > 0) {
+                match rows.layer_writes(key_space, &writes, budget)? {
+                    Some(row_count) => *allowed_row_count = allowed_row_count.saturating_sub(row_count),
+                    None => unapplied.rows = None,
+                }
+            } else if rows.remaining_writes.is_empty() {
+                let snapshot =
+                    Arc::new(LayeredSnapshot { layer: rows.layer.clone(), base: Some(base.clone()) });
+                let descriptor = Descriptor::decode_record(&rows.descriptor)?;
+                return Ok(Poll::Ready(Some(CommittedView::from_descriptor(
+                    key_space, snapshot, descriptor,
+                ))));
+            } else {
+                return Ok(Poll::Pending);
+            }
+        }
+        Ok(Poll::Ready(None))
     }
 
     /// Returns the batches of `database`, without the records that precede the position of `request`.
@@ -71,7 +172,7 @@ impl FeedIndex {
         database: DatabaseId,
         request: &ChangesRequest,
     ) -> Option<UnappliedFeed> {
-        let feed = self.feeds.get(&database)?;
+        let feed = &self.databases.get(&database)?.feed;
         let first_sequence = get_first_required_sequence(request.get_position()?);
         let first_index = feed.records.partition_point(|&(last_sequence, _)| last_sequence < first_sequence);
         Some(UnappliedFeed { records: feed.records[first_index..].to_vec(), ..*feed })
@@ -86,7 +187,7 @@ mod tests {
     use super::*;
     use crate::tests::host::{Host, SHARD};
     use crate::tests::scenarios::{DATABASE, start_host};
-    use crate::{PipelineConfig, SnapshotRead};
+    use crate::{PipelineConfig, ReadProgress, SnapshotRead};
 
     fn build_request(after: u64, limit: u32) -> ChangesRequest {
         ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, ..ChangesRequest::default() }
@@ -119,19 +220,16 @@ mod tests {
     ) -> Option<OperationResult> {
         let limit = host.budget.build_result_limit(NodeId(1), None);
         let snapshot = host.replica.store.take_snapshot();
-        let mut index = FeedIndex::default();
+        let mut index = UnappliedIndex::default();
         for (raft_term, entry) in entries {
-            index.add_entry(*raft_term, entry).unwrap();
+            index.add_entry(*raft_term, entry, drop).unwrap();
         }
         let mut read = SnapshotRead::from_operation(Operation::Changes(request.clone()), None).unwrap();
         read.capture_unapplied_events(&index, DATABASE);
-        let std::task::Poll::Ready(reply) = read.read_slice(SHARD, &*snapshot, DATABASE, limit).unwrap()
-        else {
-            panic!("a feed page has one slice")
-        };
-        match reply? {
-            ShardReply::Done(reply) => Some(codec::decode(&reply).unwrap()),
-            reply => panic!("reply is {reply:?}, expected a result"),
+        match read.read_slice(&CommittedView::from_snapshot(SHARD, DATABASE, snapshot), &limit).unwrap() {
+            ReadProgress::Answered(ShardReply::Done(reply)) => Some(codec::decode(&reply).unwrap()),
+            ReadProgress::NeedsLeader => None,
+            progress => panic!("progress is {progress:?}, expected a result or a redirection"),
         }
     }
 
@@ -177,9 +275,11 @@ mod tests {
 
     #[test]
     fn poll_takes_only_the_later_records_of_its_database() {
-        let mut index = FeedIndex::default();
+        let mut index = UnappliedIndex::default();
         for (raft_term, entry) in &start_unapplied_host().committed {
-            assert_eq!(index.add_entry(*raft_term, entry).unwrap(), 2);
+            let mut batch_count = 0;
+            index.add_entry(*raft_term, entry, |_| batch_count += 1).unwrap();
+            assert_eq!(batch_count, 2);
         }
         for (after, expected_count) in [(0, 4), (5, 2), (6, 1), (8, 0)] {
             let feed = index.select_feed(DATABASE, &build_request(after, 100)).unwrap();
