@@ -181,6 +181,7 @@ impl Topology {
             Record::Node(node) => drop(self.nodes.insert(node.spec.id, NodeRecord::clone(node))),
             Record::RemovedNode(id) => {
                 self.nodes.remove(id);
+                self.hot_leaders.retain(|_, leader| leader != id);
                 self.removed_nodes.insert(*id);
             }
             Record::Shard(shard) => drop(self.shards.insert(shard.id, ShardRecord::clone(shard))),

@@ -12,6 +12,7 @@
 //! Any thread may call the core, and no lock is taken by all traffic. A host with one thread gets deterministic results.
 
 mod config;
+mod database_samples;
 mod node_clock;
 mod node_core;
 mod output;
@@ -31,7 +32,7 @@ pub use node_core::NodeCore;
 pub use output::{CommitSample, CommitStatus, NodeOutput, Outputs};
 pub use routers::LinkState;
 pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
-pub use shard_loop::{ShardLoop, sample_databases};
+pub use shard_loop::ShardLoop;
 pub use shards::{ShardOpening, TopologyView};
 pub use tick::{Pause, TickPolicy};
 pub use watermarks::{NodeWatermarks, WatermarkTable};

@@ -1,12 +1,13 @@
 //! The part of a replica that other threads use: its inbox and its latest report.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
 use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, ShardId};
-use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus};
+use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus, Role};
 use parking_lot::Mutex;
 
 use crate::{NodeOutput, Outputs};
@@ -58,11 +59,19 @@ pub struct ShardHandle {
     waker: AtomicWaker,
     /// `None` while the replica is opening.
     report: Mutex<Option<Arc<ShardReport>>>,
+    /// The CPU time of the turns and jobs since the last sample, or since the replica last reported as a follower.
+    cpu_us: AtomicU64,
 }
 
 impl ShardHandle {
     pub(crate) fn new(shard: ShardId) -> Arc<Self> {
-        Arc::new(Self { shard, inbox: Mutex::default(), waker: AtomicWaker::new(), report: Mutex::default() })
+        Arc::new(Self {
+            shard,
+            inbox: Mutex::default(),
+            waker: AtomicWaker::new(),
+            report: Mutex::default(),
+            cpu_us: AtomicU64::new(0),
+        })
     }
 
     /// Queues `input` for the next turn.
@@ -96,8 +105,20 @@ impl ShardHandle {
         self.waker.wake();
     }
 
+    /// Records the CPU time of a turn or a job.
+    pub fn record_cpu_time(&self, cpu_us: u64) {
+        self.cpu_us.fetch_add(cpu_us, Ordering::Relaxed);
+    }
+
+    pub(crate) fn take_cpu_us(&self) -> u64 {
+        self.cpu_us.swap(0, Ordering::Relaxed)
+    }
+
     pub(crate) fn publish_report(&self, replica: &Replica) {
         let (status, metrics) = (replica.get_status(), replica.get_metrics());
+        if status.role != Role::Leader {
+            self.take_cpu_us();
+        }
         let was_ready = status.is_ready || self.get_report().is_some_and(|report| report.was_ready);
         *self.report.lock() = Some(Arc::new(ShardReport { status, metrics, was_ready }));
     }

@@ -3,8 +3,6 @@
 
 use std::sync::Arc;
 
-use kuroshio_pipeline::DatabaseLoad;
-use kuroshio_placement::DatabaseSample;
 use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
 use kuroshio_replica::{Replica, ReplicaOutput, Watermark};
 use kuroshio_storage::{LogRecord, StorageError};
@@ -133,12 +131,4 @@ impl ShardLoop {
             }
         }
     }
-}
-
-/// Returns the load of each database since the last call, or `None` unless `replica` is a serving leader.
-pub fn sample_databases(replica: &mut Replica) -> Option<Vec<DatabaseSample>> {
-    let convert_load = |DatabaseLoad { database, request_count, size_bytes, feed_bytes, .. }| {
-        DatabaseSample { database, request_count, size_bytes, feed_bytes }
-    };
-    Some(replica.take_database_loads()?.into_iter().map(convert_load).collect())
 }

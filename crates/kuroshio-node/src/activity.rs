@@ -12,9 +12,9 @@ use kuroshio_placement::{DatabaseSample, ShardSample};
 use kuroshio_proto::{RegionId, ShardId};
 use kuroshio_replica::{Job, JobKind, JobResult};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::capacity::DatabaseSize;
+use crate::cpu_time::read_cpu_time;
 
 const WINDOW_DURATION: Duration = Duration::from_secs(5);
 const MIN_LATENCY_US: u64 = 32;
@@ -88,10 +88,6 @@ fn add_histograms(sums: &mut RegionHistograms, addends: &RegionHistograms) {
     for (&region, histogram) in addends {
         *sums.entry(region).or_insert_with(create_histogram) += histogram;
     }
-}
-
-pub(crate) fn read_cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Returns the resident set size of the process.

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{self, BoxFuture};
-use kuroshio_core::{ShardInput, TopologyView, sample_databases};
+use kuroshio_core::{ShardInput, TopologyView};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_proto::{DiskId, EntryPosition, ShardId};
 use kuroshio_replica::Role;
-use tokio::sync::oneshot;
 
 use crate::node::Node;
 
@@ -52,11 +51,8 @@ impl Node {
     }
 
     async fn sample_shard(&self, shard: ShardId) -> Option<ShardSample> {
-        let (sender, receiver) = oneshot::channel();
-        // The receiver is gone after its timeout.
-        let call = ShardInput::from_call(|replica, _| drop(sender.send(sample_databases(replica))));
-        self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
-        let databases = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, receiver).await.ok()?.ok()??;
+        let receiver = self.update_core(|core, _, outputs| core.sample_databases(shard, outputs));
+        let databases = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, receiver).await.ok()?.ok()?;
         let size_bytes = self.store.estimate_shard_bytes(shard);
         Some(ShardSample { shard, size_bytes, databases })
     }

@@ -18,6 +18,7 @@ use kuroshio_transport::{MessageHandler, Priority, Transport};
 use rand::RngCore;
 use tokio::runtime::Handle;
 
+use crate::cpu_time::charge_job;
 use crate::node::Node;
 use crate::shard_task::run_shard_task;
 use crate::tick::record_requests;
@@ -108,9 +109,10 @@ impl Node {
                     job.set_progress_probe(move || scan.read_progress());
                 }
                 let work = move || {
+                    let run_job = || charge_job(&handle, kind, || node.activity.run_job(job));
                     let result = monitor_job(|| match scan {
-                        Some(scan) => scan.run_scan(|| node.activity.run_job(job)),
-                        None => node.activity.run_job(job),
+                        Some(scan) => scan.run_scan(run_job),
+                        None => run_job(),
                     });
                     node.send_shard_input(&handle, ShardInput::JobFinished(result));
                     if is_counted {

@@ -14,6 +14,8 @@ use crate::activity::{ActivityWindow, read_memory_bytes};
 use crate::node::Node;
 use crate::status::{DatabaseReport, DetourReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
 
+/// Above the 20 ms at which the SDKs avoid a gateway.
+const HOT_LEADER_PENALTY_MS: u32 = 40;
 /// A node polls its source of the catalog several times within this time.
 const ISOLATION_TIMEOUT_S: u64 = 10;
 /// The missing databases that a warning names. The log names all.
@@ -313,6 +315,10 @@ impl NodeInspector for Node {
     fn is_cut_off(&self) -> bool {
         let (replicas, problems) = self.inspect_replicas(&self.get_catalog().get_topology());
         !problems.is_empty() && replicas.iter().all(|replica| replica.describe_problem().is_some())
+    }
+
+    fn get_client_penalty_ms(&self) -> u32 {
+        HOT_LEADER_PENALTY_MS * u32::from(self.get_catalog().get_topology().is_hot_leader(self.id))
     }
 
     fn render_metrics(&self) -> String {

@@ -15,9 +15,9 @@ use kuroshio_proto::{Flow, RequestClass};
 use kuroshio_scheduler::{FairQueue, Terms};
 use kuroshio_storage::{Prefetch, ReadLimiter, ReadWindow, SyncTotals};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::cpu_time::read_thread_cpu_time;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::watchdog::monitor_job;
 
@@ -191,10 +191,6 @@ impl JobPool {
             None => run_rounds(&state, id),
         });
     }
-}
-
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Runs `job`, and then queued jobs until the tier has none.

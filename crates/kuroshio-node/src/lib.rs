@@ -17,6 +17,7 @@ mod catalog_file;
 mod clock;
 mod config;
 mod control;
+mod cpu_time;
 mod credentials;
 mod data_directory;
 mod dispatch;

@@ -9,7 +9,8 @@ use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::activity::{read_cpu_time, read_memory_bytes};
+use crate::activity::read_memory_bytes;
+use crate::cpu_time::read_cpu_time;
 use crate::metrics_latency::register_latency_metrics;
 use crate::node::Node;
 

@@ -11,6 +11,7 @@ use kuroshio_core::{ShardInput, ShardLoop};
 use tokio::runtime::Handle;
 
 use self::output_task::{OutputSender, spawn_output_task};
+use crate::cpu_time::charge_turn;
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 use crate::tick::record_requests;
@@ -64,7 +65,7 @@ async fn run_turns(
             }
         }
         let now = node.clock.read_now();
-        monitor.monitor_turn(|| {
+        let run_turn = || {
             if let Err(error) = shard_loop.run_turn(now, &mut inputs, &mut replica_outputs) {
                 node.stop_on_storage_error(&error);
             }
@@ -74,7 +75,8 @@ async fn run_turns(
             node.update_core(|core, now, outputs| {
                 core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
             })
-        })?;
+        };
+        monitor.monitor_turn(|| charge_turn(&handle, run_turn))?;
         shard_loop.record_turn_duration(node.clock.read_now().monotonic_us.saturating_sub(now.monotonic_us));
         if node.config.worker_thread_count.get() >= MIN_DEDICATED_LOOP_COUNT
             && meter.choose_mode(now.monotonic_us) != mode

@@ -55,6 +55,7 @@ mod state_reader;
 #[cfg(test)]
 mod tests;
 mod unapplied_index;
+mod usage;
 mod write_set;
 mod writer;
 
@@ -67,9 +68,10 @@ pub use inspection::{
     list_request_sizes, list_written_deadlines, measure_stored_databases,
 };
 pub use job::{PipelineJob, PipelineJobResult};
-pub use metrics::{DatabaseLoad, PipelineMetrics};
+pub use metrics::PipelineMetrics;
 pub use pipeline::Pipeline;
 pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};
 pub use state_reader::{CommittedView, ReadProgress, SnapshotRead};
 pub use unapplied_index::UnappliedIndex;
+pub use usage::{DatabaseLoad, DatabaseUsage};

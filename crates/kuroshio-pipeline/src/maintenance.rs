@@ -16,7 +16,6 @@ use kuroshio_proto::{DatabaseId, Key, KeyRange};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::DatabaseLoad;
 use crate::feed::load_last_position;
 use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
@@ -25,6 +24,7 @@ use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
 use crate::format::purge::{PurgeId, PurgeProgress};
 use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
 use crate::format::row::Row;
+use crate::{DatabaseLoad, DatabaseUsage};
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -386,7 +386,7 @@ impl ScheduleScan {
             }
             descriptor_count += 1;
             let descriptor = Descriptor::decode_record(record)?;
-            self.loads.push(descriptor.get_load(database, 0));
+            self.loads.push(descriptor.get_load(database, DatabaseUsage::default()));
             self.early_trims.extend(EarlyTrim::from_descriptor(&descriptor).map(|trim| (database, trim)));
             // Loading a moving database assigns its move to the new leader.
             let time_ms = if descriptor.header.is_moving() {

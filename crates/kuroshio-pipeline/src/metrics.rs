@@ -73,18 +73,3 @@ impl PipelineMetrics {
         }
     }
 }
-
-/// The recent load of one database.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct DatabaseLoad {
-    /// The database.
-    pub database: DatabaseId,
-    /// The requests since the previous report.
-    pub request_count: u64,
-    /// The size that counts toward its quota.
-    pub size_bytes: u64,
-    /// The size of its retained feed.
-    pub feed_bytes: u64,
-    /// Its latest commit time.
-    pub time_ms: u64,
-}

@@ -375,8 +375,9 @@ impl Pipeline {
         let loads = self
             .loads
             .values_mut()
-            .map(|load| DatabaseLoad { request_count: std::mem::take(&mut load.request_count), ..*load });
-        let loads = loads.filter(|load| load.request_count + load.size_bytes + load.feed_bytes > 0).collect();
+            .map(|load| DatabaseLoad { usage: std::mem::take(&mut load.usage), ..*load });
+        let loads =
+            loads.filter(|load| load.usage.request_count + load.size_bytes + load.feed_bytes > 0).collect();
         self.is_schedule_complete.then_some(loads)
     }
 

@@ -26,7 +26,11 @@ pub(super) enum Condition {
     FullNode(NodeId),
     /// The node could give a leadership to a less loaded one.
     LeaderSurplus(NodeId),
-    /// The database is hot or large, and shares its shard.
+    /// The shard is hot for the cores of its leader, and is not recorded as such.
+    HotShard(ShardId),
+    /// The shard is recorded as hot, and is far below the threshold.
+    ColdShard(ShardId),
+    /// The database is hot or large, and shares its shard or could have larger nodes.
     DominantDatabase(DatabaseId),
     /// The shard could give databases to a less loaded one.
     DatabaseSurplus(ShardId),

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::remote_watermarks::list_watermark_regions;
 
-/// The fraction of a hot rate, or of a large size, that is not worth a move.
+/// The fraction of a hot database's cost, or of a large size, that is not worth a move.
 const NEGLIGIBLE_LOAD_FRACTION: f64 = 1.0 / 24.0;
 
 /// The settings of placement. All nodes of a region should have the same ones.
@@ -44,7 +44,10 @@ pub struct PlacementConfig {
     pub leader_delay_ms: u32,
     /// The time for which an imbalance, or a hot or large database, lasts before anything moves.
     pub balance_delay_ms: u32,
-    /// The request rate at which a database is hot.
+    /// The share of one core that the requests of a hot database take in its leader's replica. The node spends two to
+    /// four times as much on them, with the network and the log.
+    pub hot_cpu_percent: u32,
+    /// The request rate at which a database is hot, whatever its CPU time.
     pub hot_requests_per_s: u32,
     /// The size at which a database is large.
     pub large_database_mib: u32,
@@ -59,6 +62,7 @@ impl Default for PlacementConfig {
             repair_delay_ms: 30_000,
             leader_delay_ms: 10_000,
             balance_delay_ms: 60_000,
+            hot_cpu_percent: 10,
             hot_requests_per_s: 20_000,
             large_database_mib: 4_096,
             snapshot_mib_per_s: None,
@@ -71,6 +75,7 @@ impl PlacementConfig {
     pub fn validate_ranges(&self) -> Result<(), InvalidRequest> {
         for (field, value, minimum) in [
             ("interval_ms", self.interval_ms, 100),
+            ("hot_cpu_percent", self.hot_cpu_percent, 1),
             ("hot_requests_per_s", self.hot_requests_per_s, 1),
             ("large_database_mib", self.large_database_mib, 1),
             ("snapshot_mib_per_s", self.snapshot_mib_per_s.unwrap_or(1), 1),
@@ -90,10 +95,15 @@ impl PlacementConfig {
         u64::from(self.large_database_mib) << 20
     }
 
-    /// Returns the differences in request rate and in stored bytes between two shards that never move a database.
+    /// Returns the *cost* of a database in the `elapsed` time of its `sample`. A database with a cost of 1 or more is hot.
+    fn compute_cost(&self, sample: &DatabaseSample, elapsed: Duration) -> f64 {
+        let cpu_cost = sample.cpu_us as f64 / (10_000.0 * f64::from(self.hot_cpu_percent));
+        cpu_cost.max(sample.request_count as f64 / f64::from(self.hot_requests_per_s)) / elapsed.as_secs_f64()
+    }
+
+    /// Returns the differences in cost and in stored bytes between two shards that never move a database.
     fn get_negligible_load(&self) -> [f64; 2] {
-        [self.hot_requests_per_s.into(), self.get_large_database_bytes() as f64]
-            .map(|threshold| threshold * NEGLIGIBLE_LOAD_FRACTION)
+        [1.0, self.get_large_database_bytes() as f64].map(|threshold| threshold * NEGLIGIBLE_LOAD_FRACTION)
     }
 }
 
@@ -104,6 +114,8 @@ pub struct DatabaseSample {
     pub database: DatabaseId,
     /// The number of requests.
     pub request_count: u64,
+    /// Their share of the CPU time of the shard's leader.
+    pub cpu_us: u64,
     /// The size that counts toward its quota.
     pub size_bytes: u64,
     /// The size of its retained feed.

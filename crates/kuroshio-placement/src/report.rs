@@ -26,13 +26,14 @@ const MAX_LOG_STALL_US: u64 = 3_000_000;
 const MAX_DATABASE_COUNT: usize = 64;
 /// The databases in a report. With its shards, they fit in one value.
 const MAX_TOTAL_DATABASE_COUNT: usize = 512;
-/// The weight of the latest sample in a request rate.
+/// The weight of the latest sample in a shard's cost.
 const SMOOTHING_FACTOR: f64 = 0.25;
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct DatabaseReport {
     pub database: DatabaseId,
-    pub requests_per_s: f64,
+    /// See [`PlacementConfig::compute_cost`].
+    pub cost: f64,
     /// The size that counts toward its quota.
     pub size_bytes: u64,
     /// `size_bytes` and the size of the feed.
@@ -41,10 +42,10 @@ pub(super) struct DatabaseReport {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ShardReport {
-    /// The smoothed rate.
-    pub requests_per_s: f64,
-    /// The rate in the last interval, which shows the effect of a move at once.
-    pub latest_requests_per_s: f64,
+    /// The smoothed cost of all tenant databases.
+    pub cost: f64,
+    /// The cost in the last interval, which shows the effect of a move at once.
+    pub latest_cost: f64,
     /// The size on disk. It includes the databases that have left until they are compacted.
     pub size_bytes: u64,
     /// The sum of `stored_bytes` over all tenant databases.
@@ -70,13 +71,13 @@ fn select_databases(samples: &mut [DatabaseSample], max_count: usize) -> &[Datab
         let largest_count = max_count / 2;
         samples.select_nth_unstable_by_key(largest_count, |load| Reverse(load.size_bytes + load.feed_bytes));
         samples[largest_count..].select_nth_unstable_by_key(max_count - largest_count, |load| {
-            Reverse((load.request_count, load.size_bytes + load.feed_bytes))
+            Reverse((load.cpu_us, load.request_count, load.size_bytes + load.feed_bytes))
         });
     }
     &samples[..max_count.min(samples.len())]
 }
 
-/// Converts the request counts of `elapsed` into rates, and smooths those of shards with `previous`.
+/// Converts the samples of `elapsed` into costs, and smooths those of shards with `previous`.
 pub(super) fn build_report(
     config: &PlacementConfig,
     sample: NodeSample,
@@ -85,29 +86,28 @@ pub(super) fn build_report(
 ) -> NodeReport {
     let NodeSample { disk, spare_bytes, used_cores, shards, .. } = sample;
     let max_database_count = MAX_DATABASE_COUNT.min(MAX_TOTAL_DATABASE_COUNT / shards.len().max(1));
-    let compute_rate = |request_count: u64| request_count as f64 / elapsed.as_secs_f64();
     let shards = shards.into_iter().map(|mut shard| {
         shard.databases.retain(|load| !load.database.is_system());
-        let latest_rate = compute_rate(shard.databases.iter().map(|load| load.request_count).sum());
+        let latest_cost = shard.databases.iter().map(|load| config.compute_cost(load, elapsed)).sum();
         let previous = previous.and_then(|report| report.shards.get(&shard.shard));
-        let previous_rate = previous.map_or(latest_rate, |report| report.requests_per_s);
-        let requests_per_s = previous_rate + SMOOTHING_FACTOR * (latest_rate - previous_rate);
+        let previous_cost = previous.map_or(latest_cost, |report| report.cost);
+        let cost = previous_cost + SMOOTHING_FACTOR * (latest_cost - previous_cost);
         let stored_bytes = shard.databases.iter().map(|load| load.size_bytes + load.feed_bytes).sum();
 
-        let [negligible_rate, negligible_bytes] = config.get_negligible_load();
-        let is_negligible = requests_per_s <= negligible_rate && stored_bytes as f64 <= negligible_bytes;
+        let [negligible_cost, negligible_bytes] = config.get_negligible_load();
+        let is_negligible = cost <= negligible_cost && stored_bytes as f64 <= negligible_bytes;
         let databases =
             select_databases(&mut shard.databases, if is_negligible { 0 } else { max_database_count });
         let databases = databases.iter().map(|load| DatabaseReport {
             database: load.database,
-            // A burst is scaled down, so that the databases exceed neither rate of their shard.
-            requests_per_s: compute_rate(load.request_count) * (requests_per_s / latest_rate).min(1.0),
+            // A burst is scaled down, so that the databases exceed neither cost of their shard.
+            cost: config.compute_cost(load, elapsed) * (cost / latest_cost).min(1.0),
             size_bytes: load.size_bytes,
             stored_bytes: load.size_bytes + load.feed_bytes,
         });
         let report = ShardReport {
-            requests_per_s,
-            latest_requests_per_s: latest_rate,
+            cost,
+            latest_cost,
             size_bytes: shard.size_bytes,
             stored_bytes,
             databases: databases.collect(),
@@ -226,6 +226,7 @@ mod tests {
                 DatabaseSample {
                     database: DatabaseId(id),
                     request_count,
+                    cpu_us: 0,
                     size_bytes,
                     feed_bytes: size_bytes / 4,
                 }
@@ -242,16 +243,13 @@ mod tests {
     }
 
     #[test]
-    fn report_sums_tenant_databases_and_smooths_the_rate() {
+    fn report_sums_tenant_databases_and_smooths_the_cost() {
         let first = report_databases(&[(1 << 30, 1 << 30), (20_000, 400), (60_000, 800)], None);
         let shard = &first.shards[&ShardId(1)];
-        let rates: Vec<_> = shard.databases.iter().map(|load| load.requests_per_s).collect();
-        assert_eq!(
-            (shard.requests_per_s, shard.stored_bytes, rates),
-            (40_000.0, 1_500, vec![10_000.0, 30_000.0])
-        );
+        let costs: Vec<_> = shard.databases.iter().map(|load| load.cost).collect();
+        assert_eq!((shard.cost, shard.stored_bytes, costs), (2.0, 1_500, vec![0.5, 1.5]));
         let shard = &report_databases(&[], Some(&first)).shards[&ShardId(1)];
-        assert_eq!((shard.requests_per_s, shard.latest_requests_per_s), (30_000.0, 0.0));
+        assert_eq!((shard.cost, shard.latest_cost), (1.5, 0.0));
     }
 
     #[test]

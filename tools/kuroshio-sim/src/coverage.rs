@@ -84,6 +84,7 @@ pub enum RarePath {
     SourceReleased,
     MoveAborted,
     ImportDiscarded,
+    HotLeaderRecorded,
     MovedToDedicatedShard,
     MovedFromDedicatedShard,
     MovedBetweenSharedShards,

@@ -253,10 +253,11 @@ impl Simulation {
             let topology = simulation.fetch_topology();
             let mut last_shards = simulation.environment.auditor.moves.iter_last_activations();
             let is_released = !has_dedicated_shard(&topology)
+                && topology.hot_leaders.is_empty()
                 && last_shards.all(|shard| {
                     topology.shards.get(&shard).is_some_and(|shard| shard.purpose == ShardPurpose::Shared)
                 });
-            is_released.then_some(()).ok_or("an idle database has a shard of its own".into())
+            is_released.then_some(()).ok_or("an idle database has a shard or a leader of its own".into())
         });
         self.wait_until_placed()
     }
@@ -374,6 +375,10 @@ pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random)
     // The rates of the loads lie on both sides of the first two thresholds.
     let hot_requests_per_s = random.choose_value(&[12, 12, 100, 20_000]);
     config.add_placement(PlacementConfig { hot_requests_per_s, ..build_fast_placement() });
+    let max_core_count = random.choose_value(&[1, 3]);
+    for node in &mut config.spec.nodes {
+        node.core_count = random.random_range(1..=max_core_count);
+    }
     config
 }
 
@@ -413,6 +418,9 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
         simulation.start_fault_schedule();
         simulation.run_for(Duration::from_millis(random.random_range(500..=5_000)));
         simulation.end_faults();
+    }
+    if !simulation.fetch_topology().hot_leaders.is_empty() {
+        simulation.environment.coverage.record_path(RarePath::HotLeaderRecorded);
     }
     if regions.len() >= 2 {
         simulate_machine_image(simulation, random.choose_value(&regions), random);

@@ -36,9 +36,9 @@ use crate::sequencer::{Input, Refusal};
 
 impl Database {
     pub fn handle_request(&mut self, waiter: Waiter, operation: Operation, context: &mut Context) {
-        self.request_count += 1;
         self.is_referenced = true;
         let cost_bytes = estimate_cost_bytes(&operation);
+        self.usage.record_request(&operation, cost_bytes);
         let mut control = None;
         let kind = match operation {
             Operation::Commit { request_id, bundle_hash, read, bundle } => {
@@ -80,7 +80,6 @@ impl Database {
                 return self.admit_move_step(waiter, generation, step, cost_bytes, context);
             }
             Operation::Forwarded { generation, operation } => {
-                self.request_count -= 1;
                 return self.admit_forwarded_request(waiter, generation, &operation, context);
             }
             Operation::Shard(_) => {

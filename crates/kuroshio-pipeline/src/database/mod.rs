@@ -30,7 +30,6 @@ use self::moves::MoveState;
 use self::purges::PurgePacing;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
-use crate::DatabaseLoad;
 use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
@@ -42,6 +41,7 @@ use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
 use crate::requests::RequestTable;
 use crate::sequencer::{Input, Sequencer};
+use crate::{DatabaseLoad, DatabaseUsage};
 
 /// The memory of an idle database without rows.
 const DATABASE_OVERHEAD_BYTES: usize = 4096;
@@ -109,7 +109,7 @@ pub(crate) struct Database {
 
     in_flight_bytes: usize,
     accounted_cache_bytes: usize,
-    request_count: u64,
+    usage: DatabaseUsage,
     is_referenced: bool,
     /// Whether the database is in the pipeline's ready queue.
     pub is_ready: bool,
@@ -153,7 +153,7 @@ impl Database {
             awaits_apply: false,
             in_flight_bytes: 0,
             accounted_cache_bytes: 0,
-            request_count: 0,
+            usage: DatabaseUsage::default(),
             is_referenced: false,
             is_ready: false,
         }
@@ -257,12 +257,12 @@ impl Database {
     /// Returns the load since the previous call, or `None` until the descriptor is loaded.
     pub fn take_load(&mut self) -> Option<DatabaseLoad> {
         let is_loaded = self.load_state == LoadState::Loaded;
-        is_loaded.then(|| self.committed.get_load(self.id, std::mem::take(&mut self.request_count)))
+        is_loaded.then(|| self.committed.get_load(self.id, std::mem::take(&mut self.usage)))
     }
 
-    /// Like [`Self::take_load`], without resetting the request count.
+    /// Like [`Self::take_load`], without resetting the usage.
     pub fn get_load(&self) -> Option<DatabaseLoad> {
-        (self.load_state == LoadState::Loaded).then(|| self.committed.get_load(self.id, self.request_count))
+        (self.load_state == LoadState::Loaded).then(|| self.committed.get_load(self.id, self.usage))
     }
 
     fn complete_task(

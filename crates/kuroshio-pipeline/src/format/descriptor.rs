@@ -12,8 +12,8 @@ use super::layout::{Section, StoreView};
 use super::legacy_descriptor::read_legacy_descriptor;
 use super::purge::PurgeSet;
 use super::stamped_key::PresetSequences;
-use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
+use crate::{DatabaseLoad, DatabaseUsage};
 
 /// The first byte of a descriptor, which covers all records of its database.
 const DESCRIPTOR_VERSION: u8 = 6;
@@ -259,13 +259,17 @@ impl Descriptor {
     }
 
     /// Returns the load of `database`, which is zero unless this shard serves it.
-    pub fn get_load(&self, database: DatabaseId, request_count: u64) -> DatabaseLoad {
+    pub fn get_load(&self, database: DatabaseId, usage: DatabaseUsage) -> DatabaseLoad {
         let Contents { size_bytes, feed_bytes, .. } = self.contents;
         match self.header.is_active() {
-            true => {
-                DatabaseLoad { database, request_count, size_bytes, feed_bytes, time_ms: self.header.time_ms }
-            }
-            false => DatabaseLoad { database, request_count: 0, size_bytes: 0, feed_bytes: 0, time_ms: 0 },
+            true => DatabaseLoad { database, usage, size_bytes, feed_bytes, time_ms: self.header.time_ms },
+            false => DatabaseLoad {
+                database,
+                usage: DatabaseUsage::default(),
+                size_bytes: 0,
+                feed_bytes: 0,
+                time_ms: 0,
+            },
         }
     }
 

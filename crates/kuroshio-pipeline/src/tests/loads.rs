@@ -13,13 +13,22 @@ fn new_leader_reports_the_sizes_of_databases_without_requests() {
     host.run_until_idle();
     let loads = host.pipeline.take_database_loads().unwrap();
     let load = *loads.iter().find(|load| load.database == DATABASE).unwrap();
-    assert!(load.request_count == 2 && load.size_bytes > 10_000 && load.feed_bytes > 0, "{load:?}");
+    assert!(
+        load.usage.request_count == 2
+            && load.usage.work_unit_count > 30
+            && load.size_bytes > 10_000
+            && load.feed_bytes > 0,
+        "{load:?}"
+    );
 
     host.change_epoch(0);
     assert_eq!(host.pipeline.take_database_loads(), None);
     host.run_until_idle();
     assert_eq!(host.pipeline.get_metrics().loaded_database_count, 0);
-    assert_eq!(host.pipeline.take_database_loads(), Some(vec![DatabaseLoad { request_count: 0, ..load }]));
+    assert_eq!(
+        host.pipeline.take_database_loads(),
+        Some(vec![DatabaseLoad { usage: Default::default(), ..load }])
+    );
     host.send_request(DATABASE, Operation::Delete { revision: 2 });
     host.run_until_idle();
     assert_eq!(host.pipeline.take_database_loads(), Some(Vec::new()));

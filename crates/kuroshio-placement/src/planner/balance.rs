@@ -109,24 +109,41 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Returns whether the member `node` may become the leader of `shard`.
+    pub(super) fn may_lead(&self, shard: &ShardRecord, node: NodeId) -> bool {
+        node.get_region() == self.region
+            && self.is_available(node)
+            && !self.leads_other_hot_shard(node, shard.id)
+    }
+
+    pub(super) fn find_lightest_leader(
+        &self,
+        shard: ShardId,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Option<NodeId> {
+        let weight = self.get_weights(shard).leader_weight;
+        let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + weight);
+        nodes.min_by(|&a, &b| get_load(a).total_cmp(&get_load(b)))
+    }
+
+    pub(super) fn set_preferred_leader(&mut self, shard: &ShardRecord, leader: NodeId) {
+        self.set_members(shard, [vec![leader], list_other_members(shard, Some(leader))].concat());
+    }
+
     /// Changes the preferred leader of shards whose node leads too much.
     pub(super) fn balance_leaders(&mut self) {
         for (shard, status) in self.list_changeable_shards() {
             let (source, weights) = (shard.members[0], self.get_weights(shard.id));
-            let get_load =
-                |node| self.divide_by_cores(node, self.loads[&node].leader_weight + weights.leader_weight);
-            let followers = shard.members[1..].iter().copied();
-            let target = followers
-                .filter(|&node| node.get_region() == self.region && self.is_available(node))
-                .min_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
-            if let Some(target) = target
+            let followers = shard.members[1..].iter().copied().filter(|&node| self.may_lead(shard, node));
+            if let Some(target) = self.find_lightest_leader(shard.id, followers)
+                && !self.topology.hot_leaders.contains_key(&shard.id)
                 && Self::is_fully_healthy(shard, status)
                 && self.improves_balance(source, target, weights, |load| load.leader_weight)
                 && self
                     .hysteresis
                     .confirm_condition(Condition::LeaderSurplus(source), self.config.balance_delay_ms)
             {
-                self.set_members(shard, [vec![target], list_other_members(shard, Some(target))].concat());
+                self.set_preferred_leader(shard, target);
             }
         }
     }
@@ -135,10 +152,14 @@ impl<'a> Planner<'a> {
     pub(super) fn return_leaderships(&mut self) {
         for (shard, status) in self.list_changeable_shards() {
             let (preferred, condition) = (shard.members[0], Condition::DisplacedLeader(shard.id));
+            let delay_ms = match self.topology.is_hot_leader(status.leader) {
+                true => self.config.interval_ms / 2,
+                false => self.config.leader_delay_ms,
+            };
             if status.leader != preferred
                 && status.healthy_nodes.contains(&preferred)
                 && self.is_available(preferred)
-                && self.hysteresis.confirm_condition(condition, self.config.leader_delay_ms)
+                && self.hysteresis.confirm_condition(condition, delay_ms)
             {
                 self.hysteresis.restart_condition(condition);
                 self.plan.operations.push((shard.id, ShardOperation::TransferLeadership(preferred)));

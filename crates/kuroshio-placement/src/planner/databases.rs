@@ -1,14 +1,16 @@
 //! The dedicated shards of the region.
 //!
-//! A hot or large database that shares its shard gets a dedicated one. It keeps that shard until it has been far
-//! below both thresholds for ten times as long; the vacant shard then waits for the next such database. The
-//! purposes in the catalog say where each database belongs, so a later controller finishes what an earlier one began.
+//! A hot or large database that shares its shard gets a dedicated one, and a hot one gets the largest nodes. It keeps
+//! that shard until it has been far below both thresholds for ten times as long; the vacant shard then waits for the next
+//! such database. The purposes in the catalog say where each database belongs,
+//! so a later controller finishes what an earlier one began.
 
 use std::collections::BTreeSet;
 
 use kuroshio_catalog::{DatabaseRecord, ShardPurpose, ShardRecord, ShardState};
 use kuroshio_proto::ShardId;
 
+use super::new_shards::Demand;
 use super::{Planner, has_avoidable_deficit, iter_shared_shards};
 use crate::PlacementConfig;
 use crate::hysteresis::Condition;
@@ -17,12 +19,19 @@ use crate::report::{DatabaseReport, ShardReport};
 /// The ratio of the delay before a database loses its dedicated shard to the delay before it gets one.
 const RELEASE_DELAY_FACTOR: u32 = 10;
 /// The fractions of the thresholds below which a database loses its dedicated shard.
-const RELEASE_RATE_FRACTION: f64 = 0.25;
+const RELEASE_COST_FRACTION: f64 = 0.25;
 const RELEASE_SIZE_FRACTION: f64 = 0.5;
+/// The intervals after which a database leaves a hot shard, if that gives it clearly more CPU.
+const URGENT_DELAY_INTERVAL_COUNT: u32 = 2;
+/// The share of a shard's cost below which a hot database gains clearly from a shard of its own.
+const URGENT_COST_FRACTION: f64 = 0.75;
 
 fn is_dominant(config: &PlacementConfig, load: &DatabaseReport) -> bool {
-    load.requests_per_s >= config.hot_requests_per_s.into()
-        || load.size_bytes >= config.get_large_database_bytes()
+    load.cost >= 1.0 || load.size_bytes >= config.get_large_database_bytes()
+}
+
+fn build_demand(database: &DatabaseRecord, load: &DatabaseReport) -> Demand {
+    Demand { stored_bytes: load.stored_bytes, hot_source: (load.cost >= 1.0).then_some(database.route.shard) }
 }
 
 /// Returns whether a database of `report` is hot or large.
@@ -116,7 +125,7 @@ impl<'a> Planner<'a> {
         // A database that is yet to arrive is neither counted nor reported.
         let is_idle = databases.counts.contains_key(&shard.id)
             && self.observation.get_shard_report(shard.id).is_some_and(|report| {
-                report.requests_per_s < RELEASE_RATE_FRACTION * f64::from(self.config.hot_requests_per_s)
+                report.cost < RELEASE_COST_FRACTION
                     && report.databases.iter().all(|load| (load.size_bytes as f64) < max_size_bytes)
             });
         let delay_ms = self.config.balance_delay_ms.saturating_mul(RELEASE_DELAY_FACTOR);
@@ -130,20 +139,36 @@ impl<'a> Planner<'a> {
     /// Dedicates a vacant or a new shard to a database that dominates `shard`. `claimed_shards` are those
     /// for which this round has dedicated one.
     fn isolate_dominant_database(&mut self, shard: &ShardRecord, claimed_shards: &mut BTreeSet<ShardId>) {
-        let databases = &self.observation.databases;
-        let is_shared = databases.counts.get(&shard.id).is_some_and(|&count| count > 1);
-        for load in self.observation.get_shard_report(shard.id).iter().flat_map(|report| &report.databases) {
-            let Some(database) =
-                databases.records.get(&load.database).filter(|record| record.route.shard == shard.id)
-            else {
-                continue;
+        let Some(report) = self.observation.get_shard_report(shard.id) else { return };
+        let records = &self.observation.databases.records;
+        let loads = report.databases.iter().filter(|load| is_dominant(self.config, load));
+        let (leaving, staying): (Vec<_>, Vec<_>) = loads
+            .filter_map(|load| Some((&**records.get(&load.database)?, load)))
+            .partition(|(database, _)| {
+                database.route.shard != shard.id || self.find_dedicated_shard(database).is_some()
+            });
+        let remaining_cost = report.cost - leaving.iter().map(|(_, load)| load.cost).sum::<f64>();
+        let database_count = self.observation.databases.counts.get(&shard.id).copied().unwrap_or(0);
+        let leaving_count = leaving.iter().filter(|(database, _)| database.route.shard == shard.id).count();
+        let is_shared = database_count > leaving_count + 1;
+        for (database, load) in staying {
+            let demand = build_demand(database, load);
+            let has_larger_nodes = self.has_larger_nodes(shard, demand);
+            let is_urgent =
+                demand.hot_source.is_some_and(|source| self.topology.hot_leaders.contains_key(&source))
+                    && (has_larger_nodes
+                        || load.cost < URGENT_COST_FRACTION * remaining_cost.min(report.latest_cost));
+            // A size does not fluctuate as a cost does.
+            let delay_ms = if load.size_bytes >= self.config.get_large_database_bytes() && is_shared {
+                0
+            } else if is_urgent {
+                URGENT_DELAY_INTERVAL_COUNT
+                    .saturating_mul(self.config.interval_ms)
+                    .min(self.config.balance_delay_ms)
+            } else {
+                self.config.balance_delay_ms
             };
-            // A size does not fluctuate as a rate does.
-            let is_large = load.size_bytes >= self.config.get_large_database_bytes();
-            let delay_ms = if is_large { 0 } else { self.config.balance_delay_ms };
-            if !is_shared
-                || !is_dominant(self.config, load)
-                || self.find_dedicated_shard(database).is_some()
+            if !(is_shared || has_larger_nodes)
                 || !self.hysteresis.confirm_condition(Condition::DominantDatabase(load.database), delay_ms)
                 || !self.can_isolate_database(database, load)
                 || !claimed_shards.insert(shard.id)
@@ -151,31 +176,43 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let purpose = ShardPurpose::Dedicated(database.name.clone());
-            if let Some(vacant) = self.find_vacant_shard(database) {
+            if let Some(vacant) = self.find_vacant_shard(database, demand) {
                 self.defer_node_balance(shard.id);
                 self.write_shard(ShardRecord { purpose, ..vacant.clone() });
             } else if claimed_shards.len() <= self.count_unreserved_shards() {
                 self.defer_node_balance(shard.id);
-                self.create_shard(shard.survive, purpose, load.stored_bytes);
+                self.create_shard(shard.survive, purpose, demand);
             }
         }
     }
 
-    fn find_vacant_shard(&self, database: &DatabaseRecord) -> Option<&'a ShardRecord> {
+    /// Returns whether `demand` is of a hot database, and a new shard would offer it more cores than `shard`.
+    fn has_larger_nodes(&self, shard: &ShardRecord, demand: Demand) -> bool {
+        let Some(source) = demand.hot_source.filter(|_| self.count_unreserved_shards() > 0) else {
+            return false;
+        };
+        self.plan_shard(shard.survive, ShardPurpose::Vacant, demand).is_some_and(|planned| {
+            self.measure_capacity(&planned, source) > self.measure_capacity(shard, source)
+        })
+    }
+
+    fn find_vacant_shard(&self, database: &DatabaseRecord, demand: Demand) -> Option<&'a ShardRecord> {
         self.iter_shards().find(|shard| {
             shard.purpose == ShardPurpose::Vacant
                 && shard.survive == database.survive
                 && self.has_space_for_database(shard.id, database)
                 && self.is_ready_for_move(shard.id)
                 && !self.observation.databases.counts.contains_key(&shard.id)
+                && !self.has_larger_nodes(shard, demand)
         })
     }
 
     /// Returns whether a vacant or a new shard has space for `database`.
     fn can_isolate_database(&self, database: &DatabaseRecord, load: &DatabaseReport) -> bool {
-        self.find_vacant_shard(database).is_some()
+        let demand = build_demand(database, load);
+        self.find_vacant_shard(database, demand).is_some()
             || (self.count_unreserved_shards() > 0
-                && self.plan_shard(database.survive, ShardPurpose::Vacant, load.stored_bytes).is_some())
+                && self.plan_shard(database.survive, ShardPurpose::Vacant, demand).is_some())
     }
 
     /// Returns the number of shards that the region may still dedicate: it has at most one per node.

@@ -1,10 +1,10 @@
 //! The decisions of one round, as a pure function of the topology, an observation and the age of each condition.
 //!
 //! In order of priority, a round marks dead nodes, advances the changes that are under way, replaces dead and
-//! draining replicas, founds shards, improves the spread, moves databases, and balances the nodes.
-//! It changes each shard at most once
-//! and by at most one member, and only while that shard has a leader. Each node paces its own transfers, so
-//! repairs start together, on as many nodes as possible. Optional transfers use only nodes that have no other.
+//! draining replicas, founds shards, improves the spread, separates hot leaders, moves databases, and balances the
+//! nodes. It changes each shard at most once and by at most one member, and only while that shard has a leader.
+//! Each node paces its own transfers, so repairs start together, on as many nodes as possible. Optional transfers
+//! use only nodes that have no other.
 //!
 //! A shard belongs to the controller of its home region. While that whole region is silent, the controller of the
 //! region that has the shard's leader adopts it, for repair and spread only. A replica on a full node is moved by the
@@ -12,7 +12,9 @@
 
 mod balance;
 mod databases;
+mod hot_leaders;
 mod move_space;
+mod new_shards;
 mod replicas;
 mod shared_shards;
 #[cfg(test)]
@@ -181,6 +183,8 @@ pub(super) fn plan_round(
     planner.create_missing_shards(shards_per_node);
     planner.improve_spread();
     planner.changeable_shards.retain(|shard| shard.get_region() == region);
+    planner.record_hot_leaders();
+    planner.separate_hot_leaders();
     planner.place_databases();
     planner.balance_databases(Survive::Zone);
     planner.balance_databases(Survive::Region);
@@ -263,14 +267,14 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    /// Returns what a shard adds to the load of its nodes. An idle, empty shard has weight 1. A hot rate adds 2,
+    /// Returns what a shard adds to the load of its nodes. An idle, empty shard has weight 1. A hot database's cost adds 2,
     /// and the size of a large database adds 1 to a replica.
     fn get_weights(&self, shard: ShardId) -> NodeLoad {
-        let (requests_per_s, size_bytes) = self
+        let (cost, size_bytes) = self
             .observation
             .get_shard_report(shard)
-            .map_or((0.0, 0), |report| (report.requests_per_s, report.size_bytes));
-        let leader_weight = 1.0 + 2.0 * requests_per_s / f64::from(self.config.hot_requests_per_s);
+            .map_or((0.0, 0), |report| (report.cost, report.size_bytes));
+        let leader_weight = 1.0 + 2.0 * cost;
         let size_weight = size_bytes as f64 / self.config.get_large_database_bytes() as f64;
         NodeLoad { replica_weight: leader_weight + size_weight, leader_weight }
     }
@@ -289,8 +293,12 @@ impl<'a> Planner<'a> {
         TRANSFER_RETENTION_INTERVAL_COUNT * u64::from(self.config.interval_ms)
     }
 
+    fn get_core_count(&self, node: NodeId) -> usize {
+        self.topology.nodes[&node].spec.core_count
+    }
+
     fn divide_by_cores(&self, node: NodeId, weight: f64) -> f64 {
-        weight / self.topology.nodes[&node].spec.core_count as f64
+        weight / self.get_core_count(node) as f64
     }
 
     /// Returns whether `node` is alive and may take on work.
@@ -303,7 +311,9 @@ impl<'a> Planner<'a> {
     /// among saturated nodes it would only add to the overload.
     fn is_saturated(&self, node: NodeId) -> bool {
         let report = self.observation.reports.get(&node);
-        report.is_some_and(|report| self.divide_by_cores(node, report.used_cores) >= SATURATED_CPU_FRACTION)
+        self.topology.is_hot_leader(node)
+            || report
+                .is_some_and(|report| self.divide_by_cores(node, report.used_cores) >= SATURATED_CPU_FRACTION)
     }
 
     fn list_changeable_shards(&self) -> Vec<(&'a ShardRecord, &'a ShardStatus)> {

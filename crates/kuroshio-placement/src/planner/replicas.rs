@@ -5,13 +5,11 @@
 use std::collections::BTreeSet;
 
 use kuroshio_catalog::{
-    REPLICA_COUNT, ShardPurpose, ShardRecord, ShardState, Survive, count_control_replicas, get_control_shard,
+    REPLICA_COUNT, ShardRecord, ShardState, Survive, count_control_replicas, get_control_shard,
 };
 use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
-use super::{
-    Planner, has_avoidable_deficit, has_region_shard_shortage, iter_shared_shards, lacks_region_shard,
-};
+use super::Planner;
 use crate::hysteresis::{Attempt, Condition};
 
 /// The transfers for repairs and drains that a node leads, and that it receives, at the same time. More would share the same
@@ -132,6 +130,7 @@ impl Planner<'_> {
             nodes.retain(|&node| !self.is_receiver_in_backoff(node));
         }
         nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+        nodes.sort_by_cached_key(|&node| self.topology.is_hot_leader(node));
         Some(Candidates { cost, nodes })
     }
 
@@ -357,74 +356,6 @@ impl Planner<'_> {
                 self.changeable_shards.remove(&shard.id);
             }
         }
-    }
-
-    /// Creates shards until the region has `shards_per_node` for each available node, and enough that
-    /// survive the region.
-    pub(super) fn create_missing_shards(&mut self, shards_per_node: usize) {
-        let nodes = self.topology.iter_region_nodes(self.region);
-        let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
-        let shards = iter_shared_shards(self.topology, self.region, Survive::Zone);
-        for _ in shards.count()..node_count * shards_per_node {
-            self.create_shard(Survive::Zone, ShardPurpose::Shared, 0);
-        }
-        let has_shortage =
-            has_region_shard_shortage(self.topology, self.region, self.config, self.observation)
-                && self
-                    .hysteresis
-                    .confirm_condition(Condition::RegionShardShortage, self.config.balance_delay_ms);
-        if has_shortage || lacks_region_shard(self.topology, self.region) {
-            self.create_shard(Survive::Region, ShardPurpose::Shared, 0);
-        }
-    }
-
-    pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose, stored_bytes: u64) {
-        if let Some(shard) = self.plan_shard(survive, purpose, stored_bytes) {
-            self.last_shard_index = shard.id.get_index();
-            self.write_shard(shard);
-        }
-    }
-
-    /// Returns a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
-    /// It waits for a zone whose nodes are silent but not yet dead, or have no disk space for `stored_bytes`.
-    pub(super) fn plan_shard(
-        &self,
-        survive: Survive,
-        purpose: ShardPurpose,
-        stored_bytes: u64,
-    ) -> Option<ShardRecord> {
-        let index = self.last_shard_index.checked_add(1)?;
-        let mut shard =
-            ShardRecord::from_founders(ShardId::new(self.region, index), survive, purpose, Vec::new());
-        while shard.members.len() < REPLICA_COUNT
-            && let Some(Candidates { mut nodes, cost }) = self.find_candidates(&shard, &shard.members)
-            && (survive == Survive::Zone || cost.same_region_count == 0)
-        {
-            nodes.retain(|&node| self.compute_move_capacity_bytes(&[node]) >= stored_bytes);
-            if nodes.is_empty() {
-                return None;
-            }
-            if shard.members.is_empty() {
-                let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + 1.0);
-                nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
-            }
-            shard.members.push(nodes[0]);
-            shard.founders.push((nodes[0], self.observation.reports[&nodes[0]].disk));
-        }
-        let active_count =
-            self.topology.iter_region_nodes(self.region).filter(|node| node.is_active()).count();
-        // Only a region whose databases are already on a single node founds further shards on it.
-        let control_shard = self.topology.shards.get(&get_control_shard(self.region));
-        let is_single_node =
-            control_shard.is_some_and(|shard| shard.is_founded() && shard.members.len() == 1);
-        let min_count = if is_single_node { 1 } else { 2 };
-        let required_count = if survive == Survive::Zone {
-            active_count.clamp(min_count, REPLICA_COUNT)
-        } else {
-            REPLICA_COUNT
-        };
-        (shard.members.len() >= required_count && !has_avoidable_deficit(self.topology, &shard))
-            .then_some(shard)
     }
 }
 

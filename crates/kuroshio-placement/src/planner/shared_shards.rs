@@ -1,4 +1,4 @@
-//! The balance of request rate and stored bytes among the shared shards of the region.
+//! The balance of cost and stored bytes among the shared shards of the region.
 //!
 //! A load is a vector of both, in units of the shards' mean. Databases move only between two shards that differ by
 //! more than a tolerance, and each lowers the sum of the squared loads by a margin. The mean does not change with a
@@ -26,23 +26,23 @@ const MIN_DIFFERENCE_RATIO: f64 = 1.5;
 const SETTLING_INTERVAL_COUNT: u32 = 2;
 /// The moves of one round, above which no further pair of shards starts any. Each writes the catalog twice.
 const MAX_MOVE_COUNT: usize = 512;
-/// The fraction of a hot rate or a large size at which the mean region-survivable shard has too much load.
+/// The fraction of a hot database's cost or a large size at which the mean region-survivable shard has too much load.
 const SHORTAGE_FRACTION: f64 = 0.25;
 
-/// A request rate and a size, each divided by its unit.
+/// A cost and a size, each divided by its unit.
 #[derive(Debug, Clone, Copy, Default)]
 struct Load {
-    rate: f64,
+    cost: f64,
     size: f64,
 }
 
 impl Load {
     fn compute_dot_product(self, other: Self) -> f64 {
-        self.rate * other.rate + self.size * other.size
+        self.cost * other.cost + self.size * other.size
     }
 
     fn get_max_component(self) -> f64 {
-        self.rate.max(self.size)
+        self.cost.max(self.size)
     }
 }
 
@@ -50,7 +50,7 @@ impl Add for Load {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { rate: self.rate + other.rate, size: self.size + other.size }
+        Self { cost: self.cost + other.cost, size: self.size + other.size }
     }
 }
 
@@ -58,14 +58,14 @@ impl Sub for Load {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self { rate: self.rate - other.rate, size: self.size - other.size }
+        Self { cost: self.cost - other.cost, size: self.size - other.size }
     }
 }
 
 /// A shard that gives and takes databases.
 struct Participant<'a> {
     id: ShardId,
-    /// The loads with the lower and with the higher of the smoothed and the latest rate. A source is judged by the
+    /// The loads with the lower and with the higher of the smoothed and the latest cost. A source is judged by the
     /// first and a target by the second, so the delay of the smoothing never repeats a move.
     min_load: Load,
     max_load: Load,
@@ -92,11 +92,11 @@ fn plan_step<'a>(
     mean: Load,
 ) -> Option<Step<'a>> {
     let (mut source_load, mut target_load) = (source.min_load, target.max_load);
-    let Load { rate, size } = source_load - target_load;
-    if rate.max(size) <= TOLERANCE || target.is_saturated {
+    let Load { cost, size } = source_load - target_load;
+    if cost.max(size) <= TOLERANCE || target.is_saturated {
         return None;
     }
-    let get_excess = |load: Load| if rate > size { (load - mean).rate } else { (load - mean).size };
+    let get_excess = |load: Load| if cost > size { (load - mean).cost } else { (load - mean).size };
     let mut step = Step { target, databases: Vec::new(), gain: 0.0 };
     let mut spare_bytes = planner.compute_move_capacity_bytes(&planner.topology.shards[&target.id].members);
     let mut movable_load = source_load;
@@ -120,11 +120,11 @@ fn plan_step<'a>(
         .filter(|step| !step.databases.is_empty() && movable_load.get_max_component() >= MIN_MOVABLE_LOAD)
 }
 
-/// Returns the mean request rate and the mean stored bytes of `reports`.
+/// Returns the mean cost and the mean stored bytes of `reports`.
 fn compute_mean_load<'a>(reports: impl ExactSizeIterator<Item = &'a ShardReport>) -> [f64; 2] {
     let count = reports.len() as f64;
-    reports.fold([0.0; 2], |[rate, size_bytes], report| {
-        [rate + report.requests_per_s / count, size_bytes + report.stored_bytes as f64 / count]
+    reports.fold([0.0; 2], |[cost, size_bytes], report| {
+        [cost + report.cost / count, size_bytes + report.stored_bytes as f64 / count]
     })
 }
 
@@ -142,9 +142,9 @@ pub(super) fn has_region_shard_shortage(
         (has_several_databases && !has_dominant_database(config, report)).then_some(report)
     });
     reports.collect::<Option<Vec<_>>>().is_some_and(|reports| {
-        let [rate, size_bytes] = compute_mean_load(reports.iter().copied());
+        let [cost, size_bytes] = compute_mean_load(reports.iter().copied());
         reports.len() < topology.iter_region_nodes(region).count()
-            && (rate >= SHORTAGE_FRACTION * f64::from(config.hot_requests_per_s)
+            && (cost >= SHORTAGE_FRACTION
                 || size_bytes >= SHORTAGE_FRACTION * config.get_large_database_bytes() as f64)
     })
 }
@@ -162,7 +162,7 @@ impl<'a> Planner<'a> {
         let units = [0, 1].map(|index| mean_load[index].max(negligible_load[index] / TOLERANCE));
         let participants =
             shards.into_iter().map(|(shard, report)| self.build_participant(shard, report, units));
-        (participants.collect(), Load { rate: mean_load[0] / units[0], size: mean_load[1] / units[1] })
+        (participants.collect(), Load { cost: mean_load[0] / units[0], size: mean_load[1] / units[1] })
     }
 
     fn build_participant(
@@ -172,15 +172,15 @@ impl<'a> Planner<'a> {
         [unit_rate, unit_bytes]: [f64; 2],
     ) -> Participant<'a> {
         let Observation { statuses, databases: inventory, .. } = self.observation;
-        let build_load = |requests_per_s: f64, stored_bytes: u64| Load {
-            rate: requests_per_s / unit_rate,
+        let build_load = |cost: f64, stored_bytes: u64| Load {
+            cost: cost / unit_rate,
             size: stored_bytes as f64 / unit_bytes,
         };
-        let ShardReport { requests_per_s, latest_requests_per_s, stored_bytes, .. } = *report;
+        let ShardReport { cost, latest_cost, stored_bytes, .. } = *report;
         let databases = report.databases.iter().filter_map(|load| {
             let record =
                 inventory.records.get(&load.database).filter(|record| record.route.shard == shard.id)?;
-            Some((&**record, build_load(load.requests_per_s, load.stored_bytes), load.stored_bytes))
+            Some((&**record, build_load(load.cost, load.stored_bytes), load.stored_bytes))
         });
         let mut databases: Vec<_> = databases.collect();
         databases.retain(|(record, ..)| self.hysteresis.permits_move(record.route));
@@ -188,8 +188,8 @@ impl<'a> Planner<'a> {
         let settling_ms = SETTLING_INTERVAL_COUNT.saturating_mul(self.config.interval_ms);
         Participant {
             id: shard.id,
-            min_load: build_load(requests_per_s.min(latest_requests_per_s), stored_bytes),
-            max_load: build_load(requests_per_s.max(latest_requests_per_s), stored_bytes),
+            min_load: build_load(cost.min(latest_cost), stored_bytes),
+            max_load: build_load(cost.max(latest_cost), stored_bytes),
             databases,
             is_saturated: self.is_saturated(statuses[&shard.id].leader),
             is_settled: !inventory.moving_shards.contains(&shard.id)

@@ -2,6 +2,7 @@
 
 mod disk_space;
 mod drains;
+mod hot_shards;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,7 @@ struct Model {
     databases: Vec<(DatabaseRecord, f64, u64)>,
     /// The highest relative deviation of a sample from a database's request rate.
     rate_noise: f64,
+    request_cpu_us: u64,
     random: StdRng,
     aborts_moves: bool,
     move_count: usize,
@@ -63,6 +65,7 @@ impl Model {
             shard_reports: BTreeMap::new(),
             databases: Vec::new(),
             rate_noise: 0.0,
+            request_cpu_us: 0,
             random: StdRng::seed_from_u64(0),
             aborts_moves: false,
             move_count: 0,
@@ -125,7 +128,8 @@ impl Model {
             let Route { shard, database } = record.route;
             let noise = 1.0 + self.rate_noise * self.random.random_range(-1.0..=1.0);
             let request_count = (noise * requests_per_s * ROUND_MS as f64 / 1000.0) as u64;
-            let sample = DatabaseSample { database, request_count, size_bytes, feed_bytes: 0 };
+            let cpu_us = request_count * self.request_cpu_us;
+            let sample = DatabaseSample { database, request_count, cpu_us, size_bytes, feed_bytes: 0 };
             samples.get_mut(&shard).unwrap().push(sample);
             *inventory.counts.entry(shard).or_default() += 1;
             inventory.records.insert(database, Arc::new(record.clone()));
@@ -496,7 +500,7 @@ fn full_node_keeps_its_other_replicas_if_one_frees_enough_space() {
 
 #[test]
 fn two_hot_or_large_shards_end_on_different_nodes() {
-    let hot = ShardReport { requests_per_s: 100_000.0, ..Default::default() };
+    let hot = ShardReport { cost: 5.0, ..Default::default() };
     for report in [hot, ShardReport { size_bytes: 50 << 30, ..Default::default() }] {
         let mut model = Model::new(&[9]);
         let shards: Vec<_> =
@@ -515,7 +519,8 @@ fn fluctuating_even_load_moves_nothing() {
     for round_index in 0..300u32 {
         for &shard in model.topology.shards.keys().filter(|&&shard| shard != ShardId::CATALOG) {
             let requests_per_s = f64::from(10_000 + (round_index * 7 + shard.0 * 13) % 10 * 1_000);
-            model.shard_reports.insert(shard, ShardReport { requests_per_s, ..Default::default() });
+            let cost = requests_per_s / f64::from(model.config.hot_requests_per_s);
+            model.shard_reports.insert(shard, ShardReport { cost, ..Default::default() });
         }
         assert!(!model.run_round(), "round {round_index}");
     }

@@ -83,6 +83,7 @@ fn print_topology(topology: &Topology) -> Result<()> {
     writeln!(output, "{:<20} {:<14} {:<8} {:<14} {:>8}", "NODE", "REGION", "ZONE", "STATE", "REPLICAS")?;
     for (&id, node) in &topology.nodes {
         let state = match (node.is_dead, node.is_draining) {
+            (false, false) if topology.is_hot_leader(id) => "active,hot",
             (false, false) => "active",
             (false, true) => "draining",
             (true, false) => "dead",

@@ -8,6 +8,7 @@ mod common;
 mod corrected_clocks;
 mod failover;
 mod full_disks;
+mod hot_leaders;
 mod ledger;
 mod machine_images;
 mod old_disks;

@@ -11,7 +11,7 @@ use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
     CoreConfig, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput, ShardOpening,
-    TopologyView, sample_databases,
+    TopologyView,
 };
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
@@ -302,12 +302,13 @@ impl Process {
             return Ok(self.finish_slice(now, task, outputs, end, environment)?);
         }
         self.meter.record_work(Work::SystemCall, 1);
-        let duration_us =
-            self.cpu.convert_cost(environment.time_us, task, self.meter.take_cost_ns() * cpu_slowdown);
+        let cost_ns = self.meter.take_cost_ns() * cpu_slowdown;
+        let duration_us = self.cpu.convert_cost(environment.time_us, task, cost_ns);
         if let TaskId::Shard(shard) = task
             && let Some(host) = self.replicas.get_mut(&shard)
         {
             host.shard_loop.record_turn_duration(duration_us);
+            host.shard_loop.get_handle().record_cpu_time(cost_ns / 1_000);
         }
         tracing::trace!(?task, duration_us, "running a slice");
         environment.schedule_input(duration_us, self.id, ProcessInput::FinishSlice(task, outputs, end));
@@ -653,11 +654,9 @@ impl Process {
     ) {
         let mut samples = Vec::new();
         for (shard, _) in self.placement_host.list_led_positions() {
-            let (shard_sender, receiver) = oneshot::channel();
-            let call = ShardInput::from_call(|replica, _| drop(shard_sender.send(sample_databases(replica))));
-            self.core.send_shard_input(shard, call, outputs);
+            let receiver = self.core.sample_databases(shard, outputs);
             samples.push(receiver.map(move |databases| {
-                Some(ShardSample { shard, size_bytes: 0, databases: databases.ok()?? })
+                Some(ShardSample { shard, size_bytes: 0, databases: databases.ok()? })
             }));
         }
         let (disk, log_stall_us) = (self.disk, self.budget.get_log_stall_us());

@@ -1,0 +1,67 @@
+//! The CPU time of each database, for placement.
+//!
+//! A turn serves many databases, so only a shard's time is measured. Its databases share that time by their estimated work.
+
+use futures::channel::oneshot;
+use kuroshio_pipeline::DatabaseLoad;
+use kuroshio_placement::DatabaseSample;
+use kuroshio_proto::ShardId;
+
+use crate::{NodeCore, Outputs, ShardInput};
+
+/// Twice the cost of a row that is not cached. More time is not due to requests, but to a move, a purge or an expiry.
+const MAX_CPU_US_PER_WORK_UNIT: f64 = 100.0;
+
+fn apportion_cpu_time(loads: Vec<DatabaseLoad>, shard_cpu_us: u64) -> Vec<DatabaseSample> {
+    let unit_count: u64 = loads.iter().map(|load| load.usage.work_unit_count).sum();
+    let unit_cpu_us = (shard_cpu_us as f64 / unit_count.max(1) as f64).min(MAX_CPU_US_PER_WORK_UNIT);
+    let convert_load = |DatabaseLoad { database, usage, size_bytes, feed_bytes, .. }| {
+        let cpu_us = (usage.work_unit_count as f64 * unit_cpu_us) as u64;
+        DatabaseSample { database, request_count: usage.request_count, cpu_us, size_bytes, feed_bytes }
+    };
+    loads.into_iter().map(convert_load).collect()
+}
+
+impl NodeCore {
+    /// Requests the use of each database of `shard` since the last call. The receiver is cancelled unless the replica is a
+    /// serving leader.
+    pub fn sample_databases(
+        &self,
+        shard: ShardId,
+        outputs: &mut Outputs,
+    ) -> oneshot::Receiver<Vec<DatabaseSample>> {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(handle) = self.shards.load().get(&shard) {
+            let cpu_us = handle.take_cpu_us();
+            let call = ShardInput::from_call(move |replica, _| {
+                if let Some(loads) = replica.take_database_loads() {
+                    // The receiver is gone after its timeout.
+                    drop(sender.send(apportion_cpu_time(loads, cpu_us)));
+                }
+            });
+            handle.send_input(call, outputs);
+        }
+        receiver
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_pipeline::DatabaseUsage;
+    use kuroshio_proto::DatabaseId;
+
+    use super::*;
+
+    #[test]
+    fn databases_share_the_cpu_time_by_their_work_up_to_a_bound() {
+        let list_cpu_times = |shard_cpu_us| {
+            let loads = [0, 10, 90].map(|work_unit_count| {
+                let usage = DatabaseUsage { request_count: 10, work_unit_count };
+                DatabaseLoad { database: DatabaseId(1), usage, size_bytes: 0, feed_bytes: 0, time_ms: 0 }
+            });
+            Vec::from_iter(apportion_cpu_time(loads.into(), shard_cpu_us).iter().map(|sample| sample.cpu_us))
+        };
+        assert_eq!(list_cpu_times(2_000), [0, 200, 1_800]);
+        assert_eq!(list_cpu_times(2_000_000), [0, 1_000, 9_000]);
+    }
+}

@@ -1,0 +1,133 @@
+//! Placement by measured CPU time: hot leaders, and the nodes of a hot database.
+
+use super::*;
+
+const HOT_SHARD: ShardId = ShardId::new(HOME, 2);
+/// A quarter of `hot_requests_per_s`, which at [`REQUEST_CPU_US`] is three times `hot_cpu_percent`.
+const HOT_RATE: f64 = 5_000.0;
+const REQUEST_CPU_US: u64 = 60;
+
+/// Returns six one-core nodes, with a hot and an idle database on [`HOT_SHARD`].
+fn build_hot_model() -> Model {
+    let mut model = Model { request_cpu_us: REQUEST_CPU_US, ..Model::new(&[6]) };
+    model.add_database(HOT_SHARD.get_index(), HOT_RATE, 0);
+    model.add_database(HOT_SHARD.get_index(), 1.0, 0);
+    model
+}
+
+fn list_core_counts(model: &Model, shard: &ShardRecord) -> Vec<usize> {
+    shard.members.iter().map(|node| model.topology.nodes[node].spec.core_count).collect()
+}
+
+#[test]
+fn hot_leader_gives_up_its_other_leaderships_within_seconds_and_is_released() {
+    let mut model = build_hot_model();
+    let leader = model.statuses[&HOT_SHARD].leader;
+    for shard in model.topology.shards.values_mut().filter(|shard| shard.members.contains(&leader)) {
+        shard.members.sort_by_key(|&node| node != leader);
+        model.statuses.get_mut(&shard.id).unwrap().leader = leader;
+    }
+    assert!(model.count_leaders(leader) > 1);
+
+    model.run_for(2 * ROUND_MS);
+    assert_eq!(model.topology.hot_leaders, [(HOT_SHARD, leader)].into());
+    // The controller runs these rounds 250 ms apart.
+    model.run_for(5 * ROUND_MS);
+    assert_eq!((model.count_leaders(leader), model.statuses[&HOT_SHARD].leader), (1, leader));
+
+    model.databases[0].1 = HOT_RATE / 5.0;
+    model.run_for(30_000);
+    assert!(model.topology.is_hot_leader(leader), "60% of the threshold retains the record");
+    model.databases[0].1 = 1.0;
+    model.run_for(12_000);
+    assert_eq!((model.topology.hot_leaders.len(), model.move_count, model.transfer_count), (0, 0, 0));
+}
+
+#[test]
+fn same_rate_is_hot_only_with_costly_requests() {
+    for (request_cpu_us, expected_count) in [(5, 0), (REQUEST_CPU_US, 1)] {
+        let mut model = Model { request_cpu_us, ..build_hot_model() };
+        model.run_until_stable();
+        assert_eq!((model.topology.hot_leaders.len(), model.move_count), (expected_count, expected_count));
+    }
+}
+
+#[test]
+fn evenly_busy_region_has_no_hot_leader_and_a_skewed_one_at_most_a_third() {
+    for (busy_shard_count, expected_count) in [(12, 0), (5, 4)] {
+        let mut model = Model { request_cpu_us: REQUEST_CPU_US, rate_noise: 0.1, ..Model::new(&[12]) };
+        (1..=busy_shard_count).for_each(|index| model.add_database(index, HOT_RATE, 0));
+        model.run_until_stable();
+        assert_eq!(model.topology.hot_leaders.len(), expected_count);
+    }
+}
+
+#[test]
+fn successor_of_a_failed_hot_leader_keeps_the_leadership() {
+    let mut model = build_hot_model();
+    model.databases.truncate(1);
+    model.run_until_stable();
+    let leader = model.statuses[&HOT_SHARD].leader;
+    model.stopped_nodes.insert(leader);
+    model.run_round();
+    let successor = model.statuses[&HOT_SHARD].leader;
+    assert_eq!(model.topology.hot_leaders, [(HOT_SHARD, successor)].into());
+    model.stopped_nodes.clear();
+    model.run_until_stable();
+    assert_eq!((model.statuses[&HOT_SHARD].leader, model.count_leaders(successor)), (successor, 1));
+}
+
+#[test]
+fn largest_member_leads_a_hot_shard() {
+    let mut model = build_hot_model();
+    model.databases.truncate(1);
+    let member = model.topology.shards[&HOT_SHARD].members[2];
+    model.topology.nodes.get_mut(&member).unwrap().spec.core_count = 2;
+    model.run_for(8 * ROUND_MS);
+    assert_eq!(model.topology.hot_leaders, [(HOT_SHARD, member)].into());
+    model.run_until_stable();
+    assert_eq!((model.statuses[&HOT_SHARD].leader, model.move_count), (member, 0));
+}
+
+#[test]
+fn hot_database_moves_to_the_largest_node_of_each_zone_before_the_balance_delay() {
+    for database_count in [1, 2] {
+        let mut model = build_hot_model();
+        model.databases.truncate(database_count);
+        for (zone, core_count) in [("zone-0", 8), ("zone-0", 6), ("zone-1", 4), ("zone-2", 2)] {
+            model.add_node(zone, core_count);
+        }
+        model.run_for(20_000);
+        assert_eq!(list_core_counts(&model, model.get_shard(0)), [8, 4, 2]);
+        model.run_until_stable();
+        model.assert_no_deficit();
+        assert_eq!(model.move_count, 1);
+    }
+}
+
+#[test]
+fn vacant_shard_on_small_nodes_is_not_used_for_a_hot_database() {
+    let mut model = build_hot_model();
+    model.run_until_stable();
+    let small_shard = model.get_shard(0).id;
+    model.databases[0].1 = 1.0;
+    model.run_for(700_000);
+    assert_eq!(model.topology.shards[&small_shard].purpose, ShardPurpose::Vacant);
+    for zone in ["zone-0", "zone-1", "zone-2"] {
+        model.add_node(zone, 4);
+    }
+    model.databases[0].1 = HOT_RATE;
+    model.run_for(24_000);
+    assert_eq!(list_core_counts(&model, model.get_shard(0)), [4; 3]);
+}
+
+#[test]
+fn two_hot_databases_of_one_shard_are_separated_before_the_balance_delay() {
+    let mut model = build_hot_model();
+    model.databases[1].1 = HOT_RATE;
+    model.run_for(24_000);
+    let leaders = [0, 1].map(|index| model.topology.hot_leaders[&model.get_shard(index).id]);
+    assert_ne!(leaders[0], leaders[1]);
+    model.run_until_stable();
+    assert_eq!(model.move_count, 1);
+}
