@@ -939,6 +939,10 @@ components:
                   start_rank: {type: integer, minimum: 1}
                   limit: {type: integer, minimum: 1, maximum: 10000}
         consistency: {enum: [strong, eventual], default: strong}
+        min_sequence:
+          type: integer
+          minimum: 0
+          description: The lowest `sequence` that an eventual read accepts. If the database has not reached it, the read is strong.
 
     RankResult:
       type: [object, "null"]

@@ -15,6 +15,7 @@ use crate::binding::BindingTable;
 use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::{CallOptions, Deadline};
 use crate::ranking::run_comparisons;
+use crate::sequence_table::SequenceTable;
 use crate::throttle::ThrottleKey;
 use crate::transaction::{TransactionQueues, ValueCache};
 use crate::{ClientConfig, ClientMetrics, Database};
@@ -46,6 +47,7 @@ pub(crate) struct ClientState {
     pub(crate) cache: ValueCache,
     pub(crate) transaction_queues: TransactionQueues,
     pub(crate) bindings: Mutex<BindingTable>,
+    pub(crate) sequences: Arc<SequenceTable>,
     next_tag: AtomicU64,
     /// Dropping the set aborts the tasks.
     _background_tasks: JoinSet<()>,
@@ -85,6 +87,7 @@ impl Client {
             cache,
             transaction_queues: TransactionQueues::new(),
             bindings: Mutex::default(),
+            sequences: Arc::default(),
             next_tag,
             _background_tasks: background_tasks,
         })))
@@ -109,7 +112,7 @@ impl Client {
     pub(crate) fn start_call(
         &self,
         database: &Arc<str>,
-        operation: stream_request::Operation,
+        mut operation: stream_request::Operation,
         deadline: Deadline,
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
         let wait_ms =
@@ -134,6 +137,14 @@ impl Client {
                 .is_some_and(|read| read.keys.len() > 1 || read.ranges.len() + read.ranks.len() > 0),
             _ => class == RequestClass::Feed,
         };
+        let (sequences, name) = (self.0.sequences.clone(), database.clone());
+        let mut min_sequence = None;
+        if let (stream_request::Operation::Read(request), RequestClass::EventualRead) =
+            (&mut operation, class)
+        {
+            min_sequence = request.min_sequence.or_else(|| sequences.get_sequence(database));
+            request.min_sequence = min_sequence;
+        }
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let request = StreamRequest { tag, operation: Some(operation), ..Default::default() }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
@@ -163,7 +174,8 @@ impl Client {
                 tokio::task::yield_now().await;
                 return Err((*refusal).into());
             }
-            receiver.await.expect("the dispatcher answers each call, and outlives it")?.parse_result()
+            let reply = receiver.await.expect("the dispatcher answers each call, and outlives it")?;
+            reply.parse_result().inspect(|response| sequences.record_response(&name, response, min_sequence))
         })
     }
 }

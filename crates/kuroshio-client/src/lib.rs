@@ -38,6 +38,7 @@ mod outcome;
 mod plaintext;
 mod ranking;
 mod retry;
+mod sequence_table;
 mod throttle;
 mod token;
 mod transaction;

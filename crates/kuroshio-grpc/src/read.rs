@@ -21,6 +21,7 @@ impl v1::ReadRequest {
             ranges: convert_list(request.ranges),
             ranks: convert_list(request.ranks),
             consistency: consistency.into(),
+            min_sequence: request.min_sequence,
         }
     }
 
@@ -31,7 +32,8 @@ impl v1::ReadRequest {
             v1::Consistency::Eventual => Consistency::Eventual,
         };
         let selection = v1::CommitRead { keys: self.keys, ranges: self.ranges, ranks: self.ranks };
-        let read = ReadRequest { consistency, ..parse_selection(selection)? };
+        let read =
+            ReadRequest { consistency, min_sequence: self.min_sequence, ..parse_selection(selection)? };
         read.validate_limits()?;
         Ok((self.database, read))
     }

@@ -89,6 +89,7 @@ fn every_request_round_trips() {
         keys: vec![key![true]],
         ranges,
         consistency: Consistency::Eventual,
+        min_sequence: Some(u64::MAX),
         is_unpaged: false,
         ..ReadRequest::default()
     };

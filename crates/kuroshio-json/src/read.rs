@@ -77,7 +77,7 @@ impl FromJson for Consistency {
 
 impl FromJson for ReadRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        let object = element.parse_object(&["keys", "ranges", "ranks", "consistency"])?;
+        let object = element.parse_object(&["keys", "ranges", "ranks", "consistency", "min_sequence"])?;
         let forms: Vec<RangeForm> = parse_list(object.find_non_null("ranges"), MAX_READ_RANGE_COUNT)?;
         let entry_limit = DEFAULT_RANGE_LIMIT.min(MAX_READ_ENTRY_COUNT / forms.len().max(1) as u32);
         let ranges = forms.into_iter().map(|RangeForm { range, limit, reverse, count_only }| {
@@ -89,7 +89,7 @@ impl FromJson for ReadRequest {
             ranges: ranges.collect(),
             ranks: parse_list(object.find_non_null("ranks"), MAX_READ_RANK_COUNT)?,
             consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
-            min_sequence: None,
+            min_sequence: object.parse_nullable("min_sequence")?,
             is_unpaged: false,
             min_revision: 0,
             max_result_bytes: None,

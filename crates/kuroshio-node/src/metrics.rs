@@ -128,6 +128,10 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "replica_leaderships" "Elections won" = report.metrics.leadership_count;
         add_counter "replica_stalls" "Epochs ended by a stalled stage or disk" = report.metrics.stall_count;
         add_counter "replica_shed_requests" "Requests refused after waiting for the leader" = report.metrics.shed_request_count;
+        add_counter "replica_follower_reads" "Reads and feed requests that a follower answered" = report.metrics.follower_read_count;
+        add_counter "replica_confirmed_follower_reads" "Reads that a follower answered after a read index" = report.metrics.confirmed_follower_read_count;
+        add_counter "replica_redirected_follower_reads" "Reads and feed requests that a follower left to the leader" = report.metrics.redirected_follower_read_count;
+        add_counter "replica_read_indexes" "Read indexes that a follower requested" = report.metrics.read_index_count;
         add_counter "replica_sent_messages" "Messages to other replicas" = report.metrics.sent_message_count;
         add_counter "replica_sent_snapshots" "Snapshot transfers started" = report.metrics.sent_snapshot_count;
         add_counter "replica_installed_snapshots" "Snapshots installed" = report.metrics.installed_snapshot_count;

@@ -326,7 +326,7 @@ impl ShardRequest {
             Operation::Changes(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };
-        let allows_read_server = allows_follower && !route.database.is_system();
+        let allows_read_server = matches!(operation, Operation::Read(_)) && !route.database.is_system();
         let (class, operation) =
             (RequestClass::from_operation(route.database, operation), codec::encode(operation));
         Self {

@@ -177,7 +177,7 @@ export class Database {
    */
   async commitAndRead<Results extends MutationResult[]>(
     bundle: BundleBuilder<Results>,
-    request: Omit<ReadRequest, "consistency">,
+    request: Omit<ReadRequest, "consistency" | "minSequence">,
     requestId: string = generateRequestId(),
   ): Promise<CommitAndReadOutcome<Results>> {
     checkArgumentCount("commitAndRead", arguments.length, 3);
@@ -251,6 +251,7 @@ export class Database {
   ): Promise<CommitOutcome> {
     const decodeReply = (reply: WireOutcome & WireCommitRead) => {
       const outcome = decodeOutcome(requestId, reply);
+      this.#dispatcher.sequences.recordSequence(this.name, BigInt((reply.read ?? reply).sequence));
       cacheOutcome?.(outcome);
       return addCommitRead(outcome, reply);
     };
@@ -271,7 +272,7 @@ export class Database {
   /** Reads keys and one page of each range, from one snapshot. */
   async read(request: ReadRequest): Promise<ReadResult> {
     checkArgumentCount("read", arguments.length, 1);
-    return await this.#sendRead(formatReadRequest(request));
+    return await this.#sendRead(formatReadRequest(request, this.#dispatcher.sequences.getSequence(this.name)));
   }
 
   async #sendRead(read: FormattedRead): Promise<ReadResult> {
@@ -279,6 +280,7 @@ export class Database {
     const callRequest = this.#buildRequest("read", consistency, body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
     const cacheResult = this.#transactions.cache.prepareRead(this.name, read);
     const result = await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
+    this.#dispatcher.sequences.recordSequence(this.name, result.sequence, read.minSequence);
     cacheResult?.(result);
     return result;
   }
@@ -317,7 +319,9 @@ export class Database {
     const parameters = { after, limit, wait_ms: waitMs, prefix: prefix && JSON.stringify(prefix) };
     const path = appendQuery(`${this.#path}/changes`, parameters);
     const request = { method: "GET", path, feedDatabase: this.name } as const;
-    return await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal, extendsDeadline });
+    const page = await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal, extendsDeadline });
+    this.#dispatcher.sequences.recordSequence(this.name, page.nextAfter);
+    return page;
   }
 
   /**

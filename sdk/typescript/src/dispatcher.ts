@@ -10,6 +10,7 @@ import { createSender } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { RetryBudget } from "./retry.js";
 import { HAS_SHARED_IO } from "./runtime.js";
+import { SequenceTable } from "./sequence-table.js";
 import { Throttle } from "./throttle.js";
 
 /** A gateway begins its response to a batch within 100 ms. */
@@ -27,6 +28,7 @@ export interface ClientMetrics {
 
 export class Dispatcher implements CallContext {
   readonly retryBudget: RetryBudget;
+  readonly sequences = new SequenceTable();
   readonly #pool: GatewayPool;
   readonly #batcher: Batcher;
   readonly #calls = new CallList();

@@ -11,6 +11,7 @@ import {
   parseFields,
   parsePositive,
   parseString,
+  parseUnsigned,
 } from "./validation.js";
 import {
   decodeEntry,
@@ -24,7 +25,7 @@ import {
   type WireValue,
 } from "./value.js";
 
-/** `strong` includes every acknowledged commit. `eventual` is any replica's durable state, which can be older. */
+/** `strong` includes every acknowledged commit. `eventual` can be older, but includes all that the client has seen. */
 export type Consistency = "strong" | "eventual";
 
 export type RangeRead = KeyRange & {
@@ -42,6 +43,8 @@ export interface ReadRequest {
   ranges?: readonly RangeRead[];
   ranks?: readonly RankRead[];
   consistency?: Consistency;
+  /** The lowest sequence number that an eventual read accepts. The default is the highest that the client has seen. */
+  minSequence?: number | bigint;
 }
 
 export interface RangePage {
@@ -137,16 +140,19 @@ const READ_FIELDS = {
   ranges: allowUndefined(createArrayParser(encodeRangeRead)),
   ranks: allowUndefined(createArrayParser(encodeRankRead)),
   consistency: parseConsistency,
+  minSequence: allowUndefined(parseUnsigned),
 };
 
-/** Returns the body and the consistency of `request`, and an upper bound of the entries in its result. */
-export function formatReadRequest(request: ReadRequest) {
-  const fields = parseFields("request", request, {}, READ_FIELDS);
+/** Returns the body and the freshness of `request`, and an upper bound of the entries in its result. */
+export function formatReadRequest(request: ReadRequest, seenSequence?: bigint) {
+  const { minSequence: givenSequence, ...fields } = parseFields("request", request, {}, READ_FIELDS);
+  const minSequence = fields.consistency === "eventual" ? (givenSequence ?? seenSequence) : undefined;
   let maxEntryCount = fields.keys?.length ?? 0;
   for (const { count, limit } of fields.ranges ?? []) maxEntryCount += count ? 0 : Number(limit ?? Infinity);
   for (const { around = 0, limit } of fields.ranks ?? []) maxEntryCount += limit ?? 2 * around + 1;
   return {
-    body: JSON.stringify(fields),
+    body: JSON.stringify({ ...fields, min_sequence: minSequence?.toString() }),
+    minSequence,
     maxEntryCount,
     consistency: fields.consistency ?? "strong",
     wireKeys: fields.keys ?? [],

@@ -103,7 +103,11 @@ impl Generator {
     /// Each copy of a commit has its own read, or none.
     fn generate_commit(&mut self, request_id: RequestId, bundle: Bundle) -> Operation {
         let has_read = self.random.random_ratio(1, 6);
-        let read = has_read.then(|| ReadRequest { consistency: Consistency::Strong, ..self.generate_read() });
+        let read = has_read.then(|| ReadRequest {
+            consistency: Consistency::Strong,
+            min_sequence: None,
+            ..self.generate_read()
+        });
         Operation::new_commit_with_read(request_id, bundle, read)
     }
 
@@ -318,7 +322,16 @@ impl Generator {
         let consistency =
             if self.random.random_ratio(1, 4) { Consistency::Eventual } else { Consistency::Strong };
         let ranks = Vec::from_iter(self.random.random_ratio(1, 5).then(|| self.generate_rank_read()));
-        ReadRequest { keys, ranges, ranks, consistency, is_unpaged: false, ..ReadRequest::default() }
+        let min_sequence = [None, Some(self.last_sequence), Some(self.last_sequence), Some(u64::MAX)]
+            [self.random.random_range(0..4)];
+        ReadRequest {
+            keys,
+            ranges,
+            ranks,
+            consistency,
+            min_sequence: min_sequence.filter(|_| consistency == Consistency::Eventual),
+            ..ReadRequest::default()
+        }
     }
 
     fn generate_changes_request(&mut self) -> ChangesRequest {

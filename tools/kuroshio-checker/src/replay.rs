@@ -158,7 +158,8 @@ fn check_read_freshness(
         "{} precedes initial_sequence {initial_sequence}",
         describe_call(call)
     );
-    if request.consistency == Consistency::Eventual {
+    // Below its `min_sequence`, an eventual read must be a valid strong one.
+    if request.consistency == Consistency::Eventual && Some(response.sequence) >= request.min_sequence {
         return Ok(());
     }
     if let Some(observer) = timeline.find_earlier_observer(response.sequence + 1, call.start_us) {

@@ -12,6 +12,8 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_path() {
         std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT));
     let mut report = run_campaign(0..SEED_COUNT, thread_count, 1, |_, _| {});
     assert_eq!(report.passed_count, SEED_COUNT, "{report}");
+    let (seed_count, _) = report.counters[&Counter::Path(RarePath::FollowerReadAfterReadIndex)];
+    assert!(seed_count > SEED_COUNT / 5, "only {seed_count} seeds had a strong read on a follower");
     // This path belongs to the simulator, and is meant to be very rare.
     report.counters.remove(&Counter::Path(RarePath::ProposalOutsideFaultModel));
     let missed: Vec<_> = report.counters.iter().filter(|(_, (seed_count, _))| *seed_count == 0).collect();

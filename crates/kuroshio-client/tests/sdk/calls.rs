@@ -377,3 +377,36 @@ async fn feed_resumes_after_a_failover_and_ends_when_trimmed() {
     let trimmed = Unknown::new(UnknownReason::FeedTrimmed, "from the mock");
     assert_eq!(items.await.unwrap(), [Ok(11), Ok(12), Ok(13), Err(trimmed.into())]);
 }
+
+#[tokio::test]
+async fn eventual_read_requires_the_highest_seen_sequence_until_the_database_is_below_it() {
+    let mut cluster = MockCluster::start(1, None);
+    let client = cluster.connect_client(|_| {}).await;
+    let commit = spawn_commit(&client);
+    cluster.receive_attempt().await.send_commit(7);
+    assert_eq!(commit.await.unwrap(), CommitOutcome::Committed(build_commit(7)));
+    for (name, consistency, min_sequence, expected_min_sequence, sequence) in [
+        ("other", Consistency::Eventual, None, None, 50),
+        ("game", Consistency::Eventual, None, Some(7), 8),
+        ("game", Consistency::Eventual, Some(0), Some(0), 2),
+        ("game", Consistency::Eventual, None, Some(8), 8),
+        ("game", Consistency::Strong, None, None, 9),
+        ("game", Consistency::Eventual, None, Some(9), 3),
+        ("game", Consistency::Eventual, None, Some(3), 3),
+    ] {
+        let (database, request) =
+            (client.get_database(name), ReadRequest { consistency, min_sequence, ..ReadRequest::default() });
+        let read = tokio::spawn(async move { database.read(request).await });
+        let attempt = cluster.receive_attempt().await;
+        assert_eq!(attempt.operation.get_read().unwrap().min_sequence, expected_min_sequence);
+        attempt.send_result(Ok(kuroshio_proto::Response::Read(kuroshio_proto::ReadResponse {
+            sequence,
+            time_ms: 0,
+            position: sequence.into(),
+            ranks: Vec::new(),
+            entries: Vec::new(),
+            ranges: Vec::new(),
+        })));
+        read.await.unwrap().unwrap();
+    }
+}

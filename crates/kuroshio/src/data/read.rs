@@ -28,6 +28,9 @@ pub struct GetArguments {
     /// Let any replica answer, from a state that can be older.
     #[arg(long)]
     eventual: bool,
+    /// Accept no state before this sequence number.
+    #[arg(long, value_name = "NUMBER", requires = "eventual")]
+    min_sequence: Option<u64>,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -84,9 +87,10 @@ fn build_entry_row(key: &Key, entry: Option<&Entry>) -> Vec<String> {
     vec![format_text(key), entry.versionstamp.to_string(), expiry, format_text(&entry.value)]
 }
 
-pub async fn run_get(GetArguments { database, keys, eventual, common }: GetArguments) -> Result<ExitCode> {
+pub async fn run_get(arguments: GetArguments) -> Result<ExitCode> {
+    let GetArguments { database, keys, eventual, min_sequence, common } = arguments;
     let consistency = if eventual { Consistency::Eventual } else { Consistency::Strong };
-    let request = ReadRequest { keys: keys.clone(), consistency, ..ReadRequest::default() };
+    let request = ReadRequest { keys: keys.clone(), consistency, min_sequence, ..ReadRequest::default() };
     let entries = common.connect_client().await?.get_database(database).read(request).await?.entries;
     if common.json {
         print_lines(entries.iter().map(format_text))?;

@@ -136,13 +136,17 @@ fn corrupt_answers_are_reported() {
 }
 
 #[test]
-fn eventual_read_may_be_stale() {
-    let history = build_corrupt_history(|history| {
-        history.calls[2].start_us = history.calls[3].end_us + 1;
-        let Operation::Read(request) = &mut history.calls[2].operation else { panic!("not a read") };
-        request.consistency = Consistency::Eventual;
-    });
-    check_history(&history).unwrap();
+fn eventual_read_may_be_stale_down_to_its_min_sequence() {
+    for (excess, expected) in [(None, None), (Some(0), None), (Some(1), Some(ViolationKind::RealTimeOrder))] {
+        let history = build_corrupt_history(|history| {
+            history.calls[2].start_us = history.calls[3].end_us + 1;
+            let Ok(Response::Read(response)) = &history.calls[2].result else { panic!("not a read") };
+            let min_sequence = excess.map(|excess| response.sequence + excess);
+            let Operation::Read(request) = &mut history.calls[2].operation else { panic!("not a read") };
+            (request.consistency, request.min_sequence) = (Consistency::Eventual, min_sequence);
+        });
+        assert_eq!(check_history(&history).err().map(|violation| violation.kind), expected);
+    }
 }
 
 #[test]
