@@ -37,10 +37,10 @@ pub(crate) fn format_commit(
 pub(crate) fn format_read(request: &ReadRequest) -> Option<Json> {
     let keys = convert_to_json(&request.keys);
     let ranks = Json::from_iter(request.ranks.iter().map(format_rank_read));
-    request
-        .ranges
-        .is_empty()
-        .then(|| json!({"keys": keys, "ranks": ranks, "consistency": request.consistency}))
+    let ReadRequest { ranges, consistency, min_sequence, .. } = request;
+    ranges.is_empty().then(
+        || json!({"keys": keys, "ranks": ranks, "consistency": consistency, "min_sequence": min_sequence}),
+    )
 }
 
 fn format_rank_read(RankRead { prefix, selector }: &RankRead) -> Json {
