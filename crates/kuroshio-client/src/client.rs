@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::binding::BindingTable;
 use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::{CallOptions, Deadline};
+use crate::feed_groups::FeedGroups;
 use crate::ranking::run_comparisons;
 use crate::sequence_table::SequenceTable;
 use crate::throttle::ThrottleKey;
@@ -48,6 +49,7 @@ pub(crate) struct ClientState {
     pub(crate) transaction_queues: TransactionQueues,
     pub(crate) bindings: Mutex<BindingTable>,
     pub(crate) sequences: Arc<SequenceTable>,
+    pub(crate) feed_groups: Mutex<FeedGroups>,
     next_tag: AtomicU64,
     /// Dropping the set aborts the tasks.
     _background_tasks: JoinSet<()>,
@@ -88,6 +90,7 @@ impl Client {
             transaction_queues: TransactionQueues::new(),
             bindings: Mutex::default(),
             sequences: Arc::default(),
+            feed_groups: Mutex::default(),
             next_tag,
             _background_tasks: background_tasks,
         })))

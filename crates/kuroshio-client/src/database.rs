@@ -8,21 +8,16 @@ use futures::future::Either;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use kuroshio_grpc::v1::{self, stream_request::Operation};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Check, Entry, FeedEvent, FeedPosition, InvalidRequest, Key,
-    KeyRange, Mutation, OperationResult, Outcome, RangeRead, RangeResult, ReadRequest, ReadResponse,
-    RequestError, RequestId, Response, Unknown, UnknownReason, Value, limits,
+    Bundle, ChangesRequest, ChangesResponse, Check, Entry, FeedEvent, FeedFilter, FeedPosition,
+    InvalidRequest, Key, KeyRange, Mutation, OperationResult, Outcome, RangeRead, RangeResult, ReadRequest,
+    ReadResponse, RequestError, RequestId, Response, Unknown, UnknownReason, Value,
 };
-use tokio::time::sleep;
 
 use crate::dispatcher::Deadline;
-use crate::retry::draw_backoff;
 use crate::transaction::CacheUpdate;
 use crate::{Client, CommitOutcome};
 
 const LIST_PAGE_ENTRY_COUNT: u32 = 1000;
-const WATCH_PAGE_EVENT_COUNT: u32 = limits::MAX_FEED_EVENT_COUNT;
-/// Short, because a poll leaves a gateway that cannot reach the shard only after this time and the attempt timeout.
-const WATCH_WAIT_MS: u32 = 5000;
 
 /// A handle to one database. It is cheap to clone. Dropping the future of a call stops its retries, but a
 /// commit that was already sent can still take effect.
@@ -221,7 +216,7 @@ impl Database {
         self.request_changes(request, Deadline::FromNow).await
     }
 
-    async fn request_changes(
+    pub(crate) async fn request_changes(
         &self,
         request: ChangesRequest,
         deadline: Deadline,
@@ -239,37 +234,16 @@ impl Database {
         }
     }
 
-    /// Streams every event after `start`, once each and in order. `prefix` omits the changes of other keys.
+    /// Streams every event after `start`, once each and in order. `filter` is a [`FeedFilter`] or an optional prefix.
     ///
     /// The stream resumes through any outage. It ends only after an error that is not retryable, such as
-    /// `FeedTrimmed`.
-    pub fn watch_changes<S: Into<FeedStart>>(
+    /// `FeedTrimmed`. The streams of one client that have caught up share their polls.
+    pub fn watch_changes<S: Into<FeedStart>, F: Into<FeedFilter>>(
         &self,
         start: S,
-        prefix: Option<Key>,
-    ) -> impl Stream<Item = Result<FeedEvent, RequestError>> + Send + Unpin + use<S> {
-        let request = ChangesRequest {
-            limit: WATCH_PAGE_EVENT_COUNT,
-            wait_ms: WATCH_WAIT_MS,
-            prefix,
-            ..ChangesRequest::default()
-        };
-        let request = start.into().0.into_iter().fold(request, ChangesRequest::with_position);
-        let pages = stream::try_unfold((self.clone(), request), |(database, request)| async move {
-            let page = loop {
-                // A deadline would discard every page that takes longer to arrive.
-                match database.request_changes(request.clone(), Deadline::Never).await {
-                    // The call has already backed off, unless the client itself refused it.
-                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
-                        sleep(draw_backoff(2)).await
-                    }
-                    result => break result?,
-                }
-            };
-            let request = request.with_position(page.position);
-            Ok::<_, RequestError>(Some((stream::iter(page.events).map(Ok), (database, request))))
-        });
-        pages.try_flatten().boxed()
+        filter: F,
+    ) -> impl Stream<Item = Result<FeedEvent, RequestError>> + Send + Unpin + use<S, F> {
+        self.clone().open_feed_stream(start.into().0, filter.into()).boxed()
     }
 }
 

@@ -33,6 +33,7 @@ mod copy_allowance;
 mod database;
 mod dispatcher;
 mod feed_affinity;
+mod feed_groups;
 mod health;
 mod outcome;
 mod plaintext;
@@ -54,11 +55,11 @@ pub use database::{Database, FeedStart, generate_request_id};
 pub use dispatcher::ClientMetrics;
 pub use kuroshio_proto::{
     BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, CommitReadResult,
-    Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedPosition,
-    HistoryId, InvalidRequest, JsonText, Key, KeyPart, KeyRange, Member, Mutation, MutationResult, Outcome,
-    PatchAction, PatchOperation, RangeRead, RangeResult, RangeToken, RankRead, RankResult, RankSelector,
-    ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId, ScoreMode, Standing,
-    Unknown, UnknownReason, Value, Versionstamp, key, limits,
+    Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedFilter,
+    FeedPosition, HistoryId, InvalidRequest, JsonText, Key, KeyPart, KeyRange, Member, Mutation,
+    MutationResult, Outcome, PatchAction, PatchOperation, RangeRead, RangeResult, RangeToken, RankRead,
+    RankResult, RankSelector, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId,
+    ScoreMode, Standing, Unknown, UnknownReason, Value, Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
 pub use plaintext::is_remote_plaintext_url;

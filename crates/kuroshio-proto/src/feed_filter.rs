@@ -93,6 +93,13 @@ impl FeedFilter {
     }
 }
 
+impl From<Option<Key>> for FeedFilter {
+    /// Selects the changes under `prefix`, or all, and omits no event.
+    fn from(prefix: Option<Key>) -> Self {
+        Self::new(Vec::new(), Vec::from_iter(prefix), false)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -29,7 +29,7 @@ import { resolveConfig, type ClientConfig } from "./config.js";
 import { Database, formatDatabasePath, requestIncarnation, type TransactionState } from "./database.js";
 import { appendQuery, Dispatcher, type ClientMetrics } from "./dispatcher.js";
 import { RequestError, type ErrorReason } from "./errors.js";
-import { FeedPoller } from "./feed.js";
+import { FeedGroups } from "./feed-groups.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { ValueCache } from "./transaction/cache.js";
@@ -75,7 +75,7 @@ function formatTokenPath(id: string): string {
 export class Client {
   readonly #dispatcher: Dispatcher;
   readonly #transactions: TransactionState;
-  readonly #feedPoller = new FeedPoller();
+  readonly #feedGroups = new FeedGroups();
   readonly #bindings = new BindingTable((name, startMs) => requestIncarnation(this.#dispatcher, name, startMs));
 
   constructor(config: ClientConfig) {
@@ -91,7 +91,7 @@ export class Client {
   /** Returns a handle without a request. */
   getDatabase(name: string): Database {
     checkArgumentCount("getDatabase", arguments.length, 1);
-    return new Database(name, this.#dispatcher, this.#transactions, this.#feedPoller, this.#bindings);
+    return new Database(name, this.#dispatcher, this.#transactions, this.#feedGroups, this.#bindings);
   }
 
   getMetrics(): ClientMetrics {

@@ -5,7 +5,8 @@ import { BundleBuilder } from "./bundle.js";
 import type { CallRequest } from "./call.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
-import { parseFeedPosition, parseSignal, type FeedPoller, type WatchOptions } from "./feed.js";
+import type { FeedGroups } from "./feed-groups.js";
+import { iterateChanges, parseFeedPosition, parseSignal, type WatchOptions } from "./feed.js";
 import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
@@ -36,6 +37,7 @@ import { runTransaction, type TransactionFunction, type TransactionOutput } from
 import {
   allowUndefined,
   checkArgumentCount,
+  createArrayParser,
   createIntegerParser,
   describeMismatch,
   parseBoolean,
@@ -87,6 +89,9 @@ export interface ChangesOptions extends WatchOptions {
 const LIST_FIELDS = { limit: parseTotalLimit, reverse: allowUndefined(parseBoolean), consistency: parseConsistency };
 const CHANGES_FIELDS = {
   prefix: encodeKey,
+  prefixes: createArrayParser(encodeKey),
+  keys: createArrayParser(encodeKey),
+  omitEmpty: allowUndefined(parseBoolean),
   limit: allowUndefined(parsePositive),
   waitMs: allowUndefined(createIntegerParser(0n, MAX_WAIT_MS)),
   signal: parseSignal,
@@ -117,7 +122,7 @@ export class Database {
   readonly #nameText: string;
   readonly #dispatcher: Dispatcher;
   readonly #transactions: TransactionState;
-  readonly #feedPoller: FeedPoller;
+  readonly #feedGroups: FeedGroups;
   readonly #bindings: BindingTable;
   #incarnation: bigint | undefined;
 
@@ -126,7 +131,7 @@ export class Database {
     name: string,
     dispatcher: Dispatcher,
     transactions: TransactionState,
-    feedPoller: FeedPoller,
+    feedGroups: FeedGroups,
     bindings: BindingTable,
   ) {
     this.name = name;
@@ -134,7 +139,7 @@ export class Database {
     this.#nameText = JSON.stringify(name);
     this.#dispatcher = dispatcher;
     this.#transactions = transactions;
-    this.#feedPoller = feedPoller;
+    this.#feedGroups = feedGroups;
     this.#bindings = bindings;
   }
 
@@ -153,7 +158,7 @@ export class Database {
    */
   bindIncarnation(incarnation: number | bigint): Database {
     checkArgumentCount("bindIncarnation", arguments.length, 1);
-    const database = new Database(this.name, this.#dispatcher, this.#transactions, this.#feedPoller, this.#bindings);
+    const database = new Database(this.name, this.#dispatcher, this.#transactions, this.#feedGroups, this.#bindings);
     database.#incarnation = BigInt(parseUnsigned("incarnation", incarnation));
     return database;
   }
@@ -316,7 +321,16 @@ export class Database {
     const fields = parseFields("options", options, { after: parseFeedPosition }, CHANGES_FIELDS);
     const { after, prefix, limit, signal } = fields;
     const waitMs = Number(fields.waitMs ?? 0);
-    const parameters = { after, limit, wait_ms: waitMs, prefix: prefix && JSON.stringify(prefix) };
+    const [keys, prefixes] = [fields.keys, fields.prefixes].map((list) =>
+      list?.length ? JSON.stringify(list) : undefined,
+    );
+    const filter = {
+      prefix: prefix && JSON.stringify(prefix),
+      prefixes,
+      keys,
+      omit_empty: fields.omitEmpty ? "true" : undefined,
+    };
+    const parameters = { after, limit, wait_ms: waitMs, ...filter };
     const path = appendQuery(`${this.#path}/changes`, parameters);
     const request = { method: "GET", path, feedDatabase: this.name } as const;
     const page = await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal, extendsDeadline });
@@ -330,7 +344,8 @@ export class Database {
    */
   async *watchChanges(options: WatchOptions): AsyncGenerator<FeedEvent, void> {
     checkArgumentCount("watchChanges", arguments.length, 1);
-    yield* this.#feedPoller.watchChanges(
+    yield* iterateChanges(
+      this.#feedGroups,
       { name: this.name, getChanges: (poll) => this.#requestChanges(poll, true) },
       options,
     );

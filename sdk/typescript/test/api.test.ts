@@ -225,8 +225,8 @@ test("feed iterators share polls, and each gets its own changes", async () => {
   const iterators = prefixes.map((prefix) => database.watchChanges({ after: 0, prefix }));
   const readEvents = () => Promise.all(iterators.map(async (iterator) => (await iterator.next()).value!));
   const firstEvents = readEvents();
-  // One poll for each of the prefixes ["player", 0], ["player"] and [].
-  assert.equal(client.getMetrics().callCount, 3);
+  await waitUntil("the iterators poll", () => client.getMetrics().callCount > 0);
+  assert.equal(client.getMetrics().callCount, 1);
   controller.abort();
   assert.equal((await abortedResult).done, true);
 
@@ -251,6 +251,34 @@ test("feed iterators share polls, and each gets its own changes", async () => {
   lastController.abort();
   await lastResult;
   await waitUntil("the poll without iterators has ended", () => client.getMetrics().pendingCallCount === 0);
+});
+
+test("filtered iterators merge from different positions, and a stalled one misses nothing", async () => {
+  const { otherDatabase } = await cluster.createDatabase();
+  const client = cluster.connectClient();
+  const database = client.getDatabase(otherDatabase.name);
+  const writePlayer = (index: number, round: number) =>
+    otherDatabase.commit(new BundleBuilder().setValue(["player", index], BigInt(round)).setValue(["other"], ""));
+  const iterators: ReturnType<typeof database.watchChanges>[] = [];
+  let nextEvents: ReturnType<(typeof iterators)[number]["next"]>[] = [];
+  for (const index of createRange(10)) {
+    iterators.push(database.watchChanges({ after: index, keys: [["player", index]], omitEmpty: true }));
+    nextEvents.push(iterators[index]!.next());
+    await writePlayer(99, 0);
+  }
+  for (const round of createRange(12)) {
+    if (round === 11) await waitUntil("one poll is open", () => client.getMetrics().pendingCallCount === 1);
+    for (const index of createRange(10)) await writePlayer(index, round);
+    const changes = (await Promise.all(nextEvents)).map(({ value }) => value!.changes);
+    assert.deepEqual(
+      changes,
+      changes.map((_, index) => [{ key: ["player", index], value: BigInt(round) }]),
+    );
+    if (round < 11) nextEvents = iterators.slice(0, 9).map((iterator) => iterator.next());
+  }
+  for (const round of createRange(11)) {
+    assert.deepEqual((await iterators[9]!.next()).value!.changes, [{ key: ["player", 9], value: BigInt(round + 1) }]);
+  }
 });
 
 test("a delayed copy of a deletion spares a later database of the name", async () => {

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use kuroshio_backup::FAILOVER_DELAY;
 use kuroshio_client::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_client::{
-    Change, ChangesRequest, Consistency, Entry, FeedEvent, FeedPosition, Key, KeyRange, RangeRead,
-    ReadRequest, RequestError, UnknownReason,
+    Change, ChangesRequest, Consistency, Entry, FeedEvent, FeedFilter, FeedPosition, Key, KeyRange,
+    RangeRead, ReadRequest, RequestError, UnknownReason,
 };
 use kuroshio_json::parse_json;
 
@@ -63,10 +63,16 @@ pub struct WatchArguments {
     /// Omits the changes of keys that do not extend this JSON array.
     #[arg(value_parser = parse_key)]
     prefix: Option<Key>,
+    /// Selects the changes of exactly this key, besides those under the prefix. It may be repeated.
+    #[arg(long = "key", value_name = "KEY", value_parser = parse_key)]
+    keys: Vec<Key>,
+    /// Omits the events that have no selected change.
+    #[arg(long)]
+    omit_empty: bool,
     /// Start after this position or sequence number [default: the latest]
     #[arg(long, value_name = "POSITION")]
     after: Option<FeedPosition>,
-    /// End after this many events, including those without changes.
+    /// End after this many events, including those without changes unless they are omitted.
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
     #[command(flatten)]
@@ -140,12 +146,13 @@ fn format_event(event: &FeedEvent) -> String {
 }
 
 pub async fn run_watch(
-    WatchArguments { database, prefix, after, limit, common }: WatchArguments,
+    WatchArguments { database, prefix, keys, omit_empty, after, limit, common }: WatchArguments,
 ) -> Result<()> {
     let connection = common.connect_with_failover(&database).await?;
     let wait_ms = FAILOVER_DELAY.as_millis() as u32 / 2;
+    let filter = FeedFilter::new(keys, Vec::new(), omit_empty);
     let request =
-        ChangesRequest { limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, ..ChangesRequest::default() };
+        ChangesRequest { limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, filter, ..ChangesRequest::default() };
     let mut request = after.into_iter().fold(request, ChangesRequest::with_position);
     let mut remaining_count = limit.unwrap_or(usize::MAX);
     while remaining_count > 0 {
