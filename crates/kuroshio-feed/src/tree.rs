@@ -26,7 +26,8 @@ pub fn list_parents(topology: &Topology, route: Route, node: NodeId) -> Vec<Node
             .iter_region_nodes(region)
             .filter(|record| record.is_active())
             .map(|record| record.spec.id);
-        let mut relays: Vec<_> = nodes.filter(|&id| members.first() != Some(&id)).collect();
+        let mut relays: Vec<_> =
+            nodes.filter(|&id| members.first() != Some(&id) && !topology.is_hot_leader(id)).collect();
         relays.sort_by_cached_key(|id| {
             (members.contains(id), FixedState::default().hash_one((route.database, id)))
         });

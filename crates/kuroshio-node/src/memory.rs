@@ -21,14 +21,14 @@ const RELEASE_PERCENT: usize = 75;
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The bytes of each consumer. The remaining 2% are for the catalog, the links and fragmentation.
+/// The bytes of each consumer. The remaining 1% are for the catalog, the links and fragmentation.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct MemoryShares {
     pub total_bytes: usize,
     pub store_bytes: usize,
     pub pipeline_bytes: usize,
     pub replica_bytes: usize,
-    /// The gateway's other budgets add thirteen eighths of this.
+    /// The gateway's other budgets add seven quarters of this.
     pub gateway_in_flight_bytes: usize,
     pub router_bytes: usize,
     pub send_queue_bytes: usize,

@@ -1,6 +1,8 @@
 //! The Prometheus metrics (`docs/operating/monitoring.md`). They are read from the components at each scrape. Labels name
 //! shards, peers, regions and tables, never databases.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_replica::Role;
@@ -78,6 +80,13 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "node_result_bytes" "Memory of the read results that replicas collect or have not sent" = node.budget.get_result_budget().get_reserved_bytes();
         add_gauge "node_bulk_limit_bytes_per_second" "The current limit of snapshots and moves" = node.budget.get_bulk_rate().get_bytes_per_s();
         add_gauge "node_has_reload_failed" "Whether the last SIGHUP failed" = u8::from(node.credentials.has_reload_failed());
+    });
+    register_metrics!(registry, [(Labels::new(), node.feeds.wait())], |feeds| {
+        add_gauge "feed_windows" "Feeds that this node follows" = feeds.count_feeds();
+        add_counter "feed_polled_events" "Events that their windows obtained from a shard" = feeds.metrics.polled_event_count.load(Relaxed);
+        add_counter "feed_received_events" "Events that they obtained from a relay" = feeds.metrics.received_event_count.load(Relaxed);
+        add_counter "feed_pushed_bytes" "The pages that this node sent as a relay" = feeds.metrics.pushed_bytes.load(Relaxed);
+        add_counter "feed_relay_failures" "Relays that this node left because they delivered nothing" = feeds.metrics.failed_relay_count.load(Relaxed);
     });
     register_metrics!(registry, [(Labels::new(), node.move_driver.wait().get_metrics())], |moves| {
         add_gauge "move_transfers" "Moves whose data this node now sends" = moves.transfer_count;

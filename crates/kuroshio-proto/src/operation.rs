@@ -311,6 +311,8 @@ pub struct ShardRequest {
     /// Whether this is a read of a tenant's rows. While the database is busy, a router sends it to a follower or a read replica,
     /// with `allows_follower`.
     pub allows_read_server: bool,
+    /// See [`ChangesRequest::prefers_follower`].
+    pub prefers_follower: bool,
     /// The time for which the shard may hold the request by design, which delays retransmission.
     pub wait_ms: u32,
     /// The encoded [`Operation`].
@@ -327,6 +329,7 @@ impl ShardRequest {
             _ => (false, 0),
         };
         let allows_read_server = matches!(operation, Operation::Read(_)) && !route.database.is_system();
+        let prefers_follower = matches!(operation, Operation::Changes(changes) if changes.prefers_follower);
         let (class, operation) =
             (RequestClass::from_operation(route.database, operation), codec::encode(operation));
         Self {
@@ -337,6 +340,7 @@ impl ShardRequest {
             timeout_ms: u32::MAX,
             allows_follower,
             allows_read_server,
+            prefers_follower,
             wait_ms,
             operation,
         }
@@ -382,7 +386,7 @@ impl ShardRequest {
         };
         self.route.shard = shard;
         // A follower cannot hold the request until the activation.
-        (self.allows_follower, self.allows_read_server) = (false, false);
+        (self.allows_follower, self.allows_read_server, self.prefers_follower) = (false, false, false);
         self.operation = codec::encode(&Operation::Forwarded { generation, operation });
     }
 

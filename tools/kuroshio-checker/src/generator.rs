@@ -348,6 +348,12 @@ impl Generator {
             limit: self.random.random_range(1..=32),
             wait_ms: if self.random.random() { 100 } else { 0 },
             prefix: self.random.random_ratio(1, 4).then(|| key!["counter"]),
+            filter: if self.random.random_ratio(1, 3) {
+                self.generate_filter()
+            } else {
+                FeedFilter::default()
+            },
+            prefers_follower: self.random.random(),
             ..ChangesRequest::default()
         }
     }

@@ -5,6 +5,7 @@ use std::num::NonZeroU8;
 use std::time::Duration;
 
 use kuroshio_catalog::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, Survive, TokenHash};
+use kuroshio_feed::FeedConfig;
 use kuroshio_moves::MoveConfig;
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_placement::PlacementConfig;
@@ -39,6 +40,10 @@ pub struct SimulationConfig {
     pub has_ticks: bool,
     /// The limits of every move driver.
     pub moves: MoveConfig,
+    /// The settings of every feed hub.
+    pub feeds: FeedConfig,
+    /// The memory of a node's feed windows.
+    pub feed_window_bytes: usize,
     /// The sizes of every log.
     pub log: LogOptions,
     /// The fixed reserve of every disk.
@@ -110,6 +115,8 @@ impl SimulationConfig {
             router_count: NonZeroU8::MIN,
             has_ticks: true,
             moves: MoveConfig::default(),
+            feeds: FeedConfig::default(),
+            feed_window_bytes: 16 << 20,
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             disk_reserve_bytes: 256 << 20,
             max_in_flight_bytes: 256 << 20,
@@ -162,8 +169,15 @@ impl SimulationConfig {
                 ingress_count: random.random_range(1..=3),
                 prefers_leader: random.random(),
                 max_pending_bytes: random.choose_value(&[8 << 10, 256 << 20, 256 << 20]),
-                large_feed_page_bytes: random.choose_value(&[0, 8 << 10]),
             },
+            feeds: FeedConfig {
+                busy_events_per_s: random.choose_value(&[1, 1, 30]),
+                max_push_bytes: random.choose_value(&[0, 1 << 10, 96 << 10]),
+                max_unacknowledged_bytes: random.choose_value(&[1 << 10, 8 << 20]),
+                poll_wait: Duration::from_millis(random.choose_value(&[300, 2_000])),
+                request_timeout: Duration::from_secs(2),
+            },
+            feed_window_bytes: random.choose_value(&[16 << 10, 16 << 20]),
             moves: MoveConfig {
                 max_snapshot_bytes_per_s: random.choose_value(&[32 << 10, 48 << 20]),
                 max_transfer_count: random.choose_value(&[1, 8]),

@@ -1,7 +1,9 @@
 //! Counts how often a run injected each fault and reached each rare path.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
+use kuroshio_feed::FeedMetrics;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{OperationResult, Outcome, RejectionReason, RequestError, Response, UnknownReason};
 use kuroshio_replica::ReplicaMetrics;
@@ -76,6 +78,8 @@ pub enum RarePath {
     RequestIdConflict,
     RequestIdExpired,
     FeedTrimmed,
+    FeedEventRelayed,
+    FeedRelayReplaced,
     DiskFullRefusal,
     ExportBegun,
     ImportBegun,
@@ -152,6 +156,13 @@ impl Coverage {
     }
 
     /// Adds the final counters of a replica.
+    pub(crate) fn record_feeds(&mut self, metrics: &FeedMetrics) {
+        self.add_counts([
+            (RarePath::FeedEventRelayed, metrics.received_event_count.load(Relaxed)),
+            (RarePath::FeedRelayReplaced, metrics.failed_relay_count.load(Relaxed)),
+        ]);
+    }
+
     pub(crate) fn record_replica(&mut self, metrics: &ReplicaMetrics) {
         self.add_counts([
             (RarePath::ElectionWon, metrics.leadership_count),

@@ -52,4 +52,5 @@ pub use simulation::{LIVENESS_TIMEOUT, Simulation, TaskResult};
 pub use trace::enable_trace;
 pub use workload::{
     DatabaseClient, FixedRateLoad, FixedRateOptions, Load, LoadOptions, LoadStatistics, OperationKind,
+    Subscriber,
 };

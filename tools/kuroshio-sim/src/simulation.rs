@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kuroshio_catalog::Catalog;
+use kuroshio_feed::FeedHub;
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus, Role};
 use kuroshio_routing::{Detour, RouterMetrics};
@@ -122,6 +123,11 @@ impl Simulation {
     /// Returns the catalog of the process on `node`, if there is one.
     pub fn get_catalog(&self, node: NodeId) -> Option<Arc<Catalog>> {
         self.get_process(node)?.catalog.clone()
+    }
+
+    /// Returns the feeds of `node`, if it runs.
+    pub fn get_feed_hub(&self, node: NodeId) -> Option<Arc<FeedHub>> {
+        Some(self.get_process(node)?.feeds.clone())
     }
 
     /// Returns the number of requests that the catalog's replica on `node` has received since its process started.

@@ -7,8 +7,8 @@ use kuroshio_catalog::Topology;
 use kuroshio_client::ClusterFile;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, FeedPosition, Operation, OperationResult, Response, Unknown,
-    UnknownReason,
+    ChangesRequest, ChangesResponse, FeedFilter, FeedPosition, Key, Operation, OperationResult, Response,
+    Unknown, UnknownReason,
 };
 use rand::seq::IndexedRandom;
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, StatusCode};
@@ -94,11 +94,13 @@ impl HttpClient {
                 self.build_request(Method::GET, database, &format!("requests/{request_id}"))
             }
             Operation::Read(request) => build_post("read", format_read(request)?),
-            Operation::Changes(request @ ChangesRequest { limit, wait_ms, prefix, .. }) => {
+            Operation::Changes(request @ ChangesRequest { limit, wait_ms, prefix, filter, .. }) => {
                 let after = request.get_position()?;
                 let path = format!("changes?after={after}&limit={limit}&wait_ms={wait_ms}");
                 let prefix = prefix.as_ref().map(|prefix| convert_to_json(prefix).to_string());
-                self.build_request(Method::GET, database, &path).query(&[("prefix", prefix)])
+                self.build_request(Method::GET, database, &path)
+                    .query(&[("prefix", prefix)])
+                    .query(&format_filter(filter))
             }
             _ => return None,
         };
@@ -107,13 +109,18 @@ impl HttpClient {
 
     /// Records the server-sent events of an untrimmed feed, and resumes with `Last-Event-ID`. It returns only if a
     /// message is malformed.
-    pub(crate) async fn follow_event_stream(&self, database: &RecordedDatabase) -> Result<()> {
+    pub(crate) async fn follow_event_stream(
+        &self,
+        database: &RecordedDatabase,
+        filter: FeedFilter,
+    ) -> Result<()> {
         let mut after = FeedPosition::from(database.get_initial_sequence());
         let path = format!("changes?after={}", after.sequence);
         loop {
             tokio::time::sleep(RECONNECTION_DELAY).await;
             let start_us = database.clock.read_elapsed_us();
-            let request = self.build_request(Method::GET, database.get_name(), &path);
+            let request =
+                self.build_request(Method::GET, database.get_name(), &path).query(&format_filter(&filter));
             let response = request
                 .header("accept", "text/event-stream")
                 .header("last-event-id", after.to_string())
@@ -137,13 +144,26 @@ impl HttpClient {
                 if page.events.is_empty() {
                     continue;
                 }
-                let request = ChangesRequest { limit: MAX_FEED_EVENT_COUNT, ..ChangesRequest::default() }
-                    .with_position(after);
+                let request = ChangesRequest {
+                    limit: MAX_FEED_EVENT_COUNT,
+                    filter: filter.clone(),
+                    ..ChangesRequest::default()
+                }
+                .with_position(after);
                 after = page.position;
                 database.record_call(Operation::Changes(request), start_us, Ok(Response::Changes(page))).ok();
             }
         }
     }
+}
+
+fn format_filter(filter: &FeedFilter) -> [(&'static str, String); 3] {
+    let format_keys = |keys: &[Key]| Json::from_iter(keys.iter().map(convert_to_json)).to_string();
+    [
+        ("keys", format_keys(filter.get_keys())),
+        ("prefixes", format_keys(filter.get_prefixes())),
+        ("omit_empty", filter.omits_empty_events().to_string()),
+    ]
 }
 
 impl HttpCall<'_> {

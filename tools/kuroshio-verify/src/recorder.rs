@@ -11,7 +11,8 @@ use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, Viol
 use kuroshio_client::{Client, CommitOutcome, Database, NotCommitted};
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::{
-    ChangesRequest, Operation, OperationResult, Outcome, OutcomeReply, RequestError, Response, Unknown,
+    ChangesRequest, FeedFilter, Operation, OperationResult, Outcome, OutcomeReply, RequestError, Response,
+    Unknown,
 };
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::IteratorRandom;
@@ -121,13 +122,13 @@ impl RecordedDatabase {
         result
     }
 
-    /// Records each feed event as soon as it is visible, through each of `clients` in turn. It never returns.
-    pub async fn follow_feed(&self, clients: &[Client]) {
+    /// Records each feed event that `filter` selects as soon as it is visible, through each of `clients` in turn. It never returns.
+    pub async fn follow_feed(&self, clients: &[Client], filter: FeedFilter) {
         let mut request = ChangesRequest {
             after: Some(self.initial_sequence),
             limit: MAX_FEED_EVENT_COUNT,
             wait_ms: 1000,
-            prefix: None,
+            filter,
             ..ChangesRequest::default()
         };
         for client in clients.iter().cycle() {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use kuroshio_checker::{Generator, GeneratorOptions, HistoryOptions, ViolationKind};
 use kuroshio_client::{DatabaseDefinition, Survive};
-use kuroshio_proto::{RequestError, UnknownReason};
+use kuroshio_proto::{FeedFilter, RequestError, UnknownReason};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -202,11 +202,15 @@ impl DatabaseLoad {
             let applications: Vec<_> =
                 self.list_processes().iter().map(|process| self.build_application(process)).collect();
             let streams = futures::future::try_join_all(applications.iter().map(Application::follow_stream));
+            let filter = self.generator.lock().generate_filter();
+            let follow_stream = |filter| run.http_client.follow_event_stream(database, filter);
             tokio::select! {
                 result = streams, if !applications.is_empty() => drop(result?),
                 result = offer_load => drop(result?),
-                () = database.follow_feed(&run.clients) => {}
-                result = run.http_client.follow_event_stream(database), if self.has_event_stream => result?,
+                () = database.follow_feed(&run.clients, FeedFilter::default()) => {}
+                () = database.follow_feed(&run.clients, filter.clone()), if self.has_event_stream => {}
+                result = follow_stream(FeedFilter::default()), if self.has_event_stream => result?,
+                result = follow_stream(filter), if self.has_event_stream => result?,
             }
             for process in self.list_processes() {
                 process.send_command("close", database.get_name(), serde_json::json!({}));

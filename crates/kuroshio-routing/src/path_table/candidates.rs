@@ -7,7 +7,7 @@
 //!
 //! A *reader* is a replica that may answer in place of the leader. Requests to system databases may also use a neighbor.
 
-use kuroshio_proto::{NodeId, RegionId, RequestClass, ShardRequest};
+use kuroshio_proto::{NodeId, RegionId, ShardRequest};
 
 use super::PathTable;
 use super::latency::LATENCY_MARGIN_US;
@@ -167,7 +167,7 @@ impl PathTable {
                 candidates.push(self.build_candidate(Hop::Replica(node)));
             }
         };
-        self.list_preferred_readers(now_us, shard, request)
+        self.list_preferred_readers(shard, request)
             .into_iter()
             .chain(shard.leader)
             .for_each(&mut add_replica);
@@ -203,7 +203,7 @@ impl PathTable {
     }
 
     /// Returns the replicas that `request` tries before the leader.
-    fn list_preferred_readers(&self, now_us: u64, shard: &ShardState, request: &PathRequest) -> Vec<NodeId> {
+    fn list_preferred_readers(&self, shard: &ShardState, request: &PathRequest) -> Vec<NodeId> {
         let is_near = |node: NodeId| node.get_region() == self.node.get_region();
         if request.attempts.count_transmissions() > 0 {
             return Vec::new();
@@ -212,13 +212,8 @@ impl PathTable {
         if request.request.allows_follower {
             return Vec::from_iter((!shard.leader.is_some_and(is_near)).then_some(self.node));
         }
-        // Each subscribed gateway receives a copy of every change, so a few of them cost a leader more bytes than its
-        // replication. A follower without the next event refuses at once. A page for the leader's own router would pass
-        // through its node anyway.
-        if request.request.class != RequestClass::Feed
-            || !shard.paths.has_busy_feed(now_us)
-            || shard.leader.is_none_or(|leader| leader == self.node)
-        {
+        // A feed page for the leader's own router would pass through its node anyway.
+        if !request.request.prefers_follower || shard.leader.is_none_or(|leader| leader == self.node) {
             return Vec::new();
         }
         if shard.local_view.is_some() {

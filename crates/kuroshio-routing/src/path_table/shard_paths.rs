@@ -10,8 +10,6 @@ const STALL_TIMEOUT_US: u64 = 600_000;
 /// The time after which a stalled hop gets another chance, although a different one returns results.
 const STALL_LIFETIME_US: u64 = 60_000_000;
 const MEMBER_VIEW_LIFETIME_US: u64 = 10_000_000;
-/// The time after a large feed page for which polls prefer a follower.
-const BUSY_FEED_DURATION_US: u64 = 1_000_000;
 
 /// The leader that a member named in its latest answer to a query.
 struct MemberView {
@@ -27,7 +25,6 @@ pub(crate) struct ShardPaths {
     /// The stalled hops, each with the time of its latest stall.
     stalls: Vec<(Hop, u64)>,
     member_views: Vec<MemberView>,
-    busy_feed_end_us: u64,
 }
 
 impl ShardPaths {
@@ -69,13 +66,5 @@ impl ShardPaths {
         let views =
             self.member_views.iter().filter(move |view| now_us < view.received_us + MEMBER_VIEW_LIFETIME_US);
         views.map(|view| (view.member, view.leader))
-    }
-
-    pub fn record_large_feed_page(&mut self, now_us: u64) {
-        self.busy_feed_end_us = now_us + BUSY_FEED_DURATION_US;
-    }
-
-    pub(super) fn has_busy_feed(&self, now_us: u64) -> bool {
-        now_us < self.busy_feed_end_us
     }
 }

@@ -68,19 +68,11 @@ pub struct RouterConfig {
     /// is still free, so an overloaded one leaves a third to the others.
     #[serde(skip)]
     pub max_pending_bytes: usize,
-    /// The size of a feed page from which the next polls of its shard try a follower first.
-    #[serde(skip)]
-    pub large_feed_page_bytes: usize,
 }
 
 impl Default for RouterConfig {
     fn default() -> Self {
-        Self {
-            ingress_count: 3,
-            prefers_leader: false,
-            max_pending_bytes: 256 << 20,
-            large_feed_page_bytes: 8 << 10,
-        }
+        Self { ingress_count: 3, prefers_leader: false, max_pending_bytes: 256 << 20 }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestClass, RequestError, ShardId,
-    ShardReply, Unknown, codec,
+    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestError, ShardId, ShardReply, Unknown,
+    codec,
 };
 
 use super::scheduling::classify_result;
@@ -68,9 +68,6 @@ impl<C> Router<C> {
             }
             _ if state.leader == Some(sender) => state.last_reply_us = now_us,
             _ => {}
-        }
-        if result.len() >= self.config.large_feed_page_bytes && request.class == RequestClass::Feed {
-            state.paths.record_large_feed_page(now_us);
         }
         if is_ok_result(&result) {
             self.memory.silences.record_answer(request);

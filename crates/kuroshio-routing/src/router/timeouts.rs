@@ -157,7 +157,7 @@ impl<C> Router<C> {
             Hop::Relay(_) if request.wait_ms == 0 || deadline_us <= now_us => {
                 state.paths.record_overdue_request(now_us, hop, start_us, rtt_us)
             }
-            // A follower answers a poll at once.
+            // A follower holds a poll only briefly.
             Hop::Replica(peer)
                 if request.class == RequestClass::Feed
                     && state.leader.is_some_and(|leader| leader != peer) =>

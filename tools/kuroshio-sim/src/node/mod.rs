@@ -3,6 +3,7 @@
 mod clock;
 mod cpu;
 mod disk;
+mod feed_host;
 mod log_host;
 mod placement_host;
 mod process;

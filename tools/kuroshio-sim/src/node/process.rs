@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt};
 use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
@@ -13,10 +13,11 @@ use kuroshio_core::{
     CoreConfig, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput, ShardOpening,
     TopologyView,
 };
+use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, NodeId, Now, RequestError, ShardId, UnknownReason};
+use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RequestError, ShardId, UnknownReason};
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Timing};
 use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
 use kuroshio_scheduler::RefusalQueue;
@@ -26,6 +27,7 @@ use rand::Rng;
 
 use super::cpu::{Cpu, TaskId};
 use super::disk::Disk;
+use super::feed_host::create_feed_hub;
 use super::log_host::{LogHost, MAX_STALL_POLL_US};
 use super::placement_host::SimulatedPlacementHost;
 use super::replica_host::ReplicaHost;
@@ -55,6 +57,8 @@ pub(crate) enum ProcessInput {
     Submit(Submissions),
     SendRefusals,
     SendControlMessage(NodeId, Bytes),
+    SendFeedMessage(NodeId, MessagePriority, Bytes),
+    SpawnTask(BoxFuture<'static, ()>),
     /// Each timer carries the time for which it was set.
     RouterTimer(u64),
     ReplicaTimer(Arc<ShardHandle>, u64),
@@ -83,6 +87,7 @@ impl ProcessInput {
             Self::ReplicaTimer(handle, _) | Self::RunTurn(handle) => Some(TaskId::Shard(handle.shard)),
             Self::RunJob(..) => Some(TaskId::JobPool),
             Self::SendControlMessage(..)
+            | Self::SendFeedMessage(..)
             | Self::RouterTimer(_)
             | Self::RunMaintenance
             | Self::ApplyTopology
@@ -90,6 +95,7 @@ impl ProcessInput {
             Self::Shard(..)
             | Self::FinishJob(..)
             | Self::FinishSync
+            | Self::SpawnTask(_)
             | Self::EndPause
             | Self::UpdateClock
             | Self::FinishSlice(..) => None,
@@ -121,6 +127,7 @@ pub(crate) struct Process {
     pub budget: Arc<NodeBudget>,
     pub disk_budget: Arc<DiskBudget>,
     pub catalog: Option<Arc<Catalog>>,
+    pub feeds: Arc<FeedHub>,
     pub job_faults: BTreeMap<JobKind, JobFault>,
     /// The shards that this process has opened.
     pub opened_shards: BTreeSet<ShardId>,
@@ -175,6 +182,7 @@ impl Process {
             id,
             replicas: BTreeMap::new(),
             log: LogHost::new(id, log),
+            feeds: create_feed_hub(id, client.clone(), catalog.clone(), environment),
             move_driver: Arc::new(MoveDriver::new(
                 client,
                 catalog.clone(),
@@ -217,6 +225,7 @@ impl Process {
 
     /// Adds the counters of the process, which is about to be dropped, to the coverage.
     pub fn record_coverage(&self, environment: &mut Environment) {
+        environment.coverage.record_feeds(&self.feeds.metrics);
         environment.coverage.record_router(&self.core.get_router_metrics());
         self.replicas.values().for_each(|host| host.record_coverage(environment));
     }
@@ -373,6 +382,11 @@ impl Process {
             ProcessInput::SendControlMessage(peer, message) => {
                 core.send_service_message(peer, ServiceId::Catalog, &message, outputs)
             }
+            ProcessInput::SendFeedMessage(peer, priority, message) => {
+                self.meter.record_item(Work::Message, message.len());
+                environment.send_message(self.id.node, peer, priority, message)
+            }
+            ProcessInput::SpawnTask(task) => environment.executor.spawn_task(Some(self.id.node), task),
             ProcessInput::Submit(Submissions { submissions, timeout, sink }) => {
                 for submission in &submissions {
                     self.meter.record_item(Work::Message, submission.request.operation.len());
@@ -485,6 +499,9 @@ impl Process {
                         clock.handle_message(reading, sender, &message, &mut answers)
                     });
                     self.perform_outputs(now, Vec::from_iter(answers.into_outputs()), environment)?;
+                }
+                NodeOutput::DeliverMessage(ServiceId::Feed, sender, message) => {
+                    self.feeds.handle_message(sender, message)
                 }
                 NodeOutput::DeliverMessage(ServiceId::Catalog, sender, message) => {
                     if let Some(catalog) = &self.catalog {

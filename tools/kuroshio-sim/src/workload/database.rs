@@ -92,6 +92,10 @@ impl DatabaseClient {
         }
     }
 
+    pub(super) fn record_call(&self, call: Call) {
+        self.0.calls.borrow_mut().push(call);
+    }
+
     pub(super) fn get_handle(&self) -> &ClusterHandle {
         &self.0.handle
     }

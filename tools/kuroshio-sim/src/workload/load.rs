@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kuroshio_checker::{Generator, GeneratorOptions, Summary};
-use kuroshio_proto::{ChangesRequest, Operation, RequestError, Response};
+use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, Operation, RequestError, Response};
 use rand::Rng;
 
 use crate::random::{Draw, Random};
-use crate::{ClusterHandle, DatabaseClient, Simulation};
+use crate::{ClusterHandle, DatabaseClient, Simulation, Subscriber};
 
 /// Above this number of unfinished operations, a new one is attempted only once.
 const MAX_RETRYING_COUNT: usize = 32;
@@ -39,6 +39,9 @@ impl Default for LoadOptions {
     }
 }
 
+/// The most subscribers that read the feed windows of nodes at one time.
+const SUBSCRIBER_COUNT: usize = 4;
+
 struct LoadState {
     client: DatabaseClient,
     options: LoadOptions,
@@ -46,6 +49,9 @@ struct LoadState {
     generator: RefCell<Generator>,
     running_count: Cell<usize>,
     is_stopped: Cell<bool>,
+    /// The position of the subscriber that polls the shard.
+    feed_position: Cell<FeedPosition>,
+    subscribers: RefCell<[Option<Rc<Subscriber>>; SUBSCRIBER_COUNT]>,
 }
 
 /// Running load.
@@ -58,8 +64,18 @@ impl Load {
         let mut random = handle.fork_random();
         let generator = RefCell::new(Generator::new(random.random(), options.generator.clone()));
         let (running_count, is_stopped) = (Cell::new(0), Cell::new(false));
-        let state = Rc::new(LoadState { client, options, handle, generator, running_count, is_stopped });
+        let state = Rc::new(LoadState {
+            client,
+            options,
+            handle,
+            generator,
+            running_count,
+            is_stopped,
+            feed_position: Cell::default(),
+            subscribers: RefCell::default(),
+        });
         state.spawn_task(simulation, state.clone().follow_feed());
+        state.clone().replace_subscriber(simulation, state.handle.fork_random());
         state.clone().send_burst(simulation, random);
         Self(state)
     }
@@ -67,6 +83,7 @@ impl Load {
     /// Starts no further operation.
     pub fn stop_operations(&self) {
         self.0.is_stopped.set(true);
+        self.0.subscribers.take();
     }
 
     /// Waits until every operation has a final answer, which liveness requires, and checks the history.
@@ -112,6 +129,26 @@ impl LoadState {
             .schedule_action(Duration::from_micros(gap_us), |simulation| self.send_burst(simulation, random));
     }
 
+    /// Starts a subscriber on a random node in place of an earlier one, at that one's position or at a recent one.
+    fn replace_subscriber(self: Rc<Self>, simulation: &mut Simulation, mut random: Random) {
+        if self.is_stopped.get() {
+            return;
+        }
+        let (index, node) =
+            (random.random_range(0..SUBSCRIBER_COUNT), random.choose_value(&simulation.list_nodes()));
+        let predecessor = self.subscribers.borrow_mut()[index].take().filter(|_| random.random());
+        let after = predecessor.map_or(self.feed_position.get(), |subscriber| subscriber.position.get());
+        let filter = if random.random() {
+            self.generator.borrow_mut().generate_filter()
+        } else {
+            FeedFilter::default()
+        };
+        self.subscribers.borrow_mut()[index] =
+            Subscriber::start(simulation, self.client.clone(), node, after, filter);
+        let delay = Duration::from_micros(random.draw_logarithmic(100_000..=4_000_000));
+        simulation.schedule_action(delay, |simulation| self.replace_subscriber(simulation, random));
+    }
+
     /// Resumes the feed through a random gateway after each page.
     async fn follow_feed(self: Rc<Self>) {
         let (mut after, mut random) = (0.into(), self.handle.fork_random());
@@ -126,6 +163,7 @@ impl LoadState {
                 }
                 _ => {}
             }
+            self.feed_position.set(after);
             self.handle.sleep_for(Duration::from_micros(random.draw_logarithmic(4_000..=1_000_000))).await;
         }
     }

@@ -8,6 +8,7 @@ mod lifecycle;
 mod load;
 mod moves;
 mod revocations;
+mod subscriber;
 mod tokens;
 
 pub(crate) use self::catalog::CatalogWorkload;
@@ -16,3 +17,4 @@ pub use self::fixed_rate::{FixedRateLoad, FixedRateOptions, LoadStatistics, Oper
 pub(crate) use self::lifecycle::LifecycleWorkload;
 pub use self::load::{Load, LoadOptions};
 pub(crate) use self::moves::MoveWorkload;
+pub use self::subscriber::Subscriber;

@@ -91,35 +91,37 @@ fn pause_node_for(scenario: &mut Scenario, node: NodeId, duration: Duration) {
 }
 
 /// Returns the sequence numbers of the page after `after`, and the virtual time that its poll took.
-fn poll_feed(scenario: &mut Scenario, gateway: NodeId, after: u64) -> (Vec<u64>, Duration) {
+fn poll_feed(scenario: &mut Scenario, gateway: NodeId, after: u64, is_busy: bool) -> (Vec<u64>, Duration) {
     let start_us = scenario.simulation.get_time_us();
-    let page = expect_page(scenario.call_operation(gateway, &build_changes(after, 100, 0)));
+    let request =
+        ChangesRequest { after: Some(after), prefers_follower: is_busy, ..ChangesRequest::default() };
+    let page = expect_page(scenario.call_operation(gateway, &Operation::Changes(request)));
     (list_sequences(&page.events), Duration::from_micros(scenario.simulation.get_time_us() - start_us))
 }
 
 #[test]
-fn followers_serve_a_feed_while_its_pages_are_large() {
+fn followers_serve_only_a_busy_feed() {
     for gateway in [GATEWAY, B] {
         let mut scenario = Scenario::start(|setup| setup.config.replica.apply_interval_us = 1_000_000);
         commit_large_value(&mut scenario);
         commit_large_value(&mut scenario);
         scenario.commit_increments(1);
         scenario.simulation.run_for(300 * MILLISECOND);
-        assert_eq!(poll_feed(&mut scenario, gateway, 0).0, [1, 2, 3]);
+        assert_eq!(poll_feed(&mut scenario, gateway, 0, true).0, [1, 2, 3]);
         // The follower has no further event, so the leader confirms the end of the feed.
-        assert!(poll_feed(&mut scenario, gateway, 3).0.is_empty());
+        assert!(poll_feed(&mut scenario, gateway, 3, true).0.is_empty());
 
         // A poll that reached the leader would wait for the end of its pause.
         pause_node_for(&mut scenario, A, 50 * MILLISECOND);
         for (after, expected) in [(0, &[1, 2, 3][..]), (1, &[2, 3])] {
-            let (sequences, duration) = poll_feed(&mut scenario, gateway, after);
+            let (sequences, duration) = poll_feed(&mut scenario, gateway, after, true);
             assert_eq!(sequences, expected);
             assert!(duration < 20 * MILLISECOND, "the poll took {duration:?}");
         }
 
         scenario.simulation.run_for(2 * SECOND);
         pause_node_for(&mut scenario, A, 50 * MILLISECOND);
-        let (sequences, duration) = poll_feed(&mut scenario, gateway, 2);
+        let (sequences, duration) = poll_feed(&mut scenario, gateway, 2, false);
         assert_eq!(sequences, [3]);
         assert!(duration >= 50 * MILLISECOND, "the poll of a quiet feed took {duration:?}");
         scenario.finish();
@@ -132,7 +134,7 @@ fn silent_follower_delays_one_poll_of_a_busy_feed() {
     commit_large_value(&mut scenario);
     scenario.simulation.run_for(500 * MILLISECOND);
     pause_node_for(&mut scenario, C, 4 * SECOND);
-    let polls: Vec<_> = (0..20).map(|_| poll_feed(&mut scenario, GATEWAY, 0)).collect();
+    let polls: Vec<_> = (0..20).map(|_| poll_feed(&mut scenario, GATEWAY, 0, true)).collect();
     assert!(polls.iter().all(|(sequences, _)| sequences == &[1]));
     assert_eq!(polls.iter().filter(|(_, duration)| *duration > 100 * MILLISECOND).count(), 1);
     scenario.finish();

@@ -7,6 +7,7 @@ mod discovery;
 mod disks;
 mod domain_loss;
 mod feed;
+mod feed_relays;
 mod graceful_stops;
 mod limited_links;
 mod log_relocation;

@@ -1,0 +1,217 @@
+//! The relays of a busy feed, with subscribers on every node of two regions.
+
+use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use kuroshio_feed::FeedMetrics;
+use kuroshio_proto::*;
+use kuroshio_sim::{LinkFault, Simulation, SimulationConfig, Subscriber};
+
+use crate::scenario::*;
+
+const RTT_MS: u64 = 200;
+/// From the commit time, which precedes the fsync.
+const MAX_DELAY_MS: u64 = RTT_MS / 2 + 40;
+const REMOTE_REGION: RegionId = RegionId(1);
+
+struct Fixture {
+    scenario: Scenario,
+    remote_shard: ShardId,
+    subscribers: Vec<(NodeId, Rc<Subscriber>)>,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let mut remote_shard = None;
+        let mut scenario = Scenario::start(|setup| {
+            setup.config = SimulationConfig::new(&[5, 3], RTT_MS as f64);
+            remote_shard =
+                Some(setup.config.add_shard((0..3).map(|index| NodeId::new(REMOTE_REGION, index)).collect()));
+        });
+        let Scenario { simulation, client, .. } = &mut scenario;
+        let subscribers = (simulation.list_nodes().into_iter())
+            .map(|node| {
+                (
+                    node,
+                    Subscriber::start(simulation, client.clone(), node, 0.into(), FeedFilter::default())
+                        .unwrap(),
+                )
+            })
+            .collect();
+        let mut fixture = Self { scenario, remote_shard: remote_shard.unwrap(), subscribers };
+        fixture.commit_for(2);
+        fixture
+    }
+
+    /// Commits without a pause, and returns the longest delay of an event.
+    fn commit_for(&mut self, duration_s: u64) -> u64 {
+        let end_us = self.scenario.simulation.get_time_us() + duration_s * 1_000_000;
+        while self.scenario.simulation.get_time_us() < end_us {
+            let operation = self.scenario.build_increment();
+            expect_commit(self.scenario.call_operation(B, &operation));
+        }
+        let delays_ms =
+            self.subscribers.iter().map(|(_, subscriber)| subscriber.delays_ms.take().into_iter().max());
+        delays_ms.map(|delay_ms| delay_ms.expect("each subscriber receives an event")).max().unwrap()
+    }
+
+    fn read_counters(&self, select: fn(&FeedMetrics) -> &AtomicU64) -> Vec<(u64, NodeId)> {
+        let read_counter =
+            |node| select(&self.scenario.simulation.get_feed_hub(node).unwrap().metrics).load(Relaxed);
+        self.subscribers.iter().map(|&(node, _)| (read_counter(node), node)).collect()
+    }
+
+    /// Returns the node that relays most in `region`, and ends its subscriber.
+    fn take_relay(&mut self, region: RegionId) -> NodeId {
+        let counters = self.read_counters(|metrics| &metrics.pushed_bytes).into_iter();
+        let (_, relay) = counters.filter(|(_, node)| node.get_region() == region).max().unwrap();
+        self.subscribers.retain(|&(node, _)| node != relay);
+        relay
+    }
+
+    /// Asserts that the remote region receives every event from a relay, after half a round trip.
+    #[track_caller]
+    fn assert_relayed(&mut self) {
+        let list_remote_polls = |fixture: &Self| {
+            let counters = fixture.read_counters(|metrics| &metrics.polled_event_count).into_iter();
+            Vec::from_iter(counters.filter(|(_, node)| node.get_region() == REMOTE_REGION))
+        };
+        let expected = list_remote_polls(self);
+        let delay_ms = self.commit_for(1);
+        assert!(delay_ms <= MAX_DELAY_MS, "delay_ms is {delay_ms}, expected at most {MAX_DELAY_MS}");
+        assert_eq!(list_remote_polls(self), expected);
+    }
+
+    fn wait_for_subscribers(&mut self, is_done: impl Fn(&Subscriber) -> bool) {
+        let are_done = |_: &Simulation| self.subscribers.iter().all(|(_, subscriber)| is_done(subscriber));
+        self.scenario.simulation.wait_until("every subscriber has the expected state", are_done);
+    }
+
+    fn wait_for_last_event(&mut self) -> u64 {
+        let sequence =
+            expect_read(self.scenario.call_operation(B, &build_gold_read(Consistency::Strong))).sequence;
+        self.wait_for_subscribers(|subscriber| subscriber.position.get().sequence == sequence);
+        sequence
+    }
+
+    fn finish(mut self) {
+        self.wait_for_last_event();
+        self.subscribers.clear();
+        let simulation = &mut self.scenario.simulation;
+        simulation.end_faults();
+        simulation.wait_until("every feed without a reader has ended", |simulation| {
+            simulation
+                .list_nodes()
+                .into_iter()
+                .filter_map(|node| simulation.get_feed_hub(node))
+                .all(|hub| hub.count_feeds() == 0)
+        });
+        self.scenario.finish();
+    }
+}
+
+#[test]
+fn busy_feed_has_one_relay_per_region_and_the_leader_is_none() {
+    let mut fixture = Fixture::start();
+    fixture.assert_relayed();
+    let mut relays = fixture.read_counters(|metrics| &metrics.pushed_bytes);
+    relays.retain(|&(size_bytes, _)| size_bytes > 0);
+    assert!(
+        matches!(relays[..], [(_, GATEWAY | SPARE), (_, node)] if node.get_region() == REMOTE_REGION),
+        "{relays:?}"
+    );
+    fixture.finish();
+}
+
+#[test]
+fn failed_relay_delays_its_children_briefly_and_is_replaced() {
+    let faults: [fn(&mut Simulation, NodeId); 3] = [
+        Simulation::kill_node,
+        |simulation, relay| simulation.pause_node(relay, false),
+        // The relay still reaches its children.
+        |simulation, relay| simulation.disrupt_links(&[A, B, C, GATEWAY, SPARE], &[relay], LinkFault::Drop),
+    ];
+    for (region, inject_fault) in
+        [RegionId(0), REMOTE_REGION].into_iter().flat_map(|region| faults.map(|fault| (region, fault)))
+    {
+        let mut fixture = Fixture::start();
+        let relay = fixture.take_relay(region);
+        inject_fault(&mut fixture.scenario.simulation, relay);
+        let delay_ms = fixture.commit_for(5);
+        assert!(delay_ms < 2000, "delay_ms is {delay_ms} after a fault of {relay}");
+        fixture.assert_relayed();
+        fixture.finish();
+    }
+}
+
+#[test]
+fn lost_pages_are_polled_from_the_shard() {
+    let mut fixture = Fixture::start();
+    let simulation = &mut fixture.scenario.simulation;
+    simulation.disrupt_links(
+        &[GATEWAY, SPARE],
+        &simulation.list_region_nodes(REMOTE_REGION),
+        LinkFault::DropPercent(20),
+    );
+    let delay_ms = fixture.commit_for(5);
+    assert!(delay_ms < 4 * RTT_MS, "delay_ms is {delay_ms}");
+    fixture.finish();
+}
+
+#[test]
+fn relays_continue_through_a_failover_and_a_move() {
+    let mut fixture = Fixture::start();
+    fixture.subscribers.retain(|&(node, _)| node != A);
+    fixture.scenario.simulation.kill_node(A);
+    fixture.commit_for(3);
+    fixture.assert_relayed();
+    let Scenario { simulation, client, .. } = &mut fixture.scenario;
+    let task = simulation.spawn_task(None, client.clone().move_database(1, fixture.remote_shard));
+    fixture.commit_for(5);
+    assert!(fixture.scenario.simulation.wait_for_task(task));
+    fixture.finish();
+}
+
+#[test]
+fn relays_carry_no_event_of_a_later_incarnation() {
+    let mut fixture = Fixture::start();
+    let sequence = fixture.wait_for_last_event();
+    let Scenario { simulation, client, .. } = &mut fixture.scenario;
+    // The remote nodes then see no moment without a database.
+    simulation.partition_nodes(&simulation.list_region_nodes(REMOTE_REGION), LinkFault::Drop);
+    for operation in [
+        Operation::Delete { revision: 2 },
+        Operation::Configure {
+            revision: REVISIONS_PER_INCARNATION + 1,
+            settings: DatabaseSettings::default(),
+        },
+        Operation::new_commit(RequestId::Permanent("successor".into()), Bundle::default()),
+    ] {
+        let (handle, route) = (simulation.get_handle(), client.get_route());
+        simulation
+            .block_on(async move { handle.call_operation(B, route, &operation, SECOND).await })
+            .unwrap();
+    }
+    simulation.heal_network();
+    fixture.wait_for_subscribers(|subscriber| {
+        (subscriber.position.get().sequence, subscriber.failure.get())
+            == (sequence, Some(UnknownReason::DatabaseNotFound))
+    });
+}
+
+#[test]
+fn accepted_loss_ends_every_window_of_the_lost_history() {
+    let mut fixture = Fixture::start();
+    let sequence = fixture.wait_for_last_event();
+    fixture.subscribers.retain(|(node, _)| ![A, C].contains(node));
+    let (shard, simulation) = (fixture.scenario.shard, &mut fixture.scenario.simulation);
+    [A, C].into_iter().for_each(|node| simulation.erase_disk(node));
+    simulation.run_for(5 * SECOND);
+    simulation.accept_data_loss(shard, B, vec![A, C]);
+    [A, C].into_iter().for_each(|node| simulation.start_node(node));
+    fixture.wait_for_subscribers(|subscriber| {
+        (subscriber.position.get().sequence, subscriber.failure.get())
+            == (sequence, Some(UnknownReason::FeedTrimmed))
+    });
+}
