@@ -169,6 +169,11 @@ impl TickClock {
         ((instant - self.origin).as_micros() as u64 / self.tick_us).try_into().unwrap_or(u32::MAX)
     }
 
+    /// Returns the time from the start of the clock to `tick`.
+    pub fn convert_to_us(&self, tick: u32) -> u64 {
+        u64::from(tick) * self.tick_us
+    }
+
     /// Returns the interval from `start` to `end`.
     pub fn get_interval(&self, start: Instant, end: Instant) -> Interval {
         Interval { start_tick: self.get_tick(start), end_tick: self.get_tick(end) }

@@ -5,6 +5,7 @@
 //! and counts as offered and as a transaction without a final outcome.
 
 mod execution;
+mod feed_delay;
 pub mod schedule;
 pub mod watch;
 

@@ -4,6 +4,7 @@
 //! database share a log, which stores an event once and compares the other subscribers' copies with it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::Observations;
+use super::feed_delay::{TimedSequence, get_one_way_us, record_delays, sample_commits};
 use crate::assignment::Assignment;
 use crate::plan::{DatabaseIndex, RandomStream, Target};
 use crate::run::RunContext;
@@ -26,32 +28,48 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The time that subscribers have to reach the end of their feeds after the load has ended.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The pages that one subscriber has received.
+type PageTimes = Arc<Mutex<Vec<TimedSequence>>>;
+
 /// The running subscribers of one worker.
 pub struct Subscribers {
     tasks: JoinSet<()>,
     logs: BTreeMap<DatabaseIndex, Arc<Mutex<FeedLog>>>,
+    remote_subscribers: Vec<(Target, PageTimes)>,
     is_load_finished: Arc<AtomicBool>,
 }
 
 impl Subscribers {
     /// Starts this worker's subscribers. Their databases and regions are drawn like those of transactions.
     pub fn spawn_subscribers(context: &RunContext, assignment: &Assignment) -> Self {
-        let mut subscribers =
-            Self { tasks: JoinSet::new(), logs: BTreeMap::new(), is_load_finished: Arc::default() };
+        let mut subscribers = Self {
+            tasks: JoinSet::new(),
+            logs: BTreeMap::new(),
+            remote_subscribers: Vec::new(),
+            is_load_finished: Arc::default(),
+        };
         let mut random = context.plan.derive_random(RandomStream::Subscribers, 0);
         for index in 0..context.plan.workload.watch.subscriber_count as usize {
             let target = context.plan.draw_target(0, &mut random);
             if assignment.select_worker(target.client_region, index) == assignment.worker {
                 let log = subscribers.logs.entry(target.database).or_default().clone();
                 let is_load_finished = subscribers.is_load_finished.clone();
-                subscribers.tasks.spawn(follow_feed(context.clone(), target, log, is_load_finished));
+                let is_remote = target.client_region != context.plan.get_home_region(target.database);
+                let pages = is_remote.then(PageTimes::default);
+                subscribers.remote_subscribers.extend(pages.clone().map(|pages| (target, pages)));
+                subscribers.tasks.spawn(follow_feed(context.clone(), target, log, pages, is_load_finished));
             }
         }
         subscribers
     }
 
     /// Lets the subscribers catch up, stops them, and adds what they saw to `observations`.
-    pub async fn collect_events(mut self, observations: &mut Observations) -> Result<()> {
+    pub async fn collect_events(
+        mut self,
+        context: &RunContext,
+        measurement: Range<Instant>,
+        observations: &mut Observations,
+    ) -> Result<()> {
         self.is_load_finished.store(true, Ordering::Relaxed);
         let deadline = tokio::time::Instant::now() + CATCH_UP_TIMEOUT;
         while let Ok(Some(result)) = tokio::time::timeout_at(deadline, self.tasks.join_next()).await {
@@ -59,6 +77,15 @@ impl Subscribers {
         }
         observations.statistics.lagging_subscriber_count += self.tasks.len() as u64;
         self.tasks.shutdown().await;
+        let ticks = context.clock.get_tick(measurement.start)..context.clock.get_tick(measurement.end);
+        let mut samples = BTreeMap::new();
+        for (target, pages) in self.remote_subscribers {
+            let records = observations.history.get_records_mut(target.database);
+            let commits =
+                samples.entry(target.database).or_insert_with(|| sample_commits(context, records, &ticks));
+            let delays = &mut observations.statistics.remote_feed_excess;
+            record_delays(commits, &pages.lock(), get_one_way_us(&context.plan, target), delays);
+        }
         for (database, log) in self.logs {
             let log = std::mem::take(&mut *log.lock());
             log.move_records_into(observations.history.get_records_mut(database), &mut observations.findings);
@@ -71,6 +98,7 @@ async fn follow_feed(
     context: RunContext,
     target: Target,
     log: Arc<Mutex<FeedLog>>,
+    pages: Option<PageTimes>,
     is_load_finished: Arc<AtomicBool>,
 ) {
     let connection = context.connections.get_connection(target.client_region);
@@ -91,6 +119,9 @@ async fn follow_feed(
             Ok(page) => {
                 let end_tick = context.clock.get_tick(Instant::now());
                 after = log.lock().record_page(&context.plan, target.database, after, &page, end_tick);
+                pages
+                    .iter()
+                    .for_each(|pages| pages.lock().push((after, context.clock.convert_to_us(end_tick))));
                 if is_last_poll && page.events.is_empty() {
                     return;
                 }

@@ -1,6 +1,6 @@
 //! The report of a run, as JSON and as a table. `docs/reference/bench.md` describes every field.
 
-mod latency;
+pub mod latency;
 pub mod results;
 pub mod statistics;
 mod table;
@@ -128,6 +128,7 @@ pub struct Report {
     pub shed_count: u64,
     pub warmup_unknown_count: u64,
     pub error_counts: BTreeMap<String, u64>,
+    pub remote_feed_excess_ms: Percentiles,
     pub lagging_subscriber_count: u64,
     pub feed_trimmed_count: u64,
     pub system_bundle_count: u64,
@@ -174,6 +175,7 @@ impl Report {
             shed_count: statistics.shed_count,
             warmup_unknown_count: statistics.warmup_unknown_count,
             error_counts: statistics.error_counts.clone(),
+            remote_feed_excess_ms: Percentiles::new(&statistics.remote_feed_excess),
             lagging_subscriber_count: statistics.lagging_subscriber_count,
             feed_trimmed_count: findings.feed_trimmed_count,
             system_bundle_count: findings.system_bundle_count,

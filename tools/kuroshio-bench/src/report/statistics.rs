@@ -62,6 +62,8 @@ pub struct Statistics {
     pub tenants: Vec<TenantStatistics>,
     /// The time from a transaction's scheduled time to its first request: the generator's share of the latency.
     pub send_delay: Latencies,
+    /// The time from a commit to a remote subscriber, minus half of the round trip.
+    pub remote_feed_excess: Latencies,
     /// Includes the warm-up, like all following fields.
     pub total_completed_count: u64,
     /// The time after which each request without an answer ended.
@@ -178,6 +180,7 @@ impl Statistics {
     pub fn merge_from(&mut self, other: Self) {
         self.tenants.iter_mut().zip(&other.tenants).for_each(|(tenant, other)| tenant.merge_from(other));
         self.send_delay.merge_from(&other.send_delay);
+        self.remote_feed_excess.merge_from(&other.remote_feed_excess);
         self.unknown_delay.merge_from(&other.unknown_delay);
         self.total_completed_count += other.total_completed_count;
         self.warmup_unknown_count += other.warmup_unknown_count;

@@ -82,6 +82,10 @@ impl fmt::Display for Report {
         )?;
         writeln!(formatter, "{}\n", self.build_throughput_table().trim_fmt())?;
         writeln!(formatter, "{}\n", self.build_latency_table().trim_fmt())?;
+        if let Percentiles { count: 1.., p50, p99, .. } = self.remote_feed_excess_ms {
+            let [p50, p99] = [p50, p99].map(format_latency);
+            writeln!(formatter, "Commit to remote subscriber, above RTT / 2: p50 {p50} ms, p99 {p99} ms")?;
+        }
         if let Some(cpu_us) = self.server_cpu_us_per_transaction {
             let core_count: f64 = self.node_cpu_cores.values().sum();
             writeln!(formatter, "Server CPU: {cpu_us:.1} us per transaction, {core_count:.1} cores")?;
