@@ -40,10 +40,12 @@ pub fn list_parents(topology: &Topology, route: Route, node: NodeId) -> Vec<Node
     if node.get_region() != route.shard.get_region() {
         let mut roots = list_relays(route.shard.get_region());
         roots.truncate(ROOT_COUNT);
+        let region_rank =
+            usize::from(node.get_region().0) - usize::from(node.get_region() > route.shard.get_region());
         if let Some(equal_roots) =
             roots.chunk_by_mut(|left, right| members.contains(left) == members.contains(right)).next()
         {
-            equal_roots.rotate_left(usize::from(node.get_region().0) % equal_roots.len());
+            equal_roots.rotate_left(region_rank % equal_roots.len());
         }
         parents.extend(roots);
     }

@@ -142,13 +142,12 @@ impl Upstream {
         self.push_deadline_us.min(gap_deadline_us).max(self.next_poll_us)
     }
 
-    /// Returns the poll for the events from the end of the window to the first early page.
+    /// Returns the poll for the events after the window. It includes those of early pages, so that one round trip fills every gap.
     pub fn start_poll(&mut self, now_us: u64, reader: &FeedReader) -> ChangesRequest {
         let after = reader.feed.window.lock().get_end();
-        let gap_count = self.early_pages.keys().next().map_or(u64::MAX, |sequence| sequence - after.sequence);
         self.next_poll_us = now_us + if reader.is_busy() { BUSY_POLL_INTERVAL_US } else { 0 };
         let request = ChangesRequest {
-            limit: gap_count.min(PAGE_EVENT_COUNT.into()) as u32,
+            limit: PAGE_EVENT_COUNT,
             wait_ms: reader.hub.config.poll_wait.as_millis() as u32,
             prefers_follower: reader.is_busy(),
             ..ChangesRequest::default()

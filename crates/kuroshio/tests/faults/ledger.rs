@@ -129,7 +129,9 @@ impl Ledger {
     pub fn start_observers(self: &Arc<Self>, clients: Vec<Client>) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
         let ledger = self.clone();
-        tasks.spawn(async move { ledger.database.follow_feed(std::slice::from_ref(&ledger.client)).await });
+        tasks.spawn(async move {
+            ledger.database.follow_feed(std::slice::from_ref(&ledger.client), Default::default()).await
+        });
         for client in clients {
             for consistency in [Consistency::Strong, Consistency::Eventual] {
                 let (ledger, client) = (self.clone(), client.clone());

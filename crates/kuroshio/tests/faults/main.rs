@@ -7,6 +7,7 @@ mod backlogs;
 mod common;
 mod corrected_clocks;
 mod failover;
+mod feed_relays;
 mod full_disks;
 mod hot_leaders;
 mod ledger;
