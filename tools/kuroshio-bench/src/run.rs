@@ -99,7 +99,7 @@ pub async fn run_workload(
     for generated in try_join_all(generators.into_iter().map(GeneratorHandle::wait_for_observations)).await? {
         tokio::task::block_in_place(|| observations.merge_from(generated));
     }
-    subscribers.collect_events(context, measurement_start..end, &mut observations).await?;
+    subscribers.collect_events(&plan, &mut observations).await?;
     let node_cpu_s = server_cpu.await??;
 
     verify::resolve_unknown_bundles(context, &mut observations).await;

@@ -11,11 +11,13 @@ use kuroshio_proto::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::feed_delay::{SAMPLE_INTERVAL, get_one_way_us};
 use super::schedule::Arrival;
 use super::{Generator, UnknownBundle};
 use crate::history::{Record, RecordKind};
 use crate::plan::{Target, Transaction, TransactionId};
 use crate::report::statistics::{RequestKind, Sample};
+use crate::run::RunContext;
 
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
 
@@ -225,6 +227,15 @@ impl<'a> Execution<'a> {
         observations.statistics.record_latency(&self.sample, kind, now - self.ready_time);
         if record.kind == RecordKind::Committed {
             observations.statistics.record_commit(self.sample.tenant, now - self.generator.start);
+            let RunContext { plan, clock, .. } = &self.generator.context;
+            if record.sequence.is_multiple_of(SAMPLE_INTERVAL)
+                && observations.statistics.get_measured_time(now - self.generator.start).is_some()
+            {
+                let commit_us = clock
+                    .convert_to_us(record.interval.end_tick)
+                    .saturating_sub(get_one_way_us(plan, self.target));
+                observations.commit_samples.push((self.target.database, (record.sequence.into(), commit_us)));
+            }
         }
         observations.history.push_record(self.target.database, record);
         self.ready_time = now;

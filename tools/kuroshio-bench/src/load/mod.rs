@@ -17,6 +17,7 @@ use kuroshio_proto::RequestId;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use self::feed_delay::TimedSequence;
 use crate::assignment::GeneratorShare;
 use crate::connection::{Connector, RegionConnections, Timeouts};
 use crate::history::History;
@@ -46,6 +47,8 @@ pub struct Observations {
     pub findings: Findings,
     pub history: History,
     pub unknown_bundles: Vec<UnknownBundle>,
+    /// The commits of the measurement whose delay to the subscribers is reported.
+    commit_samples: Vec<(DatabaseIndex, TimedSequence)>,
 }
 
 impl Observations {
@@ -56,6 +59,7 @@ impl Observations {
             findings: Findings::default(),
             history: History::new(plan),
             unknown_bundles: Vec::new(),
+            commit_samples: Vec::new(),
         }
     }
 
@@ -65,6 +69,7 @@ impl Observations {
         self.findings.merge_from(other.findings);
         self.history.merge_from(other.history);
         self.unknown_bundles.extend(other.unknown_bundles);
+        self.commit_samples.extend(other.commit_samples);
     }
 }
 

@@ -4,7 +4,6 @@
 //! database share a log, which stores an event once and compares the other subscribers' copies with it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -16,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::Observations;
-use super::feed_delay::{TimedSequence, get_one_way_us, record_delays, sample_commits};
+use super::feed_delay::{TimedSequence, get_one_way_us, record_delays};
 use crate::assignment::Assignment;
-use crate::plan::{DatabaseIndex, RandomStream, Target};
+use crate::plan::{DatabaseIndex, Plan, RandomStream, Target};
 use crate::run::RunContext;
 use crate::verify::FeedLog;
 
@@ -64,12 +63,7 @@ impl Subscribers {
     }
 
     /// Lets the subscribers catch up, stops them, and adds what they saw to `observations`.
-    pub async fn collect_events(
-        mut self,
-        context: &RunContext,
-        measurement: Range<Instant>,
-        observations: &mut Observations,
-    ) -> Result<()> {
+    pub async fn collect_events(mut self, plan: &Plan, observations: &mut Observations) -> Result<()> {
         self.is_load_finished.store(true, Ordering::Relaxed);
         let deadline = tokio::time::Instant::now() + CATCH_UP_TIMEOUT;
         while let Ok(Some(result)) = tokio::time::timeout_at(deadline, self.tasks.join_next()).await {
@@ -77,14 +71,14 @@ impl Subscribers {
         }
         observations.statistics.lagging_subscriber_count += self.tasks.len() as u64;
         self.tasks.shutdown().await;
-        let ticks = context.clock.get_tick(measurement.start)..context.clock.get_tick(measurement.end);
-        let mut samples = BTreeMap::new();
+        let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (database, commit) in std::mem::take(&mut observations.commit_samples) {
+            samples.entry(database).or_default().push(commit);
+        }
         for (target, pages) in self.remote_subscribers {
-            let records = observations.history.get_records_mut(target.database);
-            let commits =
-                samples.entry(target.database).or_insert_with(|| sample_commits(context, records, &ticks));
+            let commits = samples.entry(target.database).or_default();
             let delays = &mut observations.statistics.remote_feed_excess;
-            record_delays(commits, &pages.lock(), get_one_way_us(&context.plan, target), delays);
+            record_delays(commits, &pages.lock(), get_one_way_us(plan, target), delays);
         }
         for (database, log) in self.logs {
             let log = std::mem::take(&mut *log.lock());

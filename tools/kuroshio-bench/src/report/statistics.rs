@@ -89,7 +89,7 @@ impl Statistics {
     }
 
     /// Converts a time since the start of the warm-up to a time inside the measurement.
-    fn get_measured_time(&self, offset: Duration) -> Option<Duration> {
+    pub fn get_measured_time(&self, offset: Duration) -> Option<Duration> {
         offset.checked_sub(self.warmup).filter(|&time| time < self.duration)
     }
 
