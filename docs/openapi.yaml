@@ -135,6 +135,13 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
         - {name: prefix, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        - name: prefixes
+          in: query
+          content: {application/json: {schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}}
+        - name: keys
+          in: query
+          content: {application/json: {schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}}
+        - {name: omit_empty, in: query, description: Omits the events without a selected change., schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
         "200":

@@ -54,7 +54,7 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | Three silent attempts; a stale cache with a refused commit; `-0.0`; a proxy's path | Fixed: `three-silent-attempts-stall-call`, `transact-stale-cache-refused-commit`, `rust-negative-zero-key`, `kv-proxy-path-prefix` |
 | A watch on a cut-off node; over 16,384 watches | Fixed: `kv-watch-stays-on-failed-connection` |
 | A failed watch ends a Node.js process (KB-33) | Open, in the client: `kv-watch-ends-client-process` |
-| A distant subscriber (KB-42) | Open: `distant-subscriber-falls-behind` |
+| A distant subscriber (KB-42) | Fixed: `distant-subscriber-falls-behind` |
 | Copies of large commits on a limited uplink | About 1.1 copies from the TypeScript SDK and `restore`. The Rust SDK: `rust-sdk-copies-slow-upload` |
 | **Operator's tools** | |
 | A restore that is superseded or moved, or starts lower | Fixed: `superseded-restore-hangs`, `move-fails-restore-and-import`, `later-restore-has-lower-sequence` |
