@@ -112,7 +112,8 @@ async fn follow_feed(
         match connection.get_changes(name, request).await {
             Ok(page) => {
                 let end_tick = context.clock.get_tick(Instant::now());
-                after = log.lock().record_page(&context.plan, target.database, after, &page, end_tick);
+                let records = FeedLog::build_records(&page, end_tick);
+                after = log.lock().record_page(&context.plan, target.database, after, &page, &records);
                 pages
                     .iter()
                     .for_each(|pages| pages.lock().push((after, context.clock.convert_to_us(end_tick))));

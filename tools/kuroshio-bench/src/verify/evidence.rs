@@ -155,7 +155,7 @@ impl EvidenceCollector<'_> {
                         self.database,
                         after,
                         &page,
-                        Interval::default().end_tick,
+                        &FeedLog::build_records(&page, Interval::default().end_tick),
                     ),
                     Err(oldest_sequence) => {
                         *oldest_retained_sequence = oldest_sequence;

@@ -19,6 +19,17 @@ pub struct FeedLog {
 }
 
 impl FeedLog {
+    /// Returns the `records` for [`Self::record_page`]. The subscribers of a database compute them without the lock of its log.
+    pub fn build_records(page: &ChangesResponse, end_tick: u32) -> Vec<Record> {
+        let build_record = |FeedEvent { versionstamp, time_ms, changes }: &FeedEvent| Record {
+            detail: versionstamp.term,
+            digest: digest_changes(changes),
+            interval: Interval { start_tick: 0, end_tick },
+            ..Record::new(RecordKind::FeedEvent, changes.len() as u64, versionstamp.sequence, *time_ms)
+        };
+        page.events.iter().map(build_record).collect()
+    }
+
     /// Records a `page` that was requested with `after`, and returns the `after` of the next request.
     pub fn record_page(
         &mut self,
@@ -26,10 +37,10 @@ impl FeedLog {
         database: DatabaseIndex,
         mut after: u64,
         page: &ChangesResponse,
-        end_tick: u32,
+        records: &[Record],
     ) -> u64 {
         let first_index = self.events.partition_point(|event| u64::from(event.sequence) <= after);
-        for (event, index) in page.events.iter().zip(first_index..) {
+        for ((event, &record), index) in page.events.iter().zip(records).zip(first_index..) {
             let sequence = event.versionstamp.sequence;
             if Some(sequence) != after.checked_add(1) {
                 self.findings.record_violation(plan, database, || {
@@ -42,7 +53,7 @@ impl FeedLog {
                 });
             }
             after = sequence;
-            self.record_event(plan, database, event, index, end_tick);
+            self.record_event(plan, database, event, record, index);
         }
         if page.next_after != after {
             self.findings.record_violation(plan, database, || {
@@ -58,16 +69,10 @@ impl FeedLog {
         plan: &Plan,
         database: DatabaseIndex,
         event: &FeedEvent,
+        record: Record,
         index: usize,
-        end_tick: u32,
     ) {
         let sequence = event.versionstamp.sequence;
-        let record = Record {
-            detail: event.versionstamp.term,
-            digest: digest_changes(&event.changes),
-            interval: Interval { start_tick: 0, end_tick },
-            ..Record::new(RecordKind::FeedEvent, event.changes.len() as u64, sequence, event.time_ms)
-        };
         if self.events.get(index).is_some_and(|copy| *copy == Record { interval: copy.interval, ..record }) {
             // The replay checks the stored copy.
             return self.findings.record_check(plan, database, true, String::new);
