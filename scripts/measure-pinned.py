@@ -89,6 +89,8 @@ def print_summary(report: Json, before: dict[str, float], after: dict[str, float
         f"commit {format_latency(report['remote_commit_excess_ms'])}, "
         f"read {format_latency(report['remote_read_excess_ms'])}, local {format_latency(report['local_commit_ms'])}"
     )
+    if "remote_feed_excess_ms" in report:
+        print(f"feed {format_latency(report['remote_feed_excess_ms'])}, {report['lagging_subscriber_count']} lagging")
     print(
         f"per transaction: {cpu_us:.0f} µs of server CPU, {delta['wake-ups'] / transaction_count:.2f} wake-ups, "
         f"{delta['bytes'] / transaction_count:.0f} bytes, {delta['packets'] / transaction_count:.2f} packets"
