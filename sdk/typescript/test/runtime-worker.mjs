@@ -21,9 +21,10 @@ const SCENARIOS = {
   },
   async watchOtherDatabase(client) {
     for (let index = 0; index < 300; index++) void client.getDatabase("stalled").watchChanges({ after: 0 }).next();
-    await commitTo(client, "game");
+    await new Promise((resolve) => setTimeout(resolve));
     const { callCount } = client.getMetrics();
     if (callCount !== 1) throw new Error(`callCount is ${callCount}, expected 1 shared poll`);
+    await commitTo(client, "game");
   },
 };
 

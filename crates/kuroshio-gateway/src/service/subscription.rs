@@ -324,7 +324,9 @@ impl Subscription {
         let start = tail.wait_for_event(self.after, &self.filter, sleep_until(deadline)).await;
         let mut page = self.copy_page(&tail, start);
         // The empty page of a stream is only a keep-alive.
-        if self.pager.is_none() && page.as_ref().is_some_and(|page| page.position == self.after) {
+        if self.pager.is_none()
+            && page.as_ref().is_some_and(|page| page.position.sequence == self.after.sequence)
+        {
             // The database may have moved during the wait.
             let database = self.resolve_feed().await?;
             let end = Box::pin(self.confirm_feed_end(&tail, database, start_us)).await?;

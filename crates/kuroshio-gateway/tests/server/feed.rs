@@ -279,6 +279,18 @@ async fn long_poll_returns_an_event_that_the_tail_has_missed() {
 }
 
 #[tokio::test]
+async fn long_poll_after_a_bare_sequence_number_does_not_trust_a_silent_tail() {
+    let gateway = TestGateway::start().await;
+    gateway.set_key(json!(["a"]), "x").await;
+    gateway.cluster.state.lock().drops_long_polls = true;
+    let _stream = EventStream::open(request_changes(&gateway, "after=0")).await;
+    wait_for_tail(&gateway).await;
+    gateway.set_key(json!(["a"]), "x").await;
+    let (_, page) = fetch_json(request_changes(&gateway, "after=1&wait_ms=1000")).await;
+    assert_eq!(page["events"][0]["sequence"], 2, "page {page}");
+}
+
+#[tokio::test]
 async fn long_poll_fails_if_no_leader_confirms_its_empty_page() {
     let limits = GatewayLimits { request_timeout: Duration::from_secs(1), ..GatewayLimits::default() };
     let (gateway, _stream) = start_with_stale_tail(limits).await;
