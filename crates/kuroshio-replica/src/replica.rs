@@ -203,6 +203,11 @@ impl Replica {
         }
     }
 
+    /// Returns the first records of the next `AppendLog`, which wait for disk space.
+    pub fn get_unreserved_records(&self) -> &[kuroshio_storage::LogRecord] {
+        &self.context.writes.unreserved_records
+    }
+
     /// Processes the durability of the `AppendLog` with `write_id`, and of all earlier ones.
     pub fn handle_log_durable(&mut self, now: Now, write_id: u64) {
         self.context.update_time(now);

@@ -50,7 +50,7 @@ pub(crate) struct WriteQueue {
     submitted_id: u64,
     pending: VecDeque<PendingWrite>,
     /// The records of the last `pending` writes, which wait for disk space.
-    unreserved_records: Vec<LogRecord>,
+    pub unreserved_records: Vec<LogRecord>,
     held_messages: VecDeque<HeldMessage>,
     pub durable_id: u64,
     pub durable_term: u64,

@@ -36,6 +36,8 @@ pub(crate) struct ReplicaHost {
     process: ProcessId,
     immediate_turn_count: u32,
     log_audit: LogAudit,
+    /// The first records of the next `AppendLog`, which `log_audit` already has.
+    unreserved_record_count: usize,
     /// The database of each unanswered request.
     request_databases: HashMap<ReplyAddress, DatabaseId>,
     epoch_metrics: Option<PipelineMetrics>,
@@ -54,6 +56,7 @@ impl ReplicaHost {
             timer_us: u64::MAX,
             process,
             immediate_turn_count: 0,
+            unreserved_record_count: 0,
             log_audit,
             request_databases: HashMap::default(),
             epoch_metrics: None,
@@ -152,7 +155,10 @@ impl ReplicaHost {
         let audit = environment.auditor.get_shard(self.handle.shard);
         for output in outputs {
             match output {
-                ReplicaOutput::AppendLog { records, .. } => {
+                ReplicaOutput::AppendLog { records, needs_sync, .. } => {
+                    let audited_count =
+                        if *needs_sync { std::mem::take(&mut self.unreserved_record_count) } else { 0 };
+                    let records = &records[audited_count..];
                     self.log_audit.record_writes(records, self.process, audit, &mut environment.coverage);
                 }
                 ReplicaOutput::Send { priority: MessagePriority::Bulk, .. }
@@ -163,6 +169,10 @@ impl ReplicaHost {
                 _ => {}
             }
         }
+        // The replica may send and commit entries whose write waits for disk space.
+        let records = &self.shard_loop.get_replica().get_unreserved_records()[self.unreserved_record_count..];
+        self.unreserved_record_count += records.len();
+        self.log_audit.record_writes(records, self.process, audit, &mut environment.coverage);
         self.log_audit.check_commits(self.status.commit_index, audit);
         for output in outputs {
             let ReplicaOutput::Replies(replies) = output else { continue };
