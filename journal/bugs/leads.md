@@ -6,7 +6,7 @@ A name in code type is that of a `bug-NAME.md`. Each run was made once, unless s
 | Lead | Verdict |
 |---|---|
 | **Replication and placement** | |
-| A `delete_range` of 20 to 40 MB | It commits. Open: `large-range-deletion-causes-election` |
+| A `delete_range` of 20 to 40 MB | It commits. Fixed: `large-range-deletion-causes-election` |
 | An old disk from before its shard; a leader without a catalog copy | Fixed: `old-disk-ignores-later-shard`, `leader-without-catalog-copy` |
 | A stalled founder | Fixed: `failing-founding-abandons-shards` |
 | Raft timeouts are set when a replica opens | No hang at 280 ms against a configured 2 ms: two round trips per commit, and a failover of 2 s |

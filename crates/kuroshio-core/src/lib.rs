@@ -21,6 +21,7 @@ mod routers;
 mod shard_handle;
 mod shard_loop;
 mod shards;
+mod speed_monitor;
 mod tick;
 mod watermarks;
 
@@ -34,5 +35,6 @@ pub use routers::LinkState;
 pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
 pub use shard_loop::ShardLoop;
 pub use shards::{ShardOpening, TopologyView};
+pub use speed_monitor::HostUsage;
 pub use tick::{Pause, TickPolicy};
 pub use watermarks::{NodeWatermarks, WatermarkTable};

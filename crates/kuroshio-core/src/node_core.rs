@@ -12,7 +12,7 @@ use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
 use kuroshio_proto::{
     IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply,
 };
-use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
+use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
 use kuroshio_routing::{
     Delivery, Detour, Message, OutgoingMessage, ResultSink, Router, RouterMetrics, RouterOutput, ServiceId,
     Subject, Submission, decode_message, encode_replica_message, encode_service_message, take_reply_message,
@@ -25,6 +25,7 @@ use crate::output::Groups;
 use crate::replica_memory::ReplicaMemory;
 use crate::routers::{Caller, Routers};
 use crate::shards::TopologyView;
+use crate::speed_monitor::SpeedMonitor;
 use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput, WatermarkTable};
 
 /// The replies that are routed under one hold of a router's lock.
@@ -46,6 +47,10 @@ pub struct NodeCore {
     /// Whether every replica of a verified view has been opened.
     pub(crate) has_verified_shards: AtomicBool,
     pub(crate) watermarks: Arc<WatermarkTable>,
+    pub(crate) speed_monitor: Mutex<SpeedMonitor>,
+    pub(crate) node_speed: Arc<SharedNodeSpeed>,
+    /// The messages and requests since the last round of `speed_monitor`.
+    pub(crate) input_count: AtomicU64,
     routers: Routers,
     malformed_message_count: AtomicU64,
 }
@@ -65,6 +70,9 @@ impl NodeCore {
             shards: ArcSwap::default(),
             has_verified_shards: AtomicBool::new(false),
             watermarks: Arc::default(),
+            speed_monitor: Mutex::default(),
+            node_speed: Arc::default(),
+            input_count: AtomicU64::new(0),
             malformed_message_count: AtomicU64::new(0),
             config,
             store,
@@ -84,6 +92,7 @@ impl NodeCore {
     ) {
         let get_index =
             |submission: &Submission| self.routers.get_shard_index(submission.request.route.shard);
+        self.input_count.fetch_add(submissions.len() as u64, Ordering::Relaxed);
         let caller_memory = sink.get_caller_memory();
         for (index, submissions) in group_by_index(submissions, get_index) {
             self.update_router(now, index, outputs, |router, now| {
@@ -105,11 +114,15 @@ impl NodeCore {
 
     /// Handles messages from the authenticated node `sender`. Those between replicas pass no router.
     pub fn handle_messages(&self, now: Now, sender: NodeId, messages: Vec<Bytes>, outputs: &mut Outputs) {
+        self.input_count.fetch_add(messages.len() as u64, Ordering::Relaxed);
         let mut groups = Groups::default();
         for message in messages {
             match decode_message(message) {
                 Ok(Message::Replica(shard, payload)) => {
                     self.deliver_replica_message(sender, shard, payload, outputs)
+                }
+                Ok(Message::Service(ServiceId::Speed, payload)) => {
+                    self.handle_speed_message(now, sender, &payload, outputs)
                 }
                 Ok(Message::Service(service, payload)) => {
                     outputs.actions.push(NodeOutput::DeliverMessage(service, sender, payload))
@@ -211,7 +224,14 @@ impl NodeCore {
                 }
                 ReplicaOutput::Replies(replies) => self.route_replies(now, shard, replies, outputs),
                 ReplicaOutput::RunJob(job) => outputs.actions.push(NodeOutput::RunJob(handle.clone(), job)),
+                ReplicaOutput::ProbeLiveness(probe) => {
+                    outputs.actions.push(NodeOutput::ProbeLiveness(handle.clone(), probe))
+                }
                 ReplicaOutput::GroupChanged { term, leader, members } => {
+                    let node = self.config.node;
+                    let local_leader =
+                        leader.filter(|&leader| leader != node && leader.get_region() == node.get_region());
+                    outputs.actions.extend(local_leader.map(NodeOutput::PrepareProbes));
                     self.update_all_routers(now, outputs, |router, now| {
                         router.set_local_group(now, shard, term, leader, members.clone());
                     })

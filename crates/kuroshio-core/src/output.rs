@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{MoveAssignment, NodeId, RegionId};
+use kuroshio_proto::{LivenessProbe, MoveAssignment, NodeId, RegionId};
 use kuroshio_replica::{Job, MessagePriority};
 use kuroshio_routing::{Delivery, MessageId, ResultSink, ServiceId};
 use kuroshio_storage::LogRecord;
@@ -40,6 +40,10 @@ pub enum NodeOutput {
     },
     /// Run the blocking work, and give its result to the shard.
     RunJob(Arc<ShardHandle>, Job),
+    /// Open the connection for the liveness probes of the peer, which leads a shard of this node.
+    PrepareProbes(NodeId),
+    /// Perform the probe, and give [`ShardInput::ProbeFinished`](crate::ShardInput::ProbeFinished) to the shard.
+    ProbeLiveness(Arc<ShardHandle>, LivenessProbe),
     /// Start a task that drives the move.
     DriveMove(MoveAssignment),
 }

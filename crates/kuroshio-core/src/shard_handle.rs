@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
-use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, ShardId};
+use kuroshio_proto::{IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId};
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus, Role};
 use parking_lot::Mutex;
 
@@ -25,6 +25,8 @@ pub enum ShardInput {
     PeerDisconnected(NodeId),
     /// The records with this write id, and all earlier ones, are durable.
     LogDurable(u64),
+    /// A liveness probe has its result.
+    ProbeFinished(LivenessProbe, PeerLiveness),
     /// A job has finished.
     JobFinished(JobResult),
     /// The shard's founding was abandoned.
@@ -57,6 +59,8 @@ pub struct ShardHandle {
     /// The routers and the transport bound what they put in it.
     inbox: Mutex<Vec<ShardInput>>,
     waker: AtomicWaker,
+    /// The monotonic time at which the running turn began, or at which the next one is due.
+    pub(crate) turn_us: AtomicU64,
     /// `None` while the replica is opening.
     report: Mutex<Option<Arc<ShardReport>>>,
     /// The CPU time of the turns and jobs since the last sample, or since the replica last reported as a follower.
@@ -69,6 +73,7 @@ impl ShardHandle {
             shard,
             inbox: Mutex::default(),
             waker: AtomicWaker::new(),
+            turn_us: AtomicU64::new(u64::MAX),
             report: Mutex::default(),
             cpu_us: AtomicU64::new(0),
         })

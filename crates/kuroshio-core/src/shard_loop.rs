@@ -2,6 +2,7 @@
 //! load.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
 use kuroshio_replica::{Replica, ReplicaOutput, Watermark};
@@ -78,6 +79,7 @@ impl ShardLoop {
         inputs: &mut Vec<ShardInput>,
         outputs: &mut Vec<ReplicaOutput>,
     ) -> Result<(), StorageError> {
+        self.handle.turn_us.store(now.monotonic_us, Ordering::Relaxed);
         let shares = self.memory_share.as_mut().and_then(|share| share.update_shares(now.monotonic_us));
         if let Some((equal_bytes, weighted_bytes)) = shares {
             self.replica.set_memory_shares(equal_bytes, weighted_bytes);
@@ -89,6 +91,9 @@ impl ShardLoop {
                 ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
                 ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
                 ShardInput::JobFinished(result) => self.replica.handle_job_result(now, result)?,
+                ShardInput::ProbeFinished(probe, result) => {
+                    self.replica.handle_probe_result(now, probe, result)
+                }
                 ShardInput::Call(call) => call(&mut self.replica, now),
                 ShardInput::Discard => {
                     let records = vec![LogRecord::Remove { shard: self.handle.shard }];
@@ -107,6 +112,7 @@ impl ShardLoop {
             share.record_log_growth(outputs.iter().map(ReplicaOutput::measure_log_bytes).sum());
         }
         self.next_deadline_us = self.replica.get_next_deadline_us();
+        self.handle.turn_us.store(self.next_deadline_us, Ordering::Relaxed);
         if now.monotonic_us >= self.next_report_us
             || self.next_deadline_us > now.monotonic_us + MAX_REPORT_AGE_US
         {

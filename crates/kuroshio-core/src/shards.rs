@@ -20,6 +20,9 @@ use kuroshio_storage::{RecoveredShard, StorageError};
 use crate::replica_memory::MemoryShare;
 use crate::{NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardLoop, ShardReport, WatermarkTable};
 
+/// The delay or duration of a turn from which the node counts as busy.
+const LATE_TURN_US: u64 = 20_000;
+
 /// What a node knows about the cluster.
 #[derive(Clone, Default)]
 pub struct TopologyView {
@@ -124,6 +127,7 @@ impl NodeCore {
     pub fn apply_topology(&self, now: Now, view: TopologyView, outputs: &mut Outputs) -> BTreeSet<NodeId> {
         *self.view.lock() = view.clone();
         let topology = &view.topology;
+        self.speed_monitor.lock().set_topology(self.config.node, topology);
         let mut warm_peers = BTreeSet::new();
         let active_nodes =
             topology.iter_region_nodes(self.config.node.get_region()).filter(|node| node.is_active());
@@ -177,6 +181,7 @@ impl NodeCore {
             config.pipeline.parallel_bundle_count = usize::MAX;
         }
         (self.config.adjust_replica_config)(&mut config);
+        config.node_speed = self.node_speed.clone();
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
         replica.set_catalog_view(view.build_catalog_view(handle.shard));
@@ -220,6 +225,14 @@ impl NodeCore {
         for shard in self.log_reader.get_pinning_shards() {
             self.send_shard_input(shard, build_input(), outputs);
         }
+    }
+
+    /// Returns whether the turn of a replica is late or long, so that a liveness probe finds this node busy.
+    pub fn has_late_turn(&self, now: Now) -> bool {
+        let is_late = |handle: &Arc<ShardHandle>| {
+            now.monotonic_us.saturating_sub(handle.turn_us.load(Ordering::Relaxed)) >= LATE_TURN_US
+        };
+        self.shards.load().values().any(is_late)
     }
 
     /// Returns the latest report of the replica of `shard`.

@@ -24,6 +24,14 @@ pub(crate) fn read_clock_ns(clock: &libc::clockid_t) -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
+/// Returns the CPU clock of the calling thread, which other threads can read.
+pub(crate) fn find_thread_clock() -> Option<libc::clockid_t> {
+    let mut clock = 0;
+    // SAFETY: the calling thread exists, and `clock` is writable.
+    let status = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
+    (status == 0).then_some(clock)
+}
+
 fn read_clock_us(clock: libc::clockid_t) -> i64 {
     (read_clock_ns(&clock) / 1000) as i64
 }

@@ -19,6 +19,7 @@ use rand::RngCore;
 use tokio::runtime::Handle;
 
 use crate::cpu_time::charge_job;
+use crate::loop_threads::read_loop_progress;
 use crate::node::Node;
 use crate::shard_task::run_shard_task;
 use crate::tick::record_requests;
@@ -75,6 +76,7 @@ impl Node {
             NodeOutput::DeliverMessage(ServiceId::Feed, sender, message) => {
                 self.feeds.wait().handle_message(sender, message)
             }
+            NodeOutput::DeliverMessage(ServiceId::Speed, ..) => unreachable!("the core handles this service"),
             NodeOutput::DeliverMessage(ServiceId::Status, sender, message) => {
                 self.handle_survey_message(sender, &message)
             }
@@ -125,6 +127,14 @@ impl Node {
                     None if kind == JobKind::Snapshot => self.store.snapshot_queue.submit_job(pool, work),
                     None => drop(pool.spawn_blocking(work)),
                 }
+            }
+            NodeOutput::PrepareProbes(peer) => self.get_transport().prepare_probes(peer),
+            NodeOutput::ProbeLiveness(handle, probe) => {
+                let node = self.share_node();
+                tokio::spawn(async move {
+                    let result = node.get_transport().probe_liveness(probe).await;
+                    node.send_shard_input(&handle, ShardInput::ProbeFinished(probe, result));
+                });
             }
             NodeOutput::DriveMove(assignment) => {
                 let node = self.share_node();
@@ -208,6 +218,10 @@ impl MessageHandler for Node {
             self.record_peer_contact(now);
             core.handle_messages(now, from, messages, outputs)
         });
+    }
+
+    fn read_busy_progress(&self) -> Option<u64> {
+        self.core.has_late_turn(self.clock.read_now()).then(read_loop_progress)
     }
 
     fn defer_write(&self, waker: &Waker) -> bool {

@@ -1,7 +1,7 @@
 //! Faults that a test injects into a running node, if `testing.allow_fault_injection` is set.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kuroshio_core::ShardInput;
 use kuroshio_proto::InvalidRequest;
@@ -45,6 +45,8 @@ pub struct Faults {
     pub blocks_event_loops: bool,
     /// Whether the loop of one shard blocks permanently.
     pub blocks_shard_loop: bool,
+    /// The time for which the next turn of one shard computes.
+    pub busy_turn_ms: u16,
 }
 
 impl Node {
@@ -63,11 +65,17 @@ impl Node {
         };
         self.log_writer.set_fsync_delay(self.config.testing.get_fsync_delay() + fsync_stall);
         let blocks_next_shard = Cell::new(faults.blocks_shard_loop);
+        let busy_turn_duration = Cell::new(Duration::from_millis(faults.busy_turn_ms.into()));
         self.broadcast_shard_input(|| {
+            let busy_duration = busy_turn_duration.take();
             let blocks_shard = blocks_next_shard.take();
             ShardInput::Call(Box::new(move |replica, now| {
                 if blocks_shard {
                     std::thread::sleep(PERMANENT_DELAY);
+                }
+                let start_time = Instant::now();
+                while start_time.elapsed() < busy_duration {
+                    std::hint::spin_loop();
                 }
                 replica.set_writer_paused(is_writer_paused);
                 if failed_stage.is_some() {

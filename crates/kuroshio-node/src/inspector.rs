@@ -16,6 +16,8 @@ use crate::status::{DatabaseReport, DetourReport, LatencyReport, LinkReport, Nod
 
 /// Above the 20 ms at which the SDKs avoid a gateway.
 const HOT_LEADER_PENALTY_MS: u32 = 40;
+/// Higher, because the SDKs avoid only the slowest third of the gateways.
+const SLOW_NODE_PENALTY_MS: u32 = 100;
 /// A node polls its source of the catalog several times within this time.
 const ISOLATION_TIMEOUT_S: u64 = 10;
 /// The missing databases that a warning names. The log names all.
@@ -116,6 +118,8 @@ impl Node {
             warnings,
             time_ms: now.wall_ms,
             used_cores: window.compute_used_cores(),
+            is_slow: self.is_slow(),
+            log_sync_us: self.core.get_node_speed().sync_us,
             memory_bytes: read_memory_bytes(),
             disk,
             credentials_digest: self.credentials.get_digest(),
@@ -319,6 +323,7 @@ impl NodeInspector for Node {
 
     fn get_client_penalty_ms(&self) -> u32 {
         HOT_LEADER_PENALTY_MS * u32::from(self.get_catalog().get_topology().is_hot_leader(self.id))
+            + SLOW_NODE_PENALTY_MS * u32::from(self.is_slow())
     }
 
     fn render_metrics(&self) -> String {

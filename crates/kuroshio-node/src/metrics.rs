@@ -74,6 +74,7 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
     add_gauge(registry, "build_info", "Always 1", vec![(version_labels, 1.0)]);
     register_metrics!(registry, [(Labels::new(), node)], |node| {
         add_gauge "node_is_ready" "Whether /readyz succeeds" = u8::from(node.get_readiness().is_ok());
+        add_gauge "node_is_slow" "Whether its CPU or network is slower than those of its region" = u8::from(node.is_slow());
         add_gauge "node_uptime_seconds" "The time since the start" = node.clock.read_now().monotonic_us / 1_000_000;
         add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
         add_gauge "gateway_reserved_bytes" "Memory of the gateway's requests, results and feed tails" = node.gateway_memory.get_reserved_bytes();
@@ -135,6 +136,8 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "pipeline_discarded_bundles" "Speculated bundles that were dropped" = report.metrics.discarded_bundle_count;
         add_counter "replica_campaigns" "Elections started" = report.metrics.campaign_count;
         add_counter "replica_leaderships" "Elections won" = report.metrics.leadership_count;
+        add_counter "replica_slow_transfers" "Transfers of the leadership because this node was slow" = report.metrics.slow_transfer_count;
+        add_counter "replica_liveness_probes" "Probes of a leader or follower whose messages had stopped" = report.metrics.liveness_probe_count;
         add_counter "replica_stalls" "Epochs ended by a stalled stage or disk" = report.metrics.stall_count;
         add_counter "replica_shed_requests" "Requests refused after waiting for the leader" = report.metrics.shed_request_count;
         add_counter "replica_follower_reads" "Reads and feed requests that a follower answered" = report.metrics.follower_read_count;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use crate::clock::read_clock_ns;
+use crate::clock::{find_thread_clock, read_clock_ns};
 
 #[derive(Default)]
 struct MonitorState {
@@ -38,10 +38,7 @@ impl ScanMonitor {
 
 impl MonitoredScan {
     pub fn run_scan<T>(&self, work: impl FnOnce() -> T) -> T {
-        let mut clock = 0;
-        // SAFETY: the calling thread exists, and `clock` is writable.
-        let status = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
-        if status == 0 {
+        if let Some(clock) = find_thread_clock() {
             self.monitor.state.lock().thread_clocks.insert(self.number, clock);
         }
         let result = work();

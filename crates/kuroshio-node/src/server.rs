@@ -96,6 +96,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     node.start_history_threads()?;
     spawn_task(&node, |node| async move { node.run_router_timer().await });
     spawn_task(&node, |node| async move { node.run_clock_updates().await });
+    spawn_task(&node, |node| async move { node.run_speed_rounds().await });
     spawn_task(&node, |node| async move { node.get_catalog().run_replication().await });
     spawn_task(&node, |node| async move {
         kuroshio_placement::run_placement(

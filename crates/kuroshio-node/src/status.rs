@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::capacity::{DatabaseSize, list_capacity_notices};
 use crate::clock::describe_lead;
+use crate::slow_nodes::list_slow_node_notices;
 
 /// It exceeds the time between the first and the last answer of 1,000 nodes, of which some time out.
 const MAX_TIME_DIFFERENCE_MS: u64 = 30_000;
@@ -39,6 +40,10 @@ pub struct NodeStatus {
     pub time_ms: u64,
     /// The recent CPU time per second.
     pub used_cores: f64,
+    /// Whether its CPU or network is slower than those of its region's other nodes.
+    pub is_slow: bool,
+    /// The duration of the recent fsyncs of its log, if there were any.
+    pub log_sync_us: Option<u32>,
     /// The resident set size.
     pub memory_bytes: u64,
     /// The file system of the data directory.
@@ -204,8 +209,8 @@ impl NodeAnswer {
 pub struct ClusterStatus {
     /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
     pub problems: Vec<String>,
-    /// The failures that the cluster cannot survive by the operator's choice, the detours, and the databases that are
-    /// about to outgrow a disk. They do not make it unhealthy.
+    /// The failures that the cluster cannot survive by the operator's choice, the detours, the slow nodes, and the databases
+    /// that are about to outgrow a disk. They do not make it unhealthy.
     pub notices: Vec<String>,
     /// The regions with their configured round-trip times.
     pub regions: Vec<RegionSpec>,
@@ -331,6 +336,7 @@ impl ClusterStatus {
                 format!("{}: its requests to region {region} take a detour through {relay}", status.name)
             }));
         }
+        notices.extend(list_slow_node_notices(&nodes));
         notices.extend(list_capacity_notices(&nodes));
         Self { problems, notices, regions, nodes }
     }

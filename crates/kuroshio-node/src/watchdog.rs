@@ -10,6 +10,7 @@ use kuroshio_proto::ShardId;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeMetrics};
 
+use crate::loop_threads::set_turn_running;
 use crate::node::exit_process;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -53,7 +54,9 @@ impl TurnMonitor {
     /// Calls `run_turn`. The watchdog ends the process if it does not return.
     pub fn monitor_turn<T>(&self, run_turn: impl FnOnce() -> T) -> T {
         self.check_count.store(1, Ordering::Relaxed);
+        self.shard.inspect(|_| set_turn_running(true));
         let result = run_turn();
+        self.shard.inspect(|_| set_turn_running(false));
         self.check_count.store(0, Ordering::Relaxed);
         result
     }

@@ -227,6 +227,15 @@ pub struct ShardStatus {
     pub learners: Vec<NodeId>,
     /// The voters and learners that answer the leader and have caught up.
     pub healthy_nodes: Vec<NodeId>,
+    /// The other members that are or recently were slow.
+    pub slow_nodes: Vec<NodeId>,
+}
+
+impl ShardStatus {
+    /// Returns whether `node` is healthy and fast enough for a transfer of the leadership.
+    pub fn can_lead(&self, node: NodeId) -> bool {
+        self.healthy_nodes.contains(&node) && !self.slow_nodes.contains(&node)
+    }
 }
 
 /// The successful result of an [`Operation`].

@@ -7,6 +7,8 @@ use kuroshio_budget::DiskBudget;
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 
+use crate::SharedNodeSpeed;
+
 /// The intervals and timeouts of the replication protocol. They affect availability, never safety.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timing {
@@ -70,6 +72,8 @@ pub struct ReplicaConfig {
     pub disk: DiskId,
     /// The space of that disk, which all replicas of the node share. By default it is unlimited.
     pub disk_budget: Arc<DiskBudget>,
+    /// The speed of the node. By default it is never slow.
+    pub node_speed: Arc<SharedNodeSpeed>,
     /// The source of nonces, replica ids and timer jitter. It must differ at every `Replica::open`.
     pub seed: u64,
     /// The intervals and timeouts.
@@ -116,6 +120,7 @@ impl ReplicaConfig {
             node,
             disk,
             disk_budget: Arc::default(),
+            node_speed: Arc::default(),
             seed,
             timing: Timing::for_round_trip(Duration::ZERO),
             pipeline: PipelineConfig::default(),

@@ -11,6 +11,7 @@ use raft::{Progress, Raft, StateRole};
 use crate::clock::Clock;
 use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::failure_detector::FailureDetector;
+use crate::liveness::Liveness;
 use crate::membership::{Membership, MembershipHistory, ReplicaId};
 use crate::message::Body;
 use crate::outage::Outages;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub writes: WriteQueue,
     pub store: Store,
     pub detector: FailureDetector,
+    pub liveness: Liveness,
     pub outages: Outages,
     pub outgoing_snapshots: OutgoingSnapshots,
     pub throttle: Throttle,

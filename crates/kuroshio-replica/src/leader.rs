@@ -14,6 +14,7 @@ mod read_index;
 mod reconfiguration;
 mod replication;
 mod running_job;
+mod slow_nodes;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,6 +28,7 @@ use self::quorum_clock::QuorumClock;
 use self::reconfiguration::Reconfiguration;
 use self::replication::Peer;
 use self::running_job::RunningJob;
+use self::slow_nodes::SlownessState;
 use self::transfer::Transfer;
 pub(crate) use self::transfer::{StallHistory, StepDownReason};
 use crate::ReplicaOutput;
@@ -73,6 +75,7 @@ pub(crate) struct Leader {
     is_voter_stopping: bool,
     pub is_probe_durable: bool,
     transfer: Option<Transfer>,
+    slowness: SlownessState,
     reconfiguration: Reconfiguration,
 }
 
@@ -105,6 +108,7 @@ impl Leader {
             is_voter_stopping: false,
             is_probe_durable: false,
             transfer: None,
+            slowness: SlownessState::new(context.clock.age_us),
             reconfiguration: Reconfiguration::default(),
         };
         leader.update_peers(context);

@@ -15,7 +15,7 @@
 //! | `replica::recovery`, `watermark` | Treats every start as a possible loss of acknowledged state |
 //! | `replica::lifecycle`, `membership` | Joins and leaves the shard |
 //! | `replica::{apply, flush, truncation, startup}` | Keeps the state store and the log consistent with each other |
-//! | `failure_detector` | Adapts the timeouts to observed delays |
+//! | `failure_detector`, `liveness` | Adapts the timeouts to observed delays; tells a failed peer from a busy one |
 //! | `outage`, `replica::handover` | Removes dead members early, so that a recovery does not wait for them |
 //! | `snapshot_source`, `snapshot_download`, `replica::snapshot_receiver`, `throttle` | Brings a follower that lags up to date |
 //!
@@ -31,8 +31,10 @@ mod follower;
 mod inspection;
 mod job;
 mod leader;
+mod liveness;
 mod membership;
 mod message;
+mod node_speed;
 mod outage;
 mod outbox;
 mod records;
@@ -50,6 +52,7 @@ pub use config::{ReplicaConfig, Timing};
 pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
 pub use message::{OpeningCause, OutgoingMessage, get_opening_cause};
+pub use node_speed::{NodeSpeed, SharedNodeSpeed, Slowness};
 pub use outbox::{MessagePriority, ReplicaOutput};
 pub use replica::{MissingEvidence, OVERRIDE_LIFETIME, Replica, ReplicaMetrics, ReplicaStatus, Role};
 pub use watermark::{CatalogView, Placement, RemoteWatermarkPolicy, Watermark};

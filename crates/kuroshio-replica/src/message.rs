@@ -9,11 +9,11 @@ use kuroshio_proto::codec::{self, DecodeError};
 use kuroshio_proto::{FenceSet, NodeId, TransitGuard};
 use serde::{Deserialize, Serialize};
 
-use crate::Placement;
 use crate::entry_log::{Entry, EntryPosition};
 use crate::membership::{Address, Membership, ReplicaId};
 use crate::records::AppliedState;
 use crate::snapshot::{Cursor, TransferId, iter_chunk_items};
+use crate::{NodeSpeed, Placement};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -148,6 +148,7 @@ pub(crate) struct HeartbeatReply {
     pub round: u64,
     /// Whether the sender would accept the leadership, and has no stalled disk or apply.
     pub can_lead: bool,
+    pub speed: NodeSpeed,
     /// The longest duration of a running or recent fsync or apply.
     pub storage_delay_us: u64,
     /// See `NodeBudget::get_log_stall_us`.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
 use kuroshio_proto::{
-    Flow, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown, UnknownReason,
+    Flow, LivenessProbe, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown,
+    UnknownReason,
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
@@ -35,6 +36,8 @@ pub enum ReplicaOutput {
     },
     /// Answers requests.
     Replies(Vec<(ReplyAddress, ShardReply)>),
+    /// Passes the result of the probe to `Replica::handle_probe_result`.
+    ProbeLiveness(LivenessProbe),
     /// Runs blocking work.
     RunJob(Job),
     /// Reports a change that routers should know.

@@ -121,6 +121,7 @@ impl Replica {
             )
         {
             self.context.detector.record_message(from, &self.context.clock);
+            self.context.end_probes(from);
         }
         match body {
             Body::Recover(request) => self.handle_recover(sender, request),
@@ -191,6 +192,7 @@ impl Replica {
         self.context.update_time(now);
         let is_local = node.get_region() == self.context.config.node.get_region();
         if is_local {
+            self.context.detector.cancel_watch(node);
             self.suspect_leader(node);
             self.with_leader(|leader, _| leader.suspect_follower(node));
             self.suspect_snapshot_source(node);
@@ -302,7 +304,7 @@ impl Replica {
             return self.context.clock.now.monotonic_us;
         }
         // Timers that are not listed tolerate the delay until the clock's next periodic wake-up.
-        let (campaign_us, apply_us) = (Some(self.election.campaign_us), self.get_apply_deadline_us());
+        let (campaign_us, apply_us) = (Some(self.get_election_deadline_us()), self.get_apply_deadline_us());
         let resume_us = self.context.throttle.resume_us;
         let deadlines = match &self.role {
             RoleState::Removing(_) => [None; 4],

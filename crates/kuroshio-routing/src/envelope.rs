@@ -20,6 +20,8 @@ pub enum ServiceId {
     Clock,
     /// The relays of change feeds.
     Feed,
+    /// The monitor of the node's speed.
+    Speed,
 }
 
 /// `H` is a [`Header`] or a reference to one.

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use crate::MessageHandler;
 use crate::connector::resume_channel;
 use crate::error::ConnectionError;
+use crate::liveness::LivenessThread;
 use crate::peer::{Channel, ConnectionSignal, Peer, PeerState};
 use crate::queue::QueueUsage;
 use crate::resolver::Resolver;
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub revoked_peers: RwLock<BTreeSet<NodeId>>,
     pub wan_connect_requests: mpsc::Sender<ConnectRequest>,
     pub runtime: Handle,
+    pub liveness: LivenessThread,
     /// `None` after shutdown. Dropping the set aborts its tasks.
     pub tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -63,9 +65,13 @@ impl Context {
 
     /// Runs `task` until it completes or the transport shuts down.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_task_on(&self.runtime, task);
+    }
+
+    pub fn spawn_task_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
         if let Some(tasks) = self.tasks.lock().as_mut() {
             while tasks.try_join_next().is_some() {}
-            tasks.spawn_on(task, &self.runtime);
+            tasks.spawn_on(task, runtime);
         }
     }
 

@@ -31,6 +31,9 @@ pub enum TransportError {
     /// A key or certificate could not be generated.
     #[error("certificate generation failed: {0}")]
     CertificateGeneration(#[from] rcgen::Error),
+    /// The thread for liveness probes could not be started.
+    #[error("cannot start the liveness thread: {0}")]
+    LivenessThread(io::Error),
     /// The sockets could not be opened.
     #[error("cannot listen on listen_address {address}: {source}")]
     Listen {

@@ -19,6 +19,7 @@ mod context;
 mod credentials;
 mod error;
 mod framing;
+mod liveness;
 mod multiplexer;
 mod name_constraints;
 mod peer;

@@ -17,12 +17,14 @@ type DelayedMessages = (Instant, NodeId, Priority, Vec<Bytes>);
 #[derive(Default)]
 pub(crate) struct SendFaults {
     pub blocked_peers: BTreeSet<NodeId>,
+    pub delay: Duration,
     /// The messages of the latest `delay`, with their send times.
     delay_queue: Option<mpsc::UnboundedSender<DelayedMessages>>,
 }
 
 impl SendFaults {
     pub fn set_delay(&mut self, context: &Arc<Context>, delay: Duration) {
+        self.delay = delay;
         self.delay_queue = (!delay.is_zero()).then(|| {
             let (sender, mut receiver) = mpsc::unbounded_channel::<DelayedMessages>();
             let task_context = context.clone();

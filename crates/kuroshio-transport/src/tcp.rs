@@ -62,11 +62,13 @@ const REMOVAL_BYTE: u8 = 2;
 const REPLACEMENT_BYTE: u8 = 3;
 /// The channel of a connection that only asks for the process id.
 const PROBE_CHANNEL_BYTE: u8 = u8::MAX;
+/// The channel of a connection for liveness probes.
+pub(crate) const LIVENESS_CHANNEL_BYTE: u8 = u8::MAX - 1;
 /// Applies separately to the lookup and to each address.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
-type Stream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -149,11 +151,21 @@ async fn open_stream(
 
 /// Returns the id of the process of `node` that answers at `address`.
 async fn probe_process_id(context: &Context, node: NodeId, address: &str) -> Option<u64> {
+    Some(dial_node(context, node, PROBE_CHANNEL_BYTE, address).await?.1)
+}
+
+/// Like [`open_stream`], for a connection that no connector maintains.
+pub(crate) async fn dial_node(
+    context: &Context,
+    node: NodeId,
+    channel_byte: u8,
+    address: &str,
+) -> Option<(Stream, u64)> {
     let addresses = timeout(PROBE_TIMEOUT, context.resolver.resolve_host(address)).await.ok()?.ok()?;
     let probe_address = |address| async move {
-        timeout(PROBE_TIMEOUT, open_stream(context, node, PROBE_CHANNEL_BYTE, address)).await?
+        timeout(PROBE_TIMEOUT, open_stream(context, node, channel_byte, address)).await?
     };
-    try_addresses(context, addresses, probe_address).await.ok().map(|(_, process_id)| process_id)
+    try_addresses(context, addresses, probe_address).await.ok()
 }
 
 /// Closes the connections to `process_id`, which was accepted before `address` was known, unless it answers there.
@@ -256,8 +268,8 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     let node = NodeId(stream.read_u32().await?);
     let (channel_byte, process_id) = (stream.read_u8().await?, stream.read_u64().await?);
     let channel = Channel::ALL.get(usize::from(channel_byte)).copied();
-    let is_probe = channel_byte == PROBE_CHANNEL_BYTE;
-    validate_field(channel.is_some() || is_probe, "channel", channel_byte.into(), "0..=2 or 255")?;
+    let is_probe = matches!(channel_byte, LIVENESS_CHANNEL_BYTE | PROBE_CHANNEL_BYTE);
+    validate_field(channel.is_some() || is_probe, "channel", channel_byte.into(), "0..=2 or 254..=255")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
     let mut stream = Stream::from(stream);
     if let Err(error) = context.check_revocation(node) {
@@ -274,6 +286,8 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     answer_handshake(context, &mut stream, CONFIRMATION_BYTE).await?;
     if let Some(channel) = channel {
         Connection::start_task(context, peer, process_id, channel, stream, false);
+    } else if channel_byte == LIVENESS_CHANNEL_BYTE {
+        context.accept_probes(node, stream);
     }
     Ok(())
 }

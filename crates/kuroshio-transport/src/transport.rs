@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{LivenessProbe, NodeId, PeerLiveness};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::connector::{resume_channel, select_channel, select_queue};
 use crate::context::Context;
+use crate::liveness::LivenessThread;
 use crate::peer::{Channel, QueueKind};
 use crate::queue::QueueUsage;
 use crate::resolver::Resolver;
@@ -58,6 +59,11 @@ pub trait MessageHandler: Send + Sync {
 
     /// Reports that a peer has found another process at this node's address, or that one accepts this process again.
     fn handle_own_replacement(&self, _is_replaced: bool) {}
+
+    /// Returns the number for [`PeerLiveness::Busy`] if the event loops are late. The liveness thread calls it.
+    fn read_busy_progress(&self) -> Option<u64> {
+        None
+    }
 
     /// Called before a task writes to its socket. If this returns `true`, the write waits until the handler wakes
     /// `waker`, and includes the messages that were queued in the meantime.
@@ -115,6 +121,7 @@ impl Transport {
             revoked_peers: RwLock::new(config.revoked_peers.clone()),
             wan_connect_requests,
             runtime: tokio::runtime::Handle::current(),
+            liveness: LivenessThread::start().map_err(TransportError::LivenessThread)?,
             tasks: Mutex::new(Some(JoinSet::new())),
         });
         let driver = wan::Driver::new(context.clone(), &config, socket).map_err(map_listen_error)?;
@@ -199,6 +206,16 @@ impl Transport {
         if let Some(messages) = messages {
             self.context.queue_messages(to, priority, messages);
         }
+    }
+
+    /// Opens the connection for [`Self::probe_liveness`] to `node`, which must be in this region.
+    pub fn prepare_probes(&self, node: NodeId) {
+        self.context.prepare_probes(node);
+    }
+
+    /// Asks the liveness thread of another node. Without a connection, it opens one for later probes.
+    pub async fn probe_liveness(&self, probe: LivenessProbe) -> PeerLiveness {
+        self.context.probe_liveness(probe).await
     }
 
     /// Removes the large and bulk messages to `to` that satisfy `predicate`, unless their transfer has begun.

@@ -18,6 +18,8 @@ use crate::FaultKind;
 pub enum RarePath {
     ElectionWon,
     StalledLeaderSteppedDown,
+    SlowLeaderTransferred,
+    LivenessProbed,
     SpeculatedBundleDiscarded,
     UncommittedEntryReplaced,
     RecoveryCompleted,
@@ -167,6 +169,8 @@ impl Coverage {
         self.add_counts([
             (RarePath::ElectionWon, metrics.leadership_count),
             (RarePath::StalledLeaderSteppedDown, metrics.stall_count),
+            (RarePath::SlowLeaderTransferred, metrics.slow_transfer_count),
+            (RarePath::LivenessProbed, metrics.liveness_probe_count),
             (RarePath::RecoveryCompleted, metrics.recovery_count),
             (RarePath::RecoveryRepeated, metrics.recovery_count.saturating_sub(1)),
             (RarePath::ReplicaAdmitted, metrics.admission_count),

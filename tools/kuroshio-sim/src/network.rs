@@ -171,6 +171,17 @@ impl Environment {
         self.transmit_copy(from, to, queue_us + fault_delay_us, message);
     }
 
+    /// Returns the one-way delay of a liveness probe or its answer, which waits in no queue, or `None` if it is lost.
+    pub fn draw_probe_delay_us(&mut self, from: NodeId, to: NodeId) -> Option<u64> {
+        let fault_delay_us = match self.network.disrupted_links.get(&(from, to)) {
+            Some((LinkFault::Delay(delay), _)) => delay.as_micros() as u64,
+            Some(_) => return None,
+            None => 0,
+        };
+        (!self.random.random_bool(self.network.conditions.loss_probability))
+            .then(|| self.network.get_one_way_us(from, to) + fault_delay_us)
+    }
+
     pub fn restore_link(&mut self, from: NodeId, to: NodeId) {
         let (_, held_messages) = self.network.disrupted_links.remove(&(from, to)).unzip();
         for message in held_messages.unwrap_or_default() {

@@ -12,6 +12,7 @@ use crate::lasting_fault::simulate_lasting_fault;
 use crate::lost_history::simulate_lost_history;
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
+use crate::slow_leader::simulate_slow_leader;
 use crate::small_disks::simulate_small_disks;
 use crate::workload::{CatalogWorkload, LifecycleWorkload, MoveWorkload};
 use crate::{
@@ -34,6 +35,8 @@ const LOST_HISTORY_SEED_INTERVAL: u64 = 32;
 const SMALL_DISK_SEED_INTERVAL: u64 = 32;
 /// One seed in this many has a single partial cut, which lasts.
 const LASTING_CUT_SEED_INTERVAL: u64 = 32;
+/// One seed in this many has a slow or silent leader.
+const SLOW_LEADER_SEED_INTERVAL: u64 = 32;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
 /// With it, a node of one core commits about 500 bundles per second.
@@ -71,6 +74,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     if seed % LASTING_CUT_SEED_INTERVAL == 18 {
         let (simulation, history) = simulate_lasting_cut(&mut random);
+        return build_report(simulation, history);
+    }
+    if seed % SLOW_LEADER_SEED_INTERVAL == 23 {
+        let (simulation, history) = simulate_slow_leader(seed / SLOW_LEADER_SEED_INTERVAL, &mut random);
         return build_report(simulation, history);
     }
     if seed % LOST_HISTORY_SEED_INTERVAL == 11 {

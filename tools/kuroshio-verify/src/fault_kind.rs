@@ -23,7 +23,7 @@ pub(crate) enum FaultKind {
     OneWayPartition,
     /// Two of at least three regions, or else two nodes, are cut from each other. Every region must commit meanwhile.
     PartialCut,
-    /// One node runs only in alternate 100 ms, or sends up to 200 ms late.
+    /// One node runs only in alternate 100 ms, or its messages or fsyncs are up to 200 ms late.
     SlowNode,
     /// The fsyncs of one node take up to 3 s.
     DiskStall,

@@ -134,7 +134,10 @@ impl<'a> Planner<'a> {
     pub(super) fn balance_leaders(&mut self) {
         for (shard, status) in self.list_changeable_shards() {
             let (source, weights) = (shard.members[0], self.get_weights(shard.id));
-            let followers = shard.members[1..].iter().copied().filter(|&node| self.may_lead(shard, node));
+            let followers = shard.members[1..]
+                .iter()
+                .copied()
+                .filter(|&node| self.may_lead(shard, node) && status.can_lead(node));
             if let Some(target) = self.find_lightest_leader(shard.id, followers)
                 && !self.topology.hot_leaders.contains_key(&shard.id)
                 && Self::is_fully_healthy(shard, status)
@@ -157,7 +160,7 @@ impl<'a> Planner<'a> {
                 false => self.config.leader_delay_ms,
             };
             if status.leader != preferred
-                && status.healthy_nodes.contains(&preferred)
+                && status.can_lead(preferred)
                 && self.is_available(preferred)
                 && self.hysteresis.confirm_condition(condition, delay_ms)
             {

@@ -101,7 +101,11 @@ impl Planner<'_> {
     }
 
     fn choose_separate_leader(&self, shard: &ShardRecord, status: &ShardStatus) -> Option<NodeId> {
-        let candidates = shard.members.iter().copied().filter(|&node| self.may_lead(shard, node));
+        let candidates = shard
+            .members
+            .iter()
+            .copied()
+            .filter(|&node| self.may_lead(shard, node) && !status.slow_nodes.contains(&node));
         if self.topology.hot_leaders.contains_key(&shard.id) {
             // After a failover the new leader stays, because a transfer would empty the caches once more.
             let get_rank = |&node: &NodeId| (Reverse(self.get_core_count(node)), node != status.leader);

@@ -416,10 +416,8 @@ impl<'a> Planner<'a> {
         }
         // Such a leader would not reach its replacement.
         if self.is_partitioned(shard, status.leader)
-            && let Some(&successor) = status
-                .voters
-                .iter()
-                .find(|node| status.healthy_nodes.contains(node) && !self.dead_nodes.contains(node))
+            && let Some(&successor) =
+                status.voters.iter().find(|node| status.can_lead(**node) && !self.dead_nodes.contains(node))
         {
             self.plan.operations.push((shard.id, ShardOperation::TransferLeadership(successor)));
         }

@@ -164,6 +164,7 @@ impl Model {
             }
             let voters = shard.members.clone();
             let initial = ShardStatus {
+                slow_nodes: Vec::new(),
                 leader: voters[0],
                 term: 1,
                 revision: 0,

@@ -90,7 +90,7 @@ impl Leader {
         if let Some(peer) = self.peers.get_mut(&sender.id)
             && (peer.answered_round + 1..=self.round).contains(&reply.round)
         {
-            (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
+            (peer.answered_round, peer.can_lead, peer.speed) = (reply.round, reply.can_lead, reply.speed);
             (peer.copy_bytes, peer.storage_delay_us) = (reply.copy_bytes, reply.storage_delay_us);
             (peer.log_stall_us, peer.is_probe_durable) = (reply.log_stall_us, reply.is_probe_durable);
             // A backlog does not count, because it waits for space without stopping the shard.

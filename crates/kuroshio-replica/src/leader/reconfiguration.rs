@@ -130,11 +130,15 @@ impl Leader {
     fn request_transfer(&mut self, context: &Context, node: NodeId) -> ShardReply {
         match context.membership.voters.iter().copied().find(|voter| voter.node == node) {
             Some(voter) if voter.id == context.raft.id => {}
-            Some(voter) if self.is_member_healthy(context, voter) => {
+            Some(voter)
+                if self.is_member_healthy(context, voter)
+                    && !self.list_slow_nodes(context).contains(&node) =>
+            {
                 self.begin_transfer(context, voter, false)
             }
             _ => {
-                let message = format!("node {node} is not a healthy voter of shard {}", context.config.shard);
+                let message =
+                    format!("node {node} is slow, or not a healthy voter of shard {}", context.config.shard);
                 return build_unknown_reply(UnknownReason::Conflict, message);
             }
         }
@@ -152,6 +156,7 @@ impl Leader {
             voters: membership.voters.iter().map(|voter| voter.node).collect(),
             learners: membership.learners.iter().map(|learner| learner.node).collect(),
             healthy_nodes: healthy_members.map(|member| member.node).collect(),
+            slow_nodes: self.list_slow_nodes(context),
         })))
     }
 

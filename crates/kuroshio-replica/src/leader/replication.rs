@@ -16,6 +16,7 @@ use super::append_transit::AppendTransit;
 use super::append_window::AppendWindow;
 use super::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use super::quorum_clock::ClockReading;
+use crate::NodeSpeed;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::entry_log::{Entry, EntryPosition, collect_entries};
@@ -41,6 +42,7 @@ pub(super) struct Peer {
     /// The peer's wall clock in its reply to `answered_round`.
     pub answered_reading: ClockReading,
     pub can_lead: bool,
+    pub speed: NodeSpeed,
     pub storage_delay_us: u64,
     pub log_stall_us: u64,
     pub is_probe_durable: bool,
@@ -85,6 +87,7 @@ impl Peer {
             answered_round: 0,
             answered_reading: ClockReading::default(),
             can_lead: false,
+            speed: NodeSpeed::default(),
             storage_delay_us: 0,
             log_stall_us: 0,
             is_probe_durable: false,

@@ -5,6 +5,7 @@
 //! followers share, or that the leader's other work shows too, is no stall: a new epoch would wait just as long.
 
 use super::Leader;
+use super::replication::Peer;
 use crate::context::Context;
 use crate::failure_detector::DecayingMaximum;
 use crate::membership::Address;
@@ -47,18 +48,33 @@ pub(crate) enum StepDownReason {
 }
 
 impl Leader {
-    /// Returns the healthy voter that should lead next: a target node, with the longest log.
+    /// Returns the healthy voter that should lead next: a target node that is not slow, with the longest log.
     pub fn find_successor(&self, context: &Context, max_storage_delay_us: u64) -> Option<Address> {
-        let peers = self.peers.values();
-        let candidates = peers
-            .filter(|peer| peer.can_lead && peer.storage_delay_us <= max_storage_delay_us)
-            .map(|peer| peer.address);
-        candidates
-            .filter(|&voter| context.membership.has_voter(voter.id) && self.is_member_healthy(context, voter))
-            .min_by_key(|voter| {
-                let order = context.membership.target.iter().position(|&node| node == voter.node);
-                (order.is_none(), std::cmp::Reverse(context.get_matched_index(voter.id)), order)
-            })
+        self.select_successor(context, |peer| peer.storage_delay_us <= max_storage_delay_us)
+    }
+
+    /// Like [`Self::find_successor`], among the peers that satisfy `predicate`.
+    pub(super) fn select_successor(
+        &self,
+        context: &Context,
+        predicate: impl Fn(&Peer) -> bool,
+    ) -> Option<Address> {
+        let candidates = self.peers.values().filter(|peer| {
+            peer.can_lead
+                && predicate(peer)
+                && context.membership.has_voter(peer.address.id)
+                && self.is_member_healthy(context, peer.address)
+        });
+        let successor = candidates.min_by_key(|peer| {
+            let order = context.membership.target.iter().position(|&node| node == peer.address.node);
+            (
+                order.is_none(),
+                peer.is_slow(context),
+                std::cmp::Reverse(context.get_matched_index(peer.address.id)),
+                order,
+            )
+        });
+        successor.map(|peer| peer.address)
     }
 
     pub fn begin_transfer(&mut self, context: &Context, target: Address, is_forced: bool) {
@@ -70,6 +86,23 @@ impl Leader {
         }
     }
 
+    /// Returns whether a quorum answers or is busy, and probes the followers while that is in doubt.
+    fn check_quorum(&self, context: &mut Context) -> bool {
+        let (time_us, timeout_us) = (context.clock.time_us, context.detector.timeout_us);
+        let measure_silence_us =
+            |voter: Address| self.peers.get(&voter.id).map_or(0, |peer| time_us - peer.contact_us);
+        if context.membership.has_quorum(|voter| measure_silence_us(voter) < timeout_us) {
+            return true;
+        }
+        for peer in self.iter_peers().filter(|&peer| measure_silence_us(peer) >= timeout_us) {
+            context.probe_peer(peer.node);
+        }
+        context.membership.has_quorum(|voter| {
+            let silence_us = measure_silence_us(voter);
+            silence_us < 2 * timeout_us || context.is_peer_busy(voter.node, silence_us)
+        })
+    }
+
     /// Begins a transfer if the leader has stalled or `should_transfer`, or returns why it must step down without one.
     #[must_use]
     pub fn check_health(
@@ -79,11 +112,7 @@ impl Leader {
         should_transfer: bool,
     ) -> Option<StepDownReason> {
         let (timing, time_us) = (context.config.timing, context.clock.time_us);
-        let has_quorum = context.membership.has_quorum(|voter| {
-            let peer = self.peers.get(&voter.id);
-            peer.is_none_or(|peer| time_us - peer.contact_us < 2 * context.detector.timeout_us)
-        });
-        if !has_quorum {
+        if !self.check_quorum(context) {
             tracing::warn!(shard = %context.config.shard, term = context.raft.term, "no quorum answers the leader");
             return Some(StepDownReason::QuorumLost);
         }
@@ -98,6 +127,7 @@ impl Leader {
         }
         let timeout_us = timing.stall_timeout_us << stalls.exponent;
         if job_delay_us.max(storage_delay_us) < timeout_us && !should_transfer {
+            self.leave_slow_node(context);
             return None;
         }
         let recent_delay_us = stalls

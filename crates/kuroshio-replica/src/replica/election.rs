@@ -2,15 +2,20 @@
 //!
 //! Voters campaign in the order of the target membership, one stagger apart, and begin with a pre-vote. A
 //! replica that hears from a leader ignores pre-votes, so one replica alone cannot depose a working leader.
+//! A follower whose leader's messages stop also probes it, and the result shortens or extends the timeout (`liveness`).
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{LivenessProbe, NodeId, Now, PeerLiveness};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
-use crate::Replica;
 use crate::entry_log::EntryPosition;
+use crate::liveness::PROBE_INTERVAL_US;
 use crate::membership::Address;
+use crate::{Replica, Slowness};
+
+/// After this many messages in short succession, a follower expects the next one just as soon.
+const STREAM_MESSAGE_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -19,6 +24,8 @@ pub(super) struct Election {
     /// The latest leader, which is current only while `raft.leader_id` names it.
     pub last_leader: Option<Address>,
     pub leader_contact_us: u64,
+    /// The latest consecutive messages of the leader that were at most half of `PROBE_INTERVAL_US` apart.
+    stream_message_count: u32,
     /// The pre-vote rounds and the vote rounds since the last contact with a leader.
     pub pre_vote_count: u32,
     pub candidacy_count: u32,
@@ -40,19 +47,24 @@ impl Replica {
         if self.get_leaderless_us() >= 2 * self.context.detector.timeout_us {
             self.context.store.catch_up_index = None;
         }
+        let is_stream = self.get_leaderless_us() <= PROBE_INTERVAL_US / 2;
         let election = &mut self.election;
+        election.stream_message_count =
+            if is_stream { election.stream_message_count.saturating_add(1) } else { 0 };
         (election.last_leader, election.leader_contact_us) = (Some(leader), self.context.clock.time_us);
         (election.pre_vote_count, election.candidacy_count) = (0, 0);
         self.reset_election_timer();
     }
 
-    /// Returns the number of voters that campaign before this one. The previous leader is not among them.
+    /// Returns the number of voters that campaign before this one. The previous leader is not among them, and on a slow
+    /// node all others are.
     pub(super) fn get_election_rank(&self) -> u64 {
         let (membership, election, config) = (&self.context.membership, &self.election, &self.context.config);
         let get_order =
             |node| (membership.target.iter().position(|&other| other == node).unwrap_or(usize::MAX), node);
         let candidates = membership.voters.iter().filter(|&&voter| Some(voter) != election.last_leader);
-        candidates.filter(|voter| get_order(voter.node) < get_order(config.node)).count() as u64
+        let is_slow = config.node_speed.get_speed().slowness != Slowness::Absent;
+        candidates.filter(|voter| is_slow || get_order(voter.node) < get_order(config.node)).count() as u64
     }
 
     /// Restarts the timeout. It doubles with each failed candidacy, so that slow disks still elect a leader.
@@ -73,10 +85,42 @@ impl Replica {
 
     /// Starts the staggered election at once if `node` is the leader.
     pub(super) fn suspect_leader(&mut self, node: NodeId) {
-        self.context.detector.cancel_watch(node);
         if !self.role.is_leader() && self.get_leader() == Some(node) {
             self.context.raft.leader_id = raft::INVALID_ID;
             self.campaign_within(self.get_election_rank() * self.context.config.timing.election_stagger_us);
+        }
+    }
+
+    /// Returns the leader that this voter follows, and the time at which its silence starts a probe.
+    fn plan_leader_probe(&self) -> Option<(NodeId, u64)> {
+        let leader = self.get_leader().filter(|_| !self.role.is_leader() && self.context.is_voter())?;
+        let max_silence_us = match self.election.stream_message_count >= STREAM_MESSAGE_COUNT {
+            true => PROBE_INTERVAL_US,
+            false => self.context.config.timing.heartbeat_interval_us * 4 / 3,
+        };
+        Some((
+            leader,
+            self.context.get_next_probe_us(leader)?.max(self.election.leader_contact_us + max_silence_us),
+        ))
+    }
+
+    pub(super) fn get_election_deadline_us(&self) -> u64 {
+        self.election.campaign_us.min(self.plan_leader_probe().map_or(u64::MAX, |(_, probe_us)| probe_us))
+    }
+
+    pub(super) fn is_leader_busy(&self) -> bool {
+        self.get_leader().is_some_and(|leader| self.context.is_peer_busy(leader, self.get_leaderless_us()))
+    }
+
+    /// Processes the result of `ReplicaOutput::ProbeLiveness`.
+    pub fn handle_probe_result(&mut self, now: Now, probe: LivenessProbe, result: PeerLiveness) {
+        self.context.update_time(now);
+        if self.context.record_probe_result(probe, result)
+            && result == PeerLiveness::Silent
+            && !self.role.is_leader()
+        {
+            tracing::info!(shard = %self.context.config.shard, node = %probe.node, probe.timeout_us, "a liveness probe timed out");
+            self.suspect_leader(probe.node);
         }
     }
 
@@ -88,10 +132,18 @@ impl Replica {
     }
 
     pub(super) fn advance_election(&mut self) {
-        if self.role.is_leader() || self.context.clock.time_us < self.election.campaign_us {
+        let (timing, time_us) = (self.context.config.timing, self.context.clock.time_us);
+        if let Some((leader, _)) = self.plan_leader_probe().filter(|&(_, probe_us)| time_us >= probe_us) {
+            self.context.probe_peer(leader);
+        }
+        if self.role.is_leader() || time_us < self.election.campaign_us {
             return;
         }
-        let timing = self.context.config.timing;
+        if self.is_leader_busy() {
+            self.election.campaign_us =
+                time_us + PROBE_INTERVAL_US + self.get_election_rank() * timing.election_stagger_us;
+            return;
+        }
         self.context.raft.leader_id = raft::INVALID_ID;
         let backoff_us = timing.election_stagger_us << (self.election.pre_vote_count / 4).min(3);
         self.election.campaign_us =
@@ -141,8 +193,10 @@ impl Replica {
         self.handle_heartbeat_request();
         self.request_heartbeat();
         let timing = self.context.config.timing;
-        let is_leader_alive = self.get_leader().is_some_and(|leader| leader != sender.node)
-            && self.get_leaderless_us() < self.context.detector.timeout_us * 2 / 3;
+        let is_leader_alive = self
+            .get_leader()
+            .is_some_and(|leader| leader != sender.node && !self.context.is_probe_overdue(leader))
+            && (self.get_leaderless_us() < self.context.detector.timeout_us * 2 / 3 || self.is_leader_busy());
         if (is_pre_vote && is_leader_alive) || last < self.recovery.minimum_position {
             return;
         }

@@ -114,6 +114,7 @@ impl Replica {
                 && self.handover.is_none()
                 && self.request_outage.is_none()
                 && !self.context.is_storage_stalled(),
+            speed: self.context.config.node_speed.get_speed(),
             storage_delay_us: self.context.get_recent_storage_delay_us(),
             log_stall_us: self.context.budget.get_log_stall_us(),
             is_probe_durable: self.probe_log(heartbeat.is_voter_stopping),

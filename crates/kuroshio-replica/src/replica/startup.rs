@@ -187,6 +187,7 @@ impl Replica {
             outbox: Outbox::new(random.random(), identity.id, now),
             store: Store::new(store, applied.position, is_installing),
             detector: FailureDetector::new(config.timing),
+            liveness: Default::default(),
             outages: Outages::new(config.timing),
             outgoing_snapshots: Default::default(),
             throttle: Default::default(),

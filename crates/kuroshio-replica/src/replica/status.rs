@@ -87,6 +87,10 @@ pub struct ReplicaMetrics {
     pub leadership_count: u64,
     /// Epochs that this leader ended because of a stalled job, fsync or apply.
     pub stall_count: u64,
+    /// Liveness probes of a leader or follower whose messages had stopped.
+    pub liveness_probe_count: u64,
+    /// Transfers that this leader began because its node was slow.
+    pub slow_transfer_count: u64,
     /// Recovery rounds completed.
     pub recovery_count: u64,
     /// Replica ids under which it asked to be admitted.
@@ -180,7 +184,8 @@ impl Replica {
 
     /// Returns the state of the replica.
     pub fn get_status(&self) -> ReplicaStatus {
-        let has_recent_leader = self.get_leaderless_us() < 2 * self.context.detector.timeout_us;
+        let has_recent_leader =
+            self.get_leaderless_us() < 2 * self.context.detector.timeout_us || self.is_leader_busy();
         let is_admitted = self.context.is_voter()
             || matches!(&self.role, RoleState::Follower(follower) if follower.is_promotion_deferred);
         let is_removal_imminent =

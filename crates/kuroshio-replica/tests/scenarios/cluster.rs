@@ -29,6 +29,7 @@ enum Event {
     Message(usize, Bytes),
     Disconnect(usize),
     LeaderQuery,
+    FinishProbe(LivenessProbe, PeerLiveness),
     Sync(Option<(Arc<ShardHandle>, u64)>),
     RunJob(Arc<ShardHandle>, Job),
     FinishJob(Arc<ShardHandle>, JobResult),
@@ -68,7 +69,10 @@ pub struct Node {
     pub job_durations_us: BTreeMap<JobKind, u64>,
     /// Whether scans report progress while they run.
     pub are_scans_progressing: bool,
+    /// The end of a turn that keeps the event loop from all other work.
     pub paused_until_us: u64,
+    /// Whether that turn is blocked, and thus uses no CPU.
+    pub is_pause_blocked: bool,
     pub clock_offset_ms: i64,
     /// The rate of each connection from this node. There is one per receiver and priority.
     pub link_bytes_per_s: u64,
@@ -174,6 +178,7 @@ impl Cluster {
             job_durations_us: BTreeMap::new(),
             are_scans_progressing: false,
             paused_until_us: 0,
+            is_pause_blocked: false,
             budget: NodeBudget::new(256 << 20),
             disk_budget: Arc::default(),
             clock_offset_ms: 0,
@@ -433,12 +438,28 @@ impl Cluster {
                 job.set_progress_probe(move || progress_count.fetch_add(increment, Ordering::Relaxed));
                 self.schedule_event(duration_us, index, Event::RunJob(handle, job));
             }
+            NodeOutput::ProbeLiveness(_, probe) => self.probe_liveness(index, probe),
             NodeOutput::OpenShard(opening) => {
                 process.shard_loop =
                     Some(process.core.open_shard(now, *opening, self.random.random()).unwrap());
             }
             _ => {}
         }
+    }
+
+    fn probe_liveness(&mut self, index: usize, probe: LivenessProbe) {
+        let peer = probe.node.0 as usize;
+        let is_reachable = self.is_running(peer)
+            && self.round_trip_us < probe.timeout_us
+            && ![(index, peer), (peer, index)].iter().any(|link| self.blocked_links.contains(link));
+        let (delay_us, result) = match &self.nodes[peer] {
+            _ if !is_reachable => (probe.timeout_us, PeerLiveness::Silent),
+            node if node.paused_until_us <= self.time_us => (self.round_trip_us, PeerLiveness::Inconclusive),
+            node => {
+                (self.round_trip_us, PeerLiveness::Busy(if node.is_pause_blocked { 1 } else { self.time_us }))
+            }
+        };
+        self.schedule_event(delay_us, index, Event::FinishProbe(probe, result));
     }
 
     fn check_reply(&mut self, token: u64, reply: &ShardReply) {
@@ -482,6 +503,9 @@ impl Cluster {
                 });
             }
             Event::LeaderQuery => self.call_replica(index, Replica::handle_leader_query),
+            Event::FinishProbe(probe, result) => {
+                self.call_replica(index, move |replica, now| replica.handle_probe_result(now, probe, result))
+            }
             Event::Sync(waiter) => {
                 process.log.sync_records().unwrap();
                 if let Some((handle, write_id)) = waiter {

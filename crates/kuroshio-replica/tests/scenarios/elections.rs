@@ -46,8 +46,8 @@ fn killed_leader_is_replaced_without_a_timeout() {
 }
 
 #[test]
-fn silent_leader_is_replaced_after_one_timeout() {
-    assert!(measure_worst_latency_us(|cluster, _| cluster.power_off(0)) <= 450 * MS);
+fn silent_leader_is_replaced_after_one_probe() {
+    assert!(measure_worst_latency_us(|cluster, _| cluster.power_off(0)) <= 180 * MS);
 }
 
 #[test]

@@ -153,12 +153,48 @@ fn slow_apply_on_all_nodes_causes_no_transfer() {
     assert_eq!(get_term(&cluster), term);
 }
 
-/// A known issue: the raised election timeout also delays the replacement of a leader that has lost power.
 #[test]
-#[should_panic(expected = "expected less than 1 s")]
 fn silent_leader_is_replaced_within_a_second_after_saturation() {
     let mut cluster = Cluster::start(3, |config| config.timing.quiescent_interval_us = 0);
     (0..5).for_each(|_| pause_leader(&mut cluster, 600 * MS));
     let failover_us = measure_failover_us(&mut cluster);
     assert!(failover_us < SECOND, "failover_us is {failover_us}, expected less than 1 s");
+}
+
+#[test]
+fn long_turn_of_the_leader_or_of_both_followers_causes_no_election() {
+    for busy_nodes in [0..1, 1..3] {
+        let mut cluster = Cluster::start(3, disable_quiescence);
+        let term = get_term(&cluster);
+        busy_nodes.for_each(|index| cluster.nodes[index].paused_until_us = cluster.time_us + 2 * SECOND);
+        cluster.run_for(4 * SECOND);
+        assert_eq!((get_term(&cluster), cluster.find_leader()), (term, Some(0)));
+    }
+}
+
+#[test]
+fn leader_is_replaced_if_its_turn_is_blocked_or_endless() {
+    for (is_blocked, timeout_us) in [(true, 450 * MS), (false, 3_200 * MS)] {
+        let mut cluster = Cluster::start(3, disable_quiescence);
+        cluster.nodes[0].paused_until_us = cluster.time_us + 60 * SECOND;
+        cluster.nodes[0].is_pause_blocked = is_blocked;
+        assert!(
+            cluster.run_until(timeout_us, |cluster| cluster.find_leader() != Some(0)),
+            "is_blocked is {is_blocked}"
+        );
+    }
+}
+
+#[test]
+fn repeated_short_silences_of_the_leader_raise_the_probe_timeout() {
+    let mut cluster = Cluster::start(3, disable_quiescence);
+    let term = get_term(&cluster);
+    for _ in 0..20 {
+        cluster.isolate_node(cluster.find_leader().unwrap());
+        cluster.run_for(220 * MS);
+        cluster.blocked_links.clear();
+        cluster.run_for(310 * MS);
+    }
+    // Each replica has its own timeout.
+    assert!(get_term(&cluster) <= term + 6, "term rose from {term} to {}", get_term(&cluster));
 }

@@ -24,6 +24,7 @@ pub struct Recorder {
     /// The peers that have reported the removal of this node.
     pub removal_reporters: Mutex<Vec<NodeId>>,
     pub is_replaced: Mutex<bool>,
+    pub busy_progress: Mutex<Option<u64>>,
 }
 
 impl MessageHandler for Recorder {
@@ -33,6 +34,10 @@ impl MessageHandler for Recorder {
 
     fn handle_disconnect(&self, peer: NodeId) {
         self.disconnects.lock().push(peer);
+    }
+
+    fn read_busy_progress(&self) -> Option<u64> {
+        *self.busy_progress.lock()
     }
 
     fn handle_own_replacement(&self, is_replaced: bool) {

@@ -3,6 +3,7 @@
 mod authentication;
 mod delivery;
 mod harness;
+mod liveness;
 mod paths;
 mod pending_handshakes;
 mod priorities;

@@ -19,4 +19,5 @@ mod restart;
 mod resumption;
 mod second_failure;
 mod silent_shards;
+mod slow_nodes;
 mod verify_command;

@@ -165,6 +165,11 @@ impl Simulation {
         tracing::info!(?duration, "stalling the log");
     }
 
+    /// Adds `delay` to each fsync of the log of `node`, until the next call or a restart.
+    pub fn set_sync_delay(&mut self, node: NodeId, delay: Duration) {
+        self.update_process(node, |process| process.log.sync_delay_us = delay.as_micros() as u64);
+    }
+
     /// Lets no fsync of the log of `node` complete until [`Self::end_faults`] or a restart, and if `includes_store`, no
     /// job that writes to its store.
     pub fn hang_disk(&mut self, node: NodeId, includes_store: bool) {
@@ -330,6 +335,7 @@ impl Simulation {
             self.set_link_rate(node, None);
             self.update_process(node, |process| {
                 process.job_faults.clear();
+                process.log.sync_delay_us = 0;
                 if process.log.stalled_until_us == u64::MAX {
                     process.log.stalled_until_us = 0;
                 }

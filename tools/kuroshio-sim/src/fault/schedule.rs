@@ -54,6 +54,7 @@ pub enum FaultKind {
     LossyNetwork,
     CappedLink,
     SyncStall,
+    SlowDisk,
     HungDisk,
     LogError,
     StoreError,
@@ -210,7 +211,7 @@ impl Simulation {
             | SlowLinks | PartialCut => {
                 self.inject_network_fault(kind, target);
             }
-            SyncStall | LogError | StoreError | DiskAtReserve | DiskOutOfSpace => {
+            SyncStall | SlowDisk | LogError | StoreError | DiskAtReserve | DiskOutOfSpace => {
                 self.inject_disk_fault(kind, target)
             }
             BitFlip | StoreCorruption | EmptyDisk | RolledBackDisk => {
@@ -401,6 +402,13 @@ impl Simulation {
         use FileOperation::*;
         match kind {
             FaultKind::SyncStall => self.stall_log(node, duration),
+            FaultKind::SlowDisk => {
+                let delay = Duration::from_millis(self.get_random().draw_logarithmic(10..=300));
+                self.set_sync_delay(node, delay);
+                self.schedule_action(2 * duration, move |simulation| {
+                    simulation.set_sync_delay(node, Duration::ZERO)
+                });
+            }
             FaultKind::LogError => {
                 let operation = self.get_random().choose_value(&[Sync, Sync, Write, Read, Directory]);
                 self.inject_io_fault(node, IoFault::Log(operation));

@@ -43,6 +43,8 @@ pub(crate) struct Cpu {
     running_task_count: usize,
     /// The end time and the cost of each running job.
     running_jobs: Vec<(u64, u64)>,
+    /// The CPU time of the process. It excludes the time that a `SlowNode` fault gives to other machines.
+    pub used_ns: u64,
     pub tick_policy: TickPolicy,
     /// `None` while the event loops are idle.
     tick_start_us: Option<u64>,
@@ -52,6 +54,10 @@ pub(crate) struct Cpu {
 impl Cpu {
     pub fn new(core_count: usize) -> Self {
         Self { core_count, ..Self::default() }
+    }
+
+    pub fn has_running_task(&self) -> bool {
+        self.running_task_count > 0
     }
 
     pub fn push_input(&mut self, task: TaskId, input: ProcessInput) {

@@ -31,6 +31,12 @@ pub(crate) struct LogHost {
     syncing_count: usize,
     /// The time before which no fsync completes.
     pub stalled_until_us: u64,
+    /// The time that a fault adds to each fsync.
+    pub sync_delay_us: u64,
+    sync_start_us: u64,
+    /// The number and the total duration of the completed fsyncs.
+    pub sync_count: u64,
+    pub sync_time_us: u64,
 }
 
 impl LogHost {
@@ -42,6 +48,10 @@ impl LogHost {
             written_count: 0,
             syncing_count: 0,
             stalled_until_us: 0,
+            sync_delay_us: 0,
+            sync_start_us: 0,
+            sync_count: 0,
+            sync_time_us: 0,
         }
     }
 
@@ -76,6 +86,8 @@ impl LogHost {
             );
             return Ok(Vec::new());
         }
+        self.sync_count += 1;
+        self.sync_time_us += environment.time_us - self.sync_start_us;
         let relocation_count = self.log.get_relocation_count();
         self.log.sync_records()?;
         if self.log.get_relocation_count() > relocation_count {
@@ -105,7 +117,12 @@ impl LogHost {
             self.syncing_count = self.written_count;
             let max_sync_us = environment.config.max_sync_us;
             let duration_us = environment.random.random_range(max_sync_us / 8..=max_sync_us);
-            environment.schedule_input(duration_us, self.process, ProcessInput::FinishSync);
+            self.sync_start_us = environment.time_us;
+            environment.schedule_input(
+                duration_us + self.sync_delay_us,
+                self.process,
+                ProcessInput::FinishSync,
+            );
         }
         Ok(())
     }

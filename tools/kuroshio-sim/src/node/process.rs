@@ -10,8 +10,8 @@ use futures::{FutureExt, StreamExt};
 use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
-    CoreConfig, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput, ShardOpening,
-    TopologyView,
+    CoreConfig, HostUsage, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput,
+    ShardOpening, TopologyView,
 };
 use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
@@ -71,6 +71,7 @@ pub(crate) enum ProcessInput {
     EndPause,
     RunMaintenance,
     UpdateClock,
+    RunSpeedRound,
     ApplyTopology,
     SampleNode(oneshot::Sender<NodeSample>),
     /// The CPU time of a slice has passed.
@@ -90,6 +91,7 @@ impl ProcessInput {
             | Self::SendFeedMessage(..)
             | Self::RouterTimer(_)
             | Self::RunMaintenance
+            | Self::RunSpeedRound
             | Self::ApplyTopology
             | Self::SampleNode(_) => Some(TaskId::Node),
             Self::Shard(..)
@@ -220,6 +222,7 @@ impl Process {
         process.spawn_catalog_tasks(environment);
         environment.schedule_input(MAINTENANCE_INTERVAL_US, id, ProcessInput::RunMaintenance);
         environment.schedule_input(CLOCK_UPDATE_INTERVAL_US, id, ProcessInput::UpdateClock);
+        environment.schedule_input(0, id, ProcessInput::RunSpeedRound);
         Ok(process)
     }
 
@@ -246,6 +249,11 @@ impl Process {
 
     pub fn is_ready(&self) -> bool {
         self.core.has_opened_all_shards() && self.replicas.values().all(|host| host.status.is_ready)
+    }
+
+    /// Returns whether a turn is late because the event loops compute.
+    pub fn is_busy(&self, environment: &Environment) -> bool {
+        self.cpu.has_running_task() && self.core.has_late_turn(self.read_now(environment))
     }
 
     /// Returns the number of requests for which the router has no result yet.
@@ -311,6 +319,7 @@ impl Process {
             return Ok(self.finish_slice(now, task, outputs, end, environment)?);
         }
         self.meter.record_work(Work::SystemCall, 1);
+        self.cpu.used_ns += self.meter.get_cost_ns() * cpu_slowdown.min(environment.config.cpu_slowdown);
         let cost_ns = self.meter.take_cost_ns() * cpu_slowdown;
         let duration_us = self.cpu.convert_cost(environment.time_us, task, cost_ns);
         if let TaskId::Shard(shard) = task
@@ -445,6 +454,16 @@ impl Process {
                 });
                 environment.schedule_input(CLOCK_UPDATE_INTERVAL_US, self.id, ProcessInput::UpdateClock);
             }
+            ProcessInput::RunSpeedRound => {
+                let cpu_times_us = vec![self.cpu.used_ns / 1000 / environment.config.core_count as u64];
+                let usage = HostUsage {
+                    cpu_times_us,
+                    sync_count: self.log.sync_count,
+                    sync_time_us: self.log.sync_time_us,
+                };
+                let delay_us = self.convert_deadline(now, core.run_speed_round(now, usage, outputs));
+                environment.schedule_input(delay_us, self.id, ProcessInput::RunSpeedRound);
+            }
             ProcessInput::SampleNode(sender) => self.sample_node(sender, outputs, environment),
             ProcessInput::ApplyTopology => {
                 drop(core.apply_topology(now, self.load_view(environment), outputs))
@@ -508,7 +527,16 @@ impl Process {
                         catalog.handle_control_message(sender, message);
                     }
                 }
-                NodeOutput::RecordCommits(_) | NodeOutput::Withdraw(..) | NodeOutput::DeliverMessage(..) => {}
+                NodeOutput::ProbeLiveness(handle, probe) => {
+                    let id = self.id;
+                    environment.schedule_action(0, move |simulation| {
+                        simulation.probe_liveness(id, handle.shard, probe)
+                    });
+                }
+                NodeOutput::RecordCommits(_)
+                | NodeOutput::PrepareProbes(_)
+                | NodeOutput::Withdraw(..)
+                | NodeOutput::DeliverMessage(..) => {}
                 NodeOutput::OpenShard(opening) => self.open_shard(now, *opening, environment)?,
                 NodeOutput::WakeShard(handle) => {
                     let delay_us = environment.random.random_range(0..=environment.config.max_turn_delay_us);

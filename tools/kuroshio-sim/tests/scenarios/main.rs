@@ -29,6 +29,7 @@ mod retries;
 mod retry_storms;
 mod revocations;
 mod scenario;
+mod slow_nodes;
 mod snapshots;
 mod stalled_transfers;
 mod ticks;

@@ -12,6 +12,8 @@ use tokio::time::sleep;
 use super::Injector;
 
 const PAUSE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time in which the leaderships of a slow node move.
+const LEADER_DEPARTURE_DURATION: Duration = Duration::from_secs(3);
 
 impl Injector {
     pub(super) async fn partition_network(&mut self, index: usize, is_symmetric: bool) -> Result<String> {
@@ -65,9 +67,11 @@ impl Injector {
     }
 
     pub(super) async fn slow_down_node(&mut self, index: usize) -> Result<String> {
-        if self.random.random() {
+        if let Some(field) = ["send_delay_ms", "fsync_stall_ms"].get(self.random.random_range(0..3)) {
             let delay_ms = self.random.random_range(20..=200);
-            return self.set_fault(index, "send_delay_ms", json!(delay_ms)).await;
+            let description = self.set_fault(index, field, json!(delay_ms)).await?;
+            sleep(LEADER_DEPARTURE_DURATION).await;
+            return Ok(description);
         }
         let pause_count = self.random.random_range(5..=25);
         for signal in [Signal::STOP, Signal::CONT].repeat(pause_count) {

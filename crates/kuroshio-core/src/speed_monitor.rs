@@ -1,0 +1,255 @@
+//! Decides whether this node is slower than the others of its region.
+//!
+//! Each *round* queries two of them, through the event loops and the connections that requests use. Its sample is the time
+//! from the planned start of the round to the first answer. So it includes this node's pauses and the delays of its network,
+//! but not those of one slow peer. The node is slow once its samples have been late for long enough, unless most peers report
+//! late samples too, or its own work explains them. `journal/decisions/slow-nodes.md` has the alternatives.
+
+use std::sync::atomic::Ordering;
+
+use kuroshio_catalog::Topology;
+use kuroshio_proto::{NodeId, Now, codec};
+use kuroshio_replica::{MessagePriority, NodeSpeed, Slowness};
+use kuroshio_routing::{ServiceId, encode_service_message};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeCore, Outputs, ShardInput};
+
+/// A node that is not in doubt has one round per this many messages and requests, within the range of the interval.
+const INPUTS_PER_ROUND: u64 = 100;
+const MIN_ROUND_INTERVAL_US: u64 = 50_000;
+const MAX_ROUND_INTERVAL_US: u64 = 500_000;
+const DOUBTFUL_ROUND_INTERVAL_US: u64 = 25_000;
+const QUERIED_PEER_COUNT: usize = 2;
+const LATE_SAMPLE_US: u64 = 25_000;
+/// A late sample adds its duration to the lateness, up to this limit, so one long pause does not make a node slow.
+const MAX_SAMPLE_WEIGHT_US: u64 = 150_000;
+/// The other samples subtract their interval, divided by this. A node that is late for a sixth of the time breaks even.
+const RECOVERY_DIVISOR: u64 = 5;
+/// The node is slow from this lateness until it has returned to 0.
+const SLOW_LATENESS_US: u64 = 400_000;
+/// The time for which a node reports a late sample to its peers.
+const LATE_REPORT_DURATION_US: u64 = 1_000_000;
+/// A common cause of late samples has reached the other nodes after this time.
+const COMMON_CAUSE_DELAY_US: u64 = 200_000;
+/// The duration of `Slowness::Recent`. It doubles if the slowness returns within `RELAPSE_INTERVAL_US`.
+const MIN_PROBATION_US: u64 = 10_000_000;
+const MAX_PROBATION_US: u64 = 60_000_000;
+const RELAPSE_INTERVAL_US: u64 = 300_000_000;
+/// The node is saturated while an event loop or all cores are this busy with its own work, over at least that window.
+const SATURATED_PERCENT: u64 = 75;
+const CPU_WINDOW_US: u64 = 200_000;
+/// A query and its answer wait for at most this many passes over the run queue, and the timer of a round for one.
+const PASSES_PER_SAMPLE: u64 = 8;
+/// The sync time is the lowest mean of this many rounds with syncs, and is unknown after this time without one.
+const SYNC_ROUND_COUNT: usize = 3;
+const MAX_SYNC_AGE_US: u64 = 30_000_000;
+
+/// The host's counters since the start of the process.
+#[derive(Debug, Clone, Default)]
+pub struct HostUsage {
+    /// The CPU time of the process divided by its number of cores, and then that of each event loop.
+    pub cpu_times_us: Vec<u64>,
+    /// The number of completed syncs of the log.
+    pub sync_count: u64,
+    /// Their total duration.
+    pub sync_time_us: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum SpeedMessage {
+    Query {
+        round_us: u64,
+    },
+    /// `timely_age_us` is the age of the sender's last sample, unless a recent one was late.
+    Answer {
+        round_us: u64,
+        timely_age_us: Option<u64>,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct SpeedMonitor {
+    /// The other live nodes of the region. The first ones get the next queries.
+    peers: Vec<NodeId>,
+    last_round_us: u64,
+    next_round_us: Option<u64>,
+    /// The moving average of the time by which rounds start late.
+    timer_delay_us: u64,
+    /// The planned start of the round of the last sample, and the time of its answer.
+    sampled_round_us: u64,
+    sample_us: u64,
+    late_report_end_us: u64,
+    lateness_us: u64,
+    /// One bit for each of the latest answers, which is set if that peer was late.
+    late_answer_bits: u8,
+    /// The same for peers that had a timely sample well after `doubt_start_us`, at which `lateness_us` left 0.
+    timely_answer_bits: u8,
+    doubt_start_us: u64,
+    is_slow: bool,
+    /// The end of the last slowness, and the duration of the probation after it.
+    recovery_us: u64,
+    probation_us: u64,
+    cpu_window: (u64, Vec<u64>),
+    is_saturated: bool,
+    sync_totals: (u64, u64),
+    sync_means_us: [Option<u32>; SYNC_ROUND_COUNT],
+    last_sync_us: u64,
+}
+
+impl SpeedMonitor {
+    pub fn set_topology(&mut self, node: NodeId, topology: &Topology) {
+        let records = topology.iter_region_nodes(node.get_region()).filter(|record| !record.is_dead);
+        self.peers = records.map(|record| record.spec.id).filter(|&peer| peer != node).collect();
+        self.peers.sort_by_key(|&peer| (peer < node, peer));
+    }
+
+    fn record_usage(&mut self, now_us: u64, usage: HostUsage) {
+        let window_us = now_us - self.cpu_window.0;
+        if window_us >= CPU_WINDOW_US {
+            self.is_saturated =
+                (usage.cpu_times_us.iter().zip(&self.cpu_window.1)).any(|(end_us, &start_us)| {
+                    end_us.saturating_sub(start_us) * 100 >= window_us * SATURATED_PERCENT
+                });
+            self.cpu_window = (now_us, usage.cpu_times_us);
+        }
+        let (sync_count, sync_time_us) =
+            std::mem::replace(&mut self.sync_totals, (usage.sync_count, usage.sync_time_us));
+        if let Some(mean_us) = (usage.sync_time_us - sync_time_us).checked_div(usage.sync_count - sync_count)
+        {
+            self.sync_means_us.rotate_right(1);
+            (self.sync_means_us[0], self.last_sync_us) =
+                (Some(mean_us.try_into().unwrap_or(u32::MAX)), now_us);
+        } else if now_us - self.last_sync_us >= MAX_SYNC_AGE_US {
+            self.sync_means_us = Default::default();
+        }
+    }
+
+    /// Returns the planned start of the round, and the peers to query.
+    fn start_round(&mut self, now_us: u64, input_count: u64) -> (u64, Vec<NodeId>) {
+        let round_us = self.next_round_us.map_or(now_us, |round_us| round_us.min(now_us));
+        self.timer_delay_us = (3 * self.timer_delay_us + now_us - round_us) / 4;
+        let elapsed_us = now_us - std::mem::replace(&mut self.last_round_us, now_us);
+        let is_doubtful =
+            (self.lateness_us > 0 || now_us - round_us >= LATE_SAMPLE_US) && !self.are_peers_late();
+        let interval_us = match is_doubtful && !self.peers.is_empty() {
+            true => DOUBTFUL_ROUND_INTERVAL_US,
+            false => (elapsed_us * INPUTS_PER_ROUND / input_count.max(1))
+                .clamp(MIN_ROUND_INTERVAL_US, MAX_ROUND_INTERVAL_US),
+        };
+        self.next_round_us = Some(now_us + interval_us);
+        let peers = Vec::from_iter(self.peers.iter().copied().take(QUERIED_PEER_COUNT));
+        self.peers.rotate_left(peers.len());
+        (round_us, peers)
+    }
+
+    fn are_peers_late(&self) -> bool {
+        self.late_answer_bits.count_ones() > u8::BITS / 2
+    }
+
+    fn record_answer(&mut self, now_us: u64, round_us: u64, timely_age_us: Option<u64>) {
+        self.late_answer_bits = self.late_answer_bits << 1 | u8::from(timely_age_us.is_none());
+        if self.lateness_us == 0 {
+            self.doubt_start_us = now_us;
+        }
+        let timely_sample_us = timely_age_us.and_then(|age_us| round_us.checked_sub(age_us));
+        self.timely_answer_bits = self.timely_answer_bits << 1
+            | u8::from(timely_sample_us >= Some(self.doubt_start_us + COMMON_CAUSE_DELAY_US));
+        // An answer to an earlier process may name any time.
+        if round_us <= self.sampled_round_us || round_us > self.last_round_us.min(now_us) {
+            return;
+        }
+        let (delay_us, interval_us) = (now_us - round_us, now_us.saturating_sub(self.sample_us));
+        (self.sampled_round_us, self.sample_us) = (round_us, now_us);
+        if delay_us >= LATE_SAMPLE_US {
+            self.late_report_end_us = now_us + LATE_REPORT_DURATION_US;
+        }
+        let own_delay_us = if self.is_saturated { PASSES_PER_SAMPLE * self.timer_delay_us } else { 0 };
+        self.lateness_us = match delay_us >= LATE_SAMPLE_US + own_delay_us {
+            true if self.are_peers_late() && !self.is_slow => self.lateness_us / 2,
+            true => {
+                SLOW_LATENESS_US.min(self.lateness_us + delay_us.min(interval_us).min(MAX_SAMPLE_WEIGHT_US))
+            }
+            false => self.lateness_us.saturating_sub(interval_us / RECOVERY_DIVISOR),
+        };
+        if self.lateness_us == SLOW_LATENESS_US
+            && !self.is_slow
+            && self.timely_answer_bits.count_ones() >= u8::BITS / 2
+        {
+            tracing::warn!(
+                delay_us,
+                self.timer_delay_us,
+                "this node is slower than the others of its region"
+            );
+            let is_relapse = now_us < self.recovery_us + RELAPSE_INTERVAL_US;
+            self.probation_us =
+                (2 * self.probation_us * u64::from(is_relapse)).clamp(MIN_PROBATION_US, MAX_PROBATION_US);
+            self.is_slow = true;
+        } else if self.lateness_us == 0 && self.is_slow {
+            tracing::info!("this node is no longer slow");
+            (self.is_slow, self.recovery_us) = (false, now_us);
+        }
+    }
+
+    fn get_speed(&self, now_us: u64) -> NodeSpeed {
+        let slowness = match self.is_slow {
+            true => Slowness::Current,
+            false if now_us < self.recovery_us + self.probation_us => Slowness::Recent,
+            false => Slowness::Absent,
+        };
+        NodeSpeed { slowness, sync_us: self.sync_means_us.into_iter().min().flatten() }
+    }
+}
+
+impl NodeCore {
+    /// Returns the latest result of the node's comparison with the others of its region.
+    pub fn get_node_speed(&self) -> NodeSpeed {
+        self.node_speed.get_speed()
+    }
+
+    /// Starts a round of that comparison, and returns the monotonic time of the next. An event loop must call it.
+    pub fn run_speed_round(&self, now: Now, usage: HostUsage, outputs: &mut Outputs) -> u64 {
+        let (mut monitor, now_us) = (self.speed_monitor.lock(), now.monotonic_us);
+        monitor.record_usage(now_us, usage);
+        let (round_us, peers) = monitor.start_round(now_us, self.input_count.swap(0, Ordering::Relaxed));
+        peers
+            .into_iter()
+            .for_each(|peer| send_speed_message(peer, &SpeedMessage::Query { round_us }, outputs));
+        self.publish_speed(monitor.get_speed(now_us), outputs);
+        monitor.next_round_us.expect("start_round has planned a round")
+    }
+
+    pub(crate) fn handle_speed_message(
+        &self,
+        now: Now,
+        sender: NodeId,
+        message: &[u8],
+        outputs: &mut Outputs,
+    ) {
+        let (mut monitor, now_us) = (self.speed_monitor.lock(), now.monotonic_us);
+        match codec::decode(message) {
+            Ok(SpeedMessage::Query { round_us }) => {
+                let timely_age_us = (now_us >= monitor.late_report_end_us)
+                    .then(|| now_us.saturating_sub(monitor.sampled_round_us));
+                send_speed_message(sender, &SpeedMessage::Answer { round_us, timely_age_us }, outputs);
+            }
+            Ok(SpeedMessage::Answer { round_us, timely_age_us }) => {
+                monitor.record_answer(now_us, round_us, timely_age_us);
+                self.publish_speed(monitor.get_speed(now_us), outputs);
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn publish_speed(&self, speed: NodeSpeed, outputs: &mut Outputs) {
+        if self.node_speed.replace_speed(speed).slowness != speed.slowness {
+            // Quiescent leaders need a turn to notice.
+            self.broadcast_shard_input(|| ShardInput::from_call(|_, _| {}), outputs);
+        }
+    }
+}
+
+fn send_speed_message(peer: NodeId, message: &SpeedMessage, outputs: &mut Outputs) {
+    let message = encode_service_message(ServiceId::Speed, &codec::encode(message));
+    outputs.send_message(peer, MessagePriority::Control, message);
+}

@@ -1,0 +1,80 @@
+//! Keeps the leadership away from slow nodes.
+//!
+//! A leader whose node is slow, or whose disk is slower than that of every follower, transfers to a voter of its region that
+//! is neither. Without one it stays, so a shard whose nodes are all slow keeps its leader. It also stays if the slowness
+//! arrived with the shard from another node, because the shard's own load is then the likely cause.
+
+use kuroshio_proto::NodeId;
+
+use super::Leader;
+use super::replication::Peer;
+use crate::context::Context;
+use crate::{NodeSpeed, Slowness};
+
+/// The time for which the disk must be slower. A stall of shared storage reaches the followers' reports within it.
+const SLOW_DISK_DURATION_US: u64 = 1_000_000;
+/// A slowness that begins this early in a leadership may have come with it.
+const EARLY_SLOWNESS_US: u64 = 5_000_000;
+/// A transfer that fails holds the requests for two election timeouts, so it is repeated only after this time.
+const TRANSFER_RETRY_INTERVAL_US: u64 = 10_000_000;
+
+/// All times are ages of the replica's clock.
+pub(super) struct SlownessState {
+    leadership_start_us: u64,
+    slow_disk_start_us: Option<u64>,
+    /// Whether the current slowness has followed the shard to this node.
+    is_caused_by_shard: bool,
+    next_transfer_us: u64,
+}
+
+impl SlownessState {
+    pub fn new(leadership_start_us: u64) -> Self {
+        Self { leadership_start_us, slow_disk_start_us: None, is_caused_by_shard: false, next_transfer_us: 0 }
+    }
+}
+
+impl Peer {
+    pub(super) fn is_slow(&self, context: &Context) -> bool {
+        self.speed.slowness != Slowness::Absent
+            || NodeSpeed::is_sync_slow(self.speed.sync_us, context.config.node_speed.get_speed().sync_us)
+    }
+}
+
+impl Leader {
+    /// Returns the nodes of the other members that should not become the leader.
+    pub(super) fn list_slow_nodes(&self, context: &Context) -> Vec<NodeId> {
+        self.peers.values().filter(|peer| peer.is_slow(context)).map(|peer| peer.address.node).collect()
+    }
+
+    /// Begins a transfer if this node is slow and another would be faster.
+    pub(super) fn leave_slow_node(&mut self, context: &mut Context) {
+        let (speed, age_us, state) =
+            (context.config.node_speed.get_speed(), context.clock.age_us, &mut self.slowness);
+        let follower_sync_us = self.peers.values().filter_map(|peer| peer.speed.sync_us).max();
+        state.slow_disk_start_us = NodeSpeed::is_sync_slow(speed.sync_us, follower_sync_us)
+            .then(|| state.slow_disk_start_us.unwrap_or(age_us));
+        let is_disk_slow =
+            state.slow_disk_start_us.is_some_and(|start_us| age_us - start_us >= SLOW_DISK_DURATION_US);
+        if speed.slowness != Slowness::Current && !is_disk_slow {
+            state.is_caused_by_shard &= speed.slowness == Slowness::Recent;
+            return;
+        }
+        state.is_caused_by_shard |= age_us - state.leadership_start_us < EARLY_SLOWNESS_US
+            && self.peers.values().any(|peer| peer.speed.slowness != Slowness::Absent);
+        if state.is_caused_by_shard || age_us < state.next_transfer_us {
+            return;
+        }
+        let is_faster = |peer: &Peer| {
+            let node = peer.address.node;
+            !peer.is_slow(context)
+                && node.get_region() == context.config.node.get_region()
+                && context.membership.target.contains(&node)
+        };
+        if let Some(successor) = self.select_successor(context, is_faster) {
+            tracing::warn!(shard = %context.config.shard, ?speed, follower_sync_us, "the leader's node is slow");
+            self.slowness.next_transfer_us = age_us + TRANSFER_RETRY_INTERVAL_US;
+            context.metrics.slow_transfer_count += 1;
+            self.begin_transfer(context, successor, false);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Leaders whose node is slow, busy or paused.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_client::{BundleBuilder, KeyRange, key};
+use kuroshio_node::Faults;
+use rustix::process::Signal;
+
+use crate::common::{TestCluster, expect_commit, run_program, wait_until};
+use crate::ledger::{DATABASE_NAME, Ledger};
+
+/// Waits until `kuroshio status` has printed `cause` for the node `name`, and that node has transferred its database.
+async fn wait_for_departure(cluster: &TestCluster, name: &str, cause: &str) {
+    let expected = format!("{name}: its {cause} is slow");
+    wait_until(&expected, async || {
+        let path = cluster.get_cluster_path();
+        let output = tokio::task::spawn_blocking(move || {
+            run_program(&["status", "--cluster", path.to_str().unwrap()])
+        });
+        String::from_utf8_lossy(&output.await.unwrap().stdout).contains(&expected)
+    })
+    .await;
+    wait_until("another node leads", async || cluster.find_leader(DATABASE_NAME).await != name).await;
+}
+
+async fn read_penalty_ms(cluster: &TestCluster, name: &str) -> u32 {
+    let response = reqwest::get(format!("{}/healthz", cluster.get_node(name).url)).await.unwrap();
+    response.headers()["kuroshio-penalty-ms"].to_str().unwrap().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leadership_leaves_a_node_with_a_slow_network_or_disk() {
+    for (faults, cause) in [
+        (Faults { send_delay_ms: 60, ..Faults::default() }, "CPU or network"),
+        (Faults { fsync_stall_ms: 200, ..Faults::default() }, "disk"),
+    ] {
+        let cluster = TestCluster::start(&["--regions=1"]).await;
+        let ledger = Ledger::create(&cluster).await;
+        let (load, [leader, ..]) = (ledger.start_load(200.0), cluster.list_roles().await);
+        cluster.inject_faults(&leader, faults.clone()).await;
+        wait_for_departure(&cluster, &leader, cause).await;
+        if faults.send_delay_ms > 0 {
+            assert!(read_penalty_ms(&cluster, &leader).await >= 100);
+            assert_eq!(cluster.read_metric(&leader, "kuroshio_node_is_slow").await, 1.0);
+        }
+        cluster.inject_faults(&leader, Faults::default()).await;
+        wait_until("the penalty ends", async || read_penalty_ms(&cluster, &leader).await < 100).await;
+        load.finish_load().await;
+        ledger.check_ledger().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leadership_leaves_a_node_that_runs_half_of_the_time() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let (load, [leader, ..]) = (ledger.start_load(200.0), cluster.list_roles().await);
+    let pauses = async {
+        for signal in [Signal::STOP, Signal::CONT].into_iter().cycle() {
+            cluster.signal_node(&leader, signal);
+            tokio::time::sleep(Duration::from_millis(80)).await;
+        }
+    };
+    tokio::select! {
+        () = pauses => unreachable!("the cycle is endless"),
+        () = wait_for_departure(&cluster, &leader, "CPU or network") => cluster.signal_node(&leader, Signal::CONT),
+    }
+    load.finish_load().await;
+    ledger.check_ledger().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_wait_for_a_leader_that_computes_and_not_for_one_that_is_paused() {
+    let cluster = TestCluster::start(&["--regions=1", "--set=worker_thread_count = 1"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let load = ledger.start_load(200.0);
+    // Without probes, every attempt ends with an election. A starved host can cause one in some.
+    wait_until("a turn of 1.5 s leaves the term unchanged", async || {
+        let term = ledger.commit_additions(1).await[0].versionstamp.term;
+        let leader = cluster.find_leader(DATABASE_NAME).await;
+        cluster.inject_faults(&leader, Faults { busy_turn_ms: 1_500, ..Faults::default() }).await;
+        tokio::time::sleep(Duration::from_millis(1_500)).await;
+        ledger.commit_additions(1).await[0].versionstamp.term == term
+    })
+    .await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    let count_timeouts = || {
+        let logs = followers.iter().map(|name| std::fs::read_to_string(cluster.get_log_path(name)).unwrap());
+        logs.map(|log| log.matches("a liveness probe timed out").count()).sum::<usize>()
+    };
+    let initial_count = count_timeouts();
+    cluster.signal_node(&leader, Signal::STOP);
+    wait_until("a probe times out", async || count_timeouts() > initial_count).await;
+    ledger.wait_for_commits(100).await;
+    cluster.signal_node(&leader, Signal::CONT);
+    load.finish_load().await;
+    ledger.check_ledger().await;
+}
+
+/// Restricts the thread `thread_id` to the last core that this process may use.
+fn pin_thread(thread_id: &str) {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let core = cores.trim().rsplit([',', '-']).next().unwrap();
+    assert!(Command::new("taskset").args(["-cp", core, thread_id]).output().unwrap().status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
+    let cluster = TestCluster::start(&["--regions=1", "--set=worker_thread_count = 1"]).await;
+    let database = cluster.create_database("game", &cluster.file.regions[0]).await;
+    let commit_and_get_term =
+        async |bundle: BundleBuilder| expect_commit(database.commit(bundle).await).versionstamp.term;
+    for index in 0..25 {
+        let keys = (0..400).map(|number| key!["key", index, format!("{number:01990}")]);
+        commit_and_get_term(keys.fold(BundleBuilder::new(), |bundle, key| {
+            bundle.set_value_with_ttl(key, 1, Duration::from_secs(10_000))
+        }))
+        .await;
+    }
+    let shard = cluster
+        .connect_client(&cluster.file.regions[0])
+        .await
+        .describe_database("game")
+        .await
+        .unwrap()
+        .record
+        .shard;
+    let count_transfers = || {
+        let logs = cluster
+            .file
+            .nodes
+            .iter()
+            .map(|node| std::fs::read_to_string(cluster.get_log_path(&node.name)).unwrap());
+        logs.map(|log| log.matches(&format!("transferring the leadership shard={shard} ")).count())
+            .sum::<usize>()
+    };
+    let (initial_count, term) = (count_transfers(), commit_and_get_term(BundleBuilder::new()).await);
+    pin_thread(&cluster.get_node(&cluster.find_leader("game").await).pid.unwrap().to_string());
+    let contention = Arc::new(());
+    for _ in 0..7 {
+        let contention = Arc::downgrade(&contention);
+        std::thread::spawn(move || {
+            pin_thread(
+                std::fs::read_link("/proc/thread-self").unwrap().file_name().unwrap().to_str().unwrap(),
+            );
+            while contention.strong_count() > 0 {
+                std::hint::spin_loop();
+            }
+        });
+    }
+    commit_and_get_term(BundleBuilder::new().delete_range(KeyRange::from_prefix(&key!["key"]))).await;
+    let later_term = commit_and_get_term(BundleBuilder::new()).await;
+    // The node is slow, so it may transfer the leadership.
+    let transfer_count = count_transfers() - initial_count;
+    assert!(
+        usize::from(later_term - term) <= transfer_count,
+        "term rose from {term} to {later_term} with {transfer_count} transfers"
+    );
+}

@@ -1,0 +1,68 @@
+//! Slow nodes over minutes. The random runs of `slow_leader.rs` cover the first seconds.
+
+use kuroshio_catalog::get_control_shard;
+use kuroshio_proto::NodeId;
+use kuroshio_sim::{LinkFault, Simulation};
+
+use crate::repairs::{HOME, start_placed_cluster};
+use crate::scenario::*;
+
+fn delay_sends(simulation: &mut Simulation, node: NodeId) {
+    simulation.disrupt_links(&[node], &simulation.list_nodes(), LinkFault::Delay(60 * MILLISECOND));
+}
+
+#[test]
+fn controller_returns_a_leadership_only_after_the_node_has_been_fast_for_10_s() {
+    let (mut simulation, shard) = (start_placed_cluster(&[3], 10_000), get_control_shard(HOME));
+    simulation.run_for(30 * SECOND);
+    let leader = simulation.find_leader(shard).unwrap();
+    let is_leader = |simulation: &Simulation| simulation.find_leader(shard) == Some(leader);
+    delay_sends(&mut simulation, leader);
+    simulation.run_for(3 * SECOND);
+    assert!(!simulation.run_until(60 * SECOND, is_leader));
+    simulation.heal_network();
+    assert!(!simulation.run_until(10 * SECOND, is_leader));
+    assert!(simulation.run_until(20 * SECOND, is_leader));
+}
+
+#[test]
+fn slowness_that_follows_the_leadership_causes_one_transfer() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(1);
+    let term = scenario.get_status(A).term;
+    for _ in 0..1_200 {
+        let simulation = &mut scenario.simulation;
+        simulation.heal_network();
+        simulation.find_leader(scenario.shard).inspect(|&leader| delay_sends(simulation, leader));
+        simulation.run_for(100 * MILLISECOND);
+    }
+    assert_eq!(scenario.get_status(A).term, term + 1);
+    scenario.finish();
+}
+
+#[test]
+fn slow_follower_does_not_succeed_a_killed_leader() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(1);
+    delay_sends(&mut scenario.simulation, B);
+    scenario.simulation.run_for(3 * SECOND);
+    // Without the delay, its pre-vote would be the first to arrive.
+    scenario.simulation.heal_network();
+    let term = scenario.get_status(A).term;
+    scenario.simulation.kill_node(A);
+    assert_eq!(scenario.wait_for_leader_after(term), C);
+    scenario.finish();
+}
+
+#[test]
+fn single_pauses_of_a_node_cause_no_transfer() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.start_load();
+    let term = scenario.get_status(A).term;
+    for _ in 0..15 {
+        scenario.simulation.pause_intermittently(A, 100 * MILLISECOND, 100 * MILLISECOND);
+        scenario.simulation.run_for(SECOND);
+    }
+    assert_eq!(scenario.get_status(A).term, term);
+    scenario.finish();
+}
