@@ -2,17 +2,23 @@
 """Injects one fault after another under load, and prints the p99 of one hot database's remote commits in each second.
 
 The defaults are Pinned-18: 3 regions of 6 one-core nodes, 150 ms apart, with 1% loss and an 8 ms fsync. Latencies are in
-ms above the direct RTT, so a detour alone adds 150. `--plot` needs matplotlib.
+ms above the direct RTT, so a detour alone adds 150. The last columns are the slowest of continuous commits
+through a healthy node of the home region, and the elections and transfers of all shards until the next fault.
+`--plot` needs matplotlib.
 """
 
 import argparse
 import contextlib
+import json
 import os
 import signal
 import statistics
+import threading
 import time
 import tomllib
+import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,16 +42,18 @@ class Targets:
     leader: Json
     ingress: Json
     gateway: Json
+    leader_zone: list[Json]
+    healthy_node: Json
     duration_s: int
 
-    def pause_node(self, node: Json, pause_s: float) -> None:
-        """Lets `node` run only in every second interval of `pause_s`."""
+    def pause_nodes(self, nodes: list[Json], pause_s: float) -> None:
+        """Lets `nodes` run only in every second interval of `pause_s`."""
         for index in range(round(self.duration_s / pause_s)):
-            try:
-                os.kill(node["pid"], signal.SIGCONT if index % 2 else signal.SIGSTOP)
+            with contextlib.ExitStack() as stack:
+                for node in [] if index % 2 else nodes:
+                    stack.callback(os.kill, node["pid"], signal.SIGCONT)
+                    os.kill(node["pid"], signal.SIGSTOP)
                 time.sleep(pause_s)
-            finally:
-                os.kill(node["pid"], signal.SIGCONT)
 
     def hold_faults(self, node_faults: list[tuple[Json, Json]]) -> None:
         for node, faults in node_faults:
@@ -68,18 +76,19 @@ class Targets:
 
 FAULTS: dict[str, Callable[[Targets], None]] = {
     "none": lambda _: None,
-    "ingress-pauses": lambda targets: targets.pause_node(targets.ingress, PAUSE_INTERVAL_S),
+    "ingress-pauses": lambda targets: targets.pause_nodes([targets.ingress], PAUSE_INTERVAL_S),
     "ingress-sends-late": lambda targets: targets.delay_messages(targets.ingress),
     "cut-to-home": lambda targets: targets.cut_regions((targets.gateway, targets.leader)),
     "cut-from-home": lambda targets: targets.cut_regions((targets.leader, targets.gateway)),
     "cut-both-ways": lambda targets: targets.cut_regions(
         (targets.gateway, targets.leader), (targets.leader, targets.gateway)
     ),
-    "gateway-pauses": lambda targets: targets.pause_node(targets.gateway, PAUSE_INTERVAL_S),
+    "gateway-pauses": lambda targets: targets.pause_nodes([targets.gateway], PAUSE_INTERVAL_S),
     "gateway-sends-late": lambda targets: targets.delay_messages(targets.gateway),
-    "leader-pauses": lambda targets: targets.pause_node(targets.leader, PAUSE_INTERVAL_S),
+    "leader-pauses": lambda targets: targets.pause_nodes([targets.leader], PAUSE_INTERVAL_S),
     "leader-sends-late": lambda targets: targets.delay_messages(targets.leader),
-    "leader-stopped": lambda targets: targets.pause_node(targets.leader, targets.duration_s),
+    "leader-stopped": lambda targets: targets.pause_nodes([targets.leader], targets.duration_s),
+    "zone-stopped": lambda targets: targets.pause_nodes(targets.leader_zone, targets.duration_s),
     # The node does not return, so this is the last fault.
     "leader-killed": lambda targets: os.kill(targets.leader["pid"], signal.SIGKILL),
 }
@@ -91,7 +100,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), help="the faults to inject")
     parser.add_argument("--rate", type=int, default=22500, help="transactions per second")
     parser.add_argument("--nodes-per-region", type=int, default=6, help="the number of nodes in each region")
-    parser.add_argument("--warmup-s", type=int, default=60, help="covers the hot database's move to a dedicated shard")
+    parser.add_argument("--warmup-s", type=int, default=20, help="covers the hot database's move to a dedicated shard")
     parser.add_argument("--fault-s", type=int, default=10, help="the duration of each fault")
     parser.add_argument("--recovery-s", type=int, default=20, help="the time after each fault")
     parser.add_argument("--base-port", type=int, default=7400, help="the first port of the cluster")
@@ -119,7 +128,27 @@ def choose_targets(cluster: DevCluster, database: str, duration_s: int) -> Targe
     leader = next(node for node in cluster.nodes if node["name"] == leader_name)
     ingress = next(node for node in reversed(list_region_nodes(cluster, leader)) if node is not leader)
     gateway = next(node for node in reversed(cluster.nodes) if node["region"] != leader["region"])
-    return Targets(cluster, leader, ingress, gateway, duration_s)
+    statuses = {
+        node["name"]: json.loads(send_request(f"{node['url']}/v1/node/status", cluster.token))
+        for node in list_region_nodes(cluster, leader)
+    }
+    zone_names = [name for name, status in statuses.items() if status["zone"] == statuses[leader_name]["zone"]]
+    leader_zone = [node for node in cluster.nodes if node["name"] in zone_names]
+    healthy_node = next(node for node in list_region_nodes(cluster, leader) if node not in [ingress, *leader_zone])
+    return Targets(cluster, leader, ingress, gateway, leader_zone, healthy_node, duration_s)
+
+
+def measure_slowest_commit_ms(targets: Targets, database: str, stop_event: threading.Event) -> float:
+    url, max_latency_s = f"{targets.healthy_node['url']}/v1/databases/{database}/commit", 0.0
+    while not stop_event.is_set():
+        start_s = time.monotonic()
+        send_request(url, targets.cluster.token, {"request_id": uuid.uuid4().hex})
+        max_latency_s = max(max_latency_s, time.monotonic() - start_s)
+    return 1000 * max_latency_s
+
+
+def count_elections(cluster: DevCluster) -> int:
+    return sum(path.read_text().count("became the leader") for path in cluster.directory.glob("data/nodes/*/node.log"))
 
 
 def sleep_until(unix_time_s: float) -> None:
@@ -127,7 +156,7 @@ def sleep_until(unix_time_s: float) -> None:
 
 
 def inject_faults(arguments: argparse.Namespace, start_seconds: dict[str, int], duration_s: int) -> Json:
-    """Begins each fault in its second of the measurement, and returns the report of the benchmark."""
+    """Begins each fault in its second, and returns the benchmark's report with the table's last columns in `faults`."""
     flags = [f"--base-port={arguments.base_port}", "--regions=3", f"--nodes-per-region={arguments.nodes_per_region}"]
     flags += ["--loss-percent=1", "--fsync-delay-ms=8", "--set=memory_mib = 2400"]
     flags += [f"--set=placement.hot_requests_per_s = {round(arguments.rate * HOT_RATE_FRACTION)}"]
@@ -141,20 +170,30 @@ def inject_faults(arguments: argparse.Namespace, start_seconds: dict[str, int], 
         bench.wait_for_warmup()
         start_time_s = time.time()
         database = find_hot_database(cluster)
+        executor, faults = stack.enter_context(ThreadPoolExecutor()), {}
         for name, second in start_seconds.items():
             sleep_until(start_time_s + second - 1)
             targets = choose_targets(cluster, database, arguments.fault_s)
+            election_count, stop_event = count_elections(cluster), threading.Event()
+            stack.callback(stop_event.set)
+            commits = executor.submit(measure_slowest_commit_ms, targets, database, stop_event)
             sleep_until(start_time_s + second)
             FAULTS[name](targets)
-        return bench.wait_for_report(allows_violations=True)
+            sleep_until(start_time_s + second + arguments.fault_s)
+            stop_event.set()
+            sleep_until(start_time_s + second + arguments.fault_s + arguments.recovery_s - 1)
+            slowest_commit = "failed" if commits.exception() else f"{commits.result():.0f}"
+            faults[name] = f"{slowest_commit} | {count_elections(cluster) - election_count}"
+        return {**bench.wait_for_report(allows_violations=True), "faults": faults}
 
 
-def print_table(p99s_ms: list[float], start_seconds: dict[str, int], fault_s: int) -> None:
-    print(f"| Fault | First {LISTED_SECOND_COUNT} seconds | Later seconds: median | Worst |\n|---|---|---|---|")
+def print_table(p99s_ms: list[float], start_seconds: dict[str, int], fault_s: int, faults: dict[str, str]) -> None:
+    print(f"| Fault | First {LISTED_SECOND_COUNT} seconds | Later: median | Worst | Slowest local commit | Elections |")
+    print("|---|---|---|---|---|---|")
     for name, second in start_seconds.items():
         first_ms = ", ".join(f"{p99_ms:.0f}" for p99_ms in p99s_ms[second : second + LISTED_SECOND_COUNT])
         later_ms = p99s_ms[second + LISTED_SECOND_COUNT : second + fault_s]
-        print(f"| {name} | {first_ms} | {statistics.median(later_ms):.0f} | {max(later_ms):.0f} |")
+        print(f"| {name} | {first_ms} | {statistics.median(later_ms):.0f} | {max(later_ms):.0f} | {faults[name]} |")
 
 
 def plot_timeline(path: Path, p99s_ms: list[float], start_seconds: dict[str, int], fault_s: int) -> None:
@@ -178,7 +217,7 @@ def main() -> int:
     report = inject_faults(arguments, start_seconds, duration_s)
     rows = {row["second"]: row for row in report["timeline"] if row["tenant"] == HOT_TENANT}
     p99s_ms = [rows[second]["remote_commit_excess_p99_ms"] for second in range(duration_s)]
-    print_table(p99s_ms, start_seconds, arguments.fault_s)
+    print_table(p99s_ms, start_seconds, arguments.fault_s, report["faults"])
     print(
         f"\n{report['completed_per_s']:.0f}/s, {report['violation_count']} violations,",
         f"{report['unknown_count']} unknown ({report['shed_count']} shed, {report['error_counts']}),",

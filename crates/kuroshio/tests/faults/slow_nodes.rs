@@ -120,14 +120,8 @@ async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
         }))
         .await;
     }
-    let shard = cluster
-        .connect_client(&cluster.file.regions[0])
-        .await
-        .describe_database("game")
-        .await
-        .unwrap()
-        .record
-        .shard;
+    let (_, description) = cluster.send_request(&cluster.file.nodes[0].name, "GET", "/v1/databases/game", None).await;
+    let shard = description["shard"].as_str().unwrap();
     let count_transfers = || {
         let logs = cluster
             .file
