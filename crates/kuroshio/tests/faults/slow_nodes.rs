@@ -25,6 +25,11 @@ async fn wait_for_departure(cluster: &TestCluster, name: &str, cause: &str) {
     wait_until("another node leads", async || cluster.find_leader(DATABASE_NAME).await != name).await;
 }
 
+fn count_log_lines(cluster: &TestCluster, text: &str) -> usize {
+    let paths = cluster.file.nodes.iter().map(|node| cluster.get_log_path(&node.name));
+    paths.map(|path| std::fs::read_to_string(path).unwrap().matches(text).count()).sum()
+}
+
 async fn read_penalty_ms(cluster: &TestCluster, name: &str) -> u32 {
     let response = reqwest::get(format!("{}/healthz", cluster.get_node(name).url)).await.unwrap();
     response.headers()["kuroshio-penalty-ms"].to_str().unwrap().parse().unwrap()
@@ -85,11 +90,8 @@ async fn followers_wait_for_a_leader_that_computes_and_not_for_one_that_is_pause
         ledger.commit_additions(1).await[0].versionstamp.term == term
     })
     .await;
-    let [leader, followers @ ..] = cluster.list_roles().await;
-    let count_timeouts = || {
-        let logs = followers.iter().map(|name| std::fs::read_to_string(cluster.get_log_path(name)).unwrap());
-        logs.map(|log| log.matches("a liveness probe timed out").count()).sum::<usize>()
-    };
+    let leader = cluster.find_leader(DATABASE_NAME).await;
+    let count_timeouts = || count_log_lines(&cluster, "a liveness probe timed out");
     let initial_count = count_timeouts();
     cluster.signal_node(&leader, Signal::STOP);
     wait_until("a probe times out", async || count_timeouts() > initial_count).await;
@@ -111,27 +113,20 @@ fn pin_thread(thread_id: &str) {
 async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
     let cluster = TestCluster::start(&["--regions=1", "--set=worker_thread_count = 1"]).await;
     let database = cluster.create_database("game", &cluster.file.regions[0]).await;
-    let commit_and_get_term =
-        async |bundle: BundleBuilder| expect_commit(database.commit(bundle).await).versionstamp.term;
+    let commit_bundle = async |bundle: BundleBuilder| expect_commit(database.commit(bundle).await);
     for index in 0..25 {
         let keys = (0..400).map(|number| key!["key", index, format!("{number:01990}")]);
-        commit_and_get_term(keys.fold(BundleBuilder::new(), |bundle, key| {
+        commit_bundle(keys.fold(BundleBuilder::new(), |bundle, key| {
             bundle.set_value_with_ttl(key, 1, Duration::from_secs(10_000))
         }))
         .await;
     }
-    let (_, description) = cluster.send_request(&cluster.file.nodes[0].name, "GET", "/v1/databases/game", None).await;
-    let shard = description["shard"].as_str().unwrap();
-    let count_transfers = || {
-        let logs = cluster
-            .file
-            .nodes
-            .iter()
-            .map(|node| std::fs::read_to_string(cluster.get_log_path(&node.name)).unwrap());
-        logs.map(|log| log.matches(&format!("transferring the leadership shard={shard} ")).count())
-            .sum::<usize>()
+    // The node is slow, so it may transfer its leaderships. A transfer is logged before its election.
+    let count_elections = || {
+        count_log_lines(&cluster, "became the leader") as i64
+            - count_log_lines(&cluster, "transferring the leadership") as i64
     };
-    let (initial_count, term) = (count_transfers(), commit_and_get_term(BundleBuilder::new()).await);
+    let initial_count = count_elections();
     pin_thread(&cluster.get_node(&cluster.find_leader("game").await).pid.unwrap().to_string());
     let contention = Arc::new(());
     for _ in 0..7 {
@@ -145,12 +140,8 @@ async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
             }
         });
     }
-    commit_and_get_term(BundleBuilder::new().delete_range(KeyRange::from_prefix(&key!["key"]))).await;
-    let later_term = commit_and_get_term(BundleBuilder::new()).await;
-    // The node is slow, so it may transfer the leadership.
-    let transfer_count = count_transfers() - initial_count;
-    assert!(
-        usize::from(later_term - term) <= transfer_count,
-        "term rose from {term} to {later_term} with {transfer_count} transfers"
-    );
+    commit_bundle(BundleBuilder::new().delete_range(KeyRange::from_prefix(&key!["key"]))).await;
+    commit_bundle(BundleBuilder::new()).await;
+    let election_count = count_elections() - initial_count;
+    assert!(election_count <= 0, "election_count is {election_count}");
 }
