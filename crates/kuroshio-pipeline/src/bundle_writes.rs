@@ -31,7 +31,7 @@ impl<'a> BundleWrites<'a> {
     }
 
     /// Returns `None` if the bundle has not written `key`.
-    pub fn get_row(&self, key: &Key) -> Option<Option<&Row>> {
+    pub fn get_row(&self, key: &[u8]) -> Option<Option<&Row>> {
         Some(self.batch_writes[self.find_index(key)?].1.as_ref())
     }
 
@@ -66,10 +66,10 @@ impl<'a> BundleWrites<'a> {
         self.batch_writes.truncate(self.first_index);
     }
 
-    fn find_index(&self, key: &Key) -> Option<usize> {
+    fn find_index(&self, key: &[u8]) -> Option<usize> {
         match &self.indexes {
             Some(indexes) => indexes.get(key).copied(),
-            None => Some(self.first_index + self.get_writes().iter().position(|write| write.0 == *key)?),
+            None => Some(self.first_index + self.get_writes().iter().position(|write| write.0[..] == *key)?),
         }
     }
 }

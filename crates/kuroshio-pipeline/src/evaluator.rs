@@ -15,14 +15,13 @@ use std::ops::Bound;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_POP_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
-    Rejection, RejectionReason, ScoreMode, Value, Versionstamp,
+    Rejection, RejectionReason, Value, Versionstamp,
 };
 
 use self::claim::Leases;
-use self::ranked_set::visit_score_accesses;
+pub(crate) use self::ranked_set::compute_score;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::purge::PurgeSet;
-use crate::format::ranked_set::Position;
 use crate::format::request_record::RequestRecord;
 use crate::format::row::{Row, RowValue};
 use crate::format::stamped_key::build_stamped_key;
@@ -56,6 +55,8 @@ pub(crate) enum Access<'a> {
         needs_value: bool,
     },
     Range(RangeAccess),
+    /// Keys that follow from the rows of a ranked set.
+    RankedSet,
 }
 
 /// Data that an evaluation needs and that is not in memory. It is empty if the evaluation only used up its slice.
@@ -187,14 +188,7 @@ impl Work {
                     visit_key(&build_stamped_key(prefix, versionstamp, None));
                 }
                 Mutation::Patch { key, .. } => visitor(Access::Key { key, needs_value: true }),
-                Mutation::SetScore { prefix, member, score, mode } => {
-                    let position = (*mode != ScoreMode::Add)
-                        .then(|| Position::new(*score, versionstamp.sequence, index));
-                    visit_score_accesses(prefix, member, position, &mut visitor);
-                }
-                Mutation::RemoveScore { prefix, member } => {
-                    visit_score_accesses(prefix, member, None, &mut visitor)
-                }
+                Mutation::SetScore { .. } | Mutation::RemoveScore { .. } => visitor(Access::RankedSet),
                 Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
                 Mutation::PurgeRange { .. } => {}
                 Mutation::Claim { prefix, count, .. } => {
@@ -237,7 +231,6 @@ impl Work {
             cleared_ranges: RangeSet::default(),
             live_written_keys: None,
             popped_bytes: 0,
-            rank_row_count: 0,
             patched_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
@@ -288,8 +281,8 @@ impl From<RejectionReason> for Abort {
 }
 
 impl Abort {
-    fn for_missing_key(key: &Key, needs_value: bool) -> Self {
-        Self::Missing(Missing { keys: vec![(key.clone(), needs_value)], ranges: Vec::new() })
+    fn for_missing_key(key: &[u8], needs_value: bool) -> Self {
+        Self::Missing(Missing { keys: vec![(Key::copy_from_slice(key), needs_value)], ranges: Vec::new() })
     }
 }
 
@@ -312,8 +305,6 @@ struct Transaction<'a, S> {
     /// The keys of the live rows in `writes`. Built by the first range operation.
     live_written_keys: Option<BTreeSet<Key>>,
     popped_bytes: usize,
-    /// The rows of ranked sets that scores have visited.
-    rank_row_count: usize,
     /// The size that counts toward `MAX_PATCHED_BYTES`.
     patched_bytes: usize,
     failed_checks: Vec<FailedCheck>,
@@ -531,14 +522,14 @@ impl<S: RowSource> Transaction<'_, S> {
     }
 
     /// Returns the row of `key` even if it is past its deadline or purged.
-    fn get_stored_row(&self, key: &Key) -> Result<Option<&Row>, Abort> {
+    fn get_stored_row(&self, key: &[u8]) -> Result<Option<&Row>, Abort> {
         match self.writes.get_row(key) {
             Some(row) => Ok(row),
             None => self.source.get_row(key).ok_or_else(|| Abort::for_missing_key(key, false)),
         }
     }
 
-    fn get_live_row(&self, key: &Key) -> Result<Option<&Row>, Abort> {
+    fn get_live_row(&self, key: &[u8]) -> Result<Option<&Row>, Abort> {
         Ok(self.get_stored_row(key)?.filter(|row| self.is_row_live(key, row)))
     }
 

@@ -82,7 +82,13 @@ impl Task {
         match self {
             Self::Fetch { fetch, .. } => fetch.list_point_keys().into_iter().flatten().collect(),
             Self::Read { request, read, .. } => read.list_point_keys(request).into_iter().flatten().collect(),
-            Self::ReadGroup(tasks) => tasks.iter().flat_map(Self::list_point_keys).collect(),
+            Self::ReadGroup(tasks)
+                if tasks
+                    .iter()
+                    .all(|task| matches!(task, Self::Read { request, .. } if request.has_only_keys())) =>
+            {
+                tasks.iter().flat_map(Self::list_point_keys).collect()
+            }
             _ => Vec::new(),
         }
     }

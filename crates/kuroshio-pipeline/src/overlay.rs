@@ -83,7 +83,18 @@ pub(crate) struct Overlay {
     unused_index_write_count: usize,
     coverage: Coverage,
     evictable_sequence: u64,
+    /// The highest sequence number of a version that has left the map.
+    max_evicted_sequence: u64,
+    /// The calls of [`Self::take_contents`].
+    reset_count: u64,
     slot_bytes: usize,
+}
+
+/// The state in which a load of unpinned keys has started.
+#[derive(Clone, Copy)]
+pub(crate) struct LoadTicket {
+    evictable_sequence: u64,
+    reset_count: u64,
 }
 
 impl RowSource for Overlay {
@@ -112,7 +123,7 @@ impl RowSource for Overlay {
 impl Overlay {
     /// Keeps `key` in memory until `sequence` is applied, and returns whether the caller must fetch it.
     /// It returns `false` if an earlier batch is already fetching the key.
-    pub fn pin_key(&mut self, key: &Key, needs_value: bool, sequence: u64) -> bool {
+    pub fn pin_key(&mut self, key: &[u8], needs_value: bool, sequence: u64) -> bool {
         let (slot, is_new) = self.slots.get_or_insert_default(key);
         slot.pinned_sequence = slot.pinned_sequence.max(sequence);
         slot.is_value_read |= needs_value;
@@ -126,6 +137,15 @@ impl Overlay {
             version.sequence <= self.evictable_sequence && version.row.as_ref().is_some_and(Row::is_omitted)
         };
         needs_value && slot.version.as_ref().is_some_and(is_omitted)
+    }
+
+    /// Like [`Self::pin_key`], and returns the row with its value. After `None` the caller must fetch it, because only a later
+    /// batch may be doing so.
+    pub fn pin_row(&mut self, key: &[u8], sequence: u64) -> Option<Option<&Row>> {
+        if self.pin_key(key, true, sequence) {
+            return None;
+        }
+        self.get_row(key).filter(|row| !row.is_some_and(Row::is_omitted))
     }
 
     /// Loads the slots of `keys` into the CPU cache.
@@ -207,6 +227,30 @@ impl Overlay {
         self.insert_fetched_row(&entry.key, Some(entry.into()), 0);
     }
 
+    /// Returns whether a new snapshot has every version up to `sequence`.
+    pub fn is_applied(&self, sequence: u64) -> bool {
+        sequence <= self.evictable_sequence
+    }
+
+    /// Precedes a load of rows from a new snapshot.
+    pub fn start_load(&self) -> LoadTicket {
+        LoadTicket { evictable_sequence: self.evictable_sequence, reset_count: self.reset_count }
+    }
+
+    /// Caches the `rows` of a load, unless a later version of any key may have left memory meanwhile.
+    pub fn cache_loaded_rows(&mut self, ticket: LoadTicket, rows: Vec<(Key, Option<Row>)>) {
+        if ticket.reset_count == self.reset_count && self.max_evicted_sequence <= ticket.evictable_sequence {
+            for (key, row) in rows {
+                self.insert_fetched_row(&key, row, 0);
+            }
+        }
+    }
+
+    /// Empties the overlay, because the store's rows were replaced.
+    pub fn take_contents(&mut self) -> Self {
+        std::mem::replace(self, Self { reset_count: self.reset_count + 1, ..Self::default() })
+    }
+
     /// Records that bundle `sequence`, of the batch that starts at `batch_sequence`, wrote `row`. The key was
     /// known to [`RowSource::get_row`]. Returns the deadline of the replaced row. An unread large value is
     /// cached only if the overlay has at most `max_small_row_count` keys.
@@ -281,7 +325,7 @@ impl Overlay {
         cost: &mut CaptureCost,
     ) -> Option<RangeOverlay> {
         let mut rows = Vec::new();
-        if read.range.is_empty() || committed.sequence <= self.evictable_sequence {
+        if read.range.is_empty() || self.is_applied(committed.sequence) {
             return Some(rows);
         }
         let indexed_key_count = self.index_written_keys(cost.slice_row_count);
@@ -372,6 +416,8 @@ impl Overlay {
             let is_retained =
                 slot.pinned_sequence > self.evictable_sequence || std::mem::take(&mut slot.is_referenced);
             if !is_retained {
+                let sequence = slot.version.as_ref().map_or(0, |version| version.sequence);
+                self.max_evicted_sequence = self.max_evicted_sequence.max(sequence);
                 release_bytes(
                     &mut self.slot_bytes,
                     SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row()),
@@ -459,6 +505,21 @@ fn get_loaded_bytes(row: Option<&Row>) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn load_is_discarded_if_a_later_version_has_left_memory() {
+        let (mut overlay, key) = (Overlay::default(), Key::copy_from_slice(&[7]));
+        let ticket = overlay.start_load();
+        overlay.write_row(&key, None, 1, 1, 0);
+        overlay.release_versions(1, &mut Vec::new());
+        while !overlay.is_empty() {
+            overlay.advance_clock();
+        }
+        for (ticket, expected) in [(ticket, None), (overlay.start_load(), Some(None))] {
+            overlay.cache_loaded_rows(ticket, vec![(key.clone(), None)]);
+            assert_eq!(overlay.get_committed_row(&key, 1), expected);
+        }
+    }
 
     #[test]
     fn write_of_a_long_key_does_not_copy_it() {

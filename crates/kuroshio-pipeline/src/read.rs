@@ -2,30 +2,28 @@
 //!
 //! The state at the leader's committed sequence number is a store snapshot with the committed, unapplied rows
 //! on top. Those rows are copied when the read starts, so the read can finish on any thread. A follower reads
-//! the snapshot alone, and so does a leader that has waited for the apply because there were too many such rows,
-//! or any in a ranked set that it queries.
+//! the snapshot alone, and so does a leader that has waited for the apply because there were too many such rows.
 
 mod ranks;
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use itertools::Itertools;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
+use kuroshio_proto::rank_tree::DamagedSet;
 use kuroshio_proto::{
-    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken, RankRead,
-    RankResult, ReadRequest, ReadResponse, Response, Unknown, UnknownReason, Versionstamp,
+    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken, RankResult,
+    ReadRequest, ReadResponse, Response, Unknown, UnknownReason, Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::ranks::{DESCENT_ROW_COUNT, RankError, RankReader};
+use self::ranks::{CapturedRanks, QueryResult, RankLoad, RankReader, estimate_read_count};
 use crate::encoded_entries::{EncodedEntries, MAX_DECODED_ENTRY_BYTES};
 use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{ScanAllowance, StoreView};
 use crate::format::purge::PurgeSet;
-use crate::format::ranked_set::build_set_range;
 use crate::format::row::Row;
 use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
@@ -38,6 +36,9 @@ const INTERRUPTIONS_PER_SLICE: usize = 16;
 const SLICE_BYTES: usize = 2 * READ_PAGE_BYTES;
 /// The size that each visited row adds to its key and value in a slice.
 const ROW_COST_BYTES: usize = 256;
+
+/// The loads of rows of ranked sets after which a read waits for the apply. One nearly always suffices.
+const MAX_RANK_LOAD_COUNT: usize = 6;
 
 /// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
 #[derive(Default)]
@@ -79,6 +80,8 @@ pub(crate) struct ReadAttempt {
     pub is_applied_state_current: bool,
     /// The attempts that ended after their slices of expired rows.
     pub interruption_count: usize,
+    /// The attempts that only loaded rows of ranked sets.
+    pub rank_load_count: usize,
 }
 
 /// The in-memory state that one read needs.
@@ -90,6 +93,7 @@ pub(crate) struct CapturedRead {
     /// One element per point key; `None` if the snapshot provides the row.
     key_rows: Vec<Option<Option<Row>>>,
     range_overlays: Vec<RangeOverlay>,
+    ranks: CapturedRanks,
     limit: ResultLimit,
     pub attempt: ReadAttempt,
     /// The part that was read before `ReadError::NotCached`, or in earlier slices.
@@ -126,6 +130,7 @@ impl CapturedRead {
             limit,
             key_rows: vec![None; request.keys.len()],
             range_overlays: vec![Vec::new(); request.ranges.len()],
+            ranks: CapturedRanks::Snapshot,
             attempt: ReadAttempt::default(),
             suspended: None,
         }
@@ -139,15 +144,13 @@ impl CapturedRead {
         committed: &Header,
         cost: &mut CaptureCost,
     ) -> Option<Self> {
-        // A descent does not know its ranges in advance.
-        for read in request.ranks.iter().dedup_by(|first, second| first.prefix == second.prefix) {
-            let set_read = RangeRead {
-                range: build_set_range(&read.prefix),
-                limit: 0,
-                reverse: false,
-                count_only: true,
-            };
-            overlay.capture_range(&set_read, committed, &self.purges, cost).filter(Vec::is_empty)?;
+        if !request.ranks.is_empty() && !overlay.is_applied(committed.sequence) {
+            let reader = RankReader { time_ms: committed.time_ms, purges: &self.purges };
+            self.ranks = reader.read_overlay(&request.ranks, overlay, committed.sequence);
+            cost.live_row_count += request.ranks.iter().map(estimate_read_count).sum::<usize>();
+            if let CapturedRanks::Load(_) = self.ranks {
+                return (self.attempt.rank_load_count < MAX_RANK_LOAD_COUNT).then_some(self);
+            }
         }
         for (read, rows) in request.ranges.iter().zip(&mut self.range_overlays) {
             *rows = overlay.capture_range(read, committed, &self.purges, cost)?;
@@ -178,10 +181,21 @@ impl CapturedRead {
             .zip(&self.range_overlays)
             .map(|(read, overlay)| overlay.len().max(read.limit as usize).div_ceil(ROWS_PER_READ));
         let stored_key_count = self.key_rows.iter().filter(|row| row.is_none()).count();
-        let rank_row_count = request.ranks.len() * DESCENT_ROW_COUNT + request.count_max_members();
+        let rank_read_count = match self.ranks {
+            CapturedRanks::Snapshot => request.ranks.iter().map(estimate_read_count).sum(),
+            CapturedRanks::Results(_) => request.count_max_members() / ROWS_PER_READ,
+            // The overlay has the branches.
+            CapturedRanks::Load(_) => 2 * request.ranks.len() + request.count_max_members() / ROWS_PER_READ,
+        };
         stored_key_count
-            + (self.key_rows.len() + rank_row_count) / ROWS_PER_READ
+            + rank_read_count
+            + self.key_rows.len() / ROWS_PER_READ
             + range_read_count.sum::<usize>()
+    }
+
+    /// Returns the rows that the attempt has loaded in place of a result. The read starts again with them in the overlay.
+    pub fn into_rank_load(self) -> Option<Box<RankLoad>> {
+        if let CapturedRanks::Load(load) = self.ranks { Some(load) } else { None }
     }
 
     /// Returns whether the last call of [`Self::execute_read`] ended without an output.
@@ -195,6 +209,10 @@ impl CapturedRead {
         request: &ReadRequest,
         view: StoreView<'_>,
     ) -> Result<ReadOutput, ReadError> {
+        if let CapturedRanks::Load(load) = &mut self.ranks {
+            let reader = RankReader { time_ms: self.position.history_id.time_ms, purges: &self.purges };
+            return reader.load_rows(&request.ranks, load, view).map(|()| ReadOutput::default());
+        }
         let mut meter = ResultMeter::new(&self.limit, request.compute_result_bound_bytes());
         if let Some(response) = read_request_ids(request, view, self.current_time_ms)? {
             let _ =
@@ -288,12 +306,17 @@ impl CapturedRead {
             };
             execution.ranges.push(result);
         }
-        let mut rank_reader = RankReader::new(view, execution.time_ms, &self.purges);
-        for read in &request.ranks[execution.ranks.len()..] {
+        let rank_reader = RankReader { time_ms: execution.time_ms, purges: &self.purges };
+        for (index, read) in request.ranks.iter().enumerate().skip(execution.ranks.len()) {
             if execution.meter.is_refused() || execution.slice_bytes > SLICE_BYTES {
                 return Ok(execution.meter.is_refused());
             }
-            execution.read_ranks(read, &mut rank_reader)?;
+            let result = match &self.ranks {
+                CapturedRanks::Results(results) => results[index].clone(),
+                _ => rank_reader.read_snapshot(read, view)?,
+            };
+            execution.slice_bytes += estimate_read_count(read) * ROWS_PER_READ * ROW_COST_BYTES;
+            execution.add_rank_result(result);
         }
         Ok(true)
     }
@@ -342,8 +365,8 @@ impl Execution {
         is_live
     }
 
-    fn read_ranks(&mut self, read: &RankRead, reader: &mut RankReader<'_>) -> Result<(), ReadError> {
-        match reader.read_selection(read) {
+    fn add_rank_result(&mut self, result: QueryResult) {
+        match result {
             Ok(result) => {
                 let member_sizes = result
                     .members
@@ -351,19 +374,16 @@ impl Execution {
                     .flatten()
                     .map(|(member, _)| ENTRY_OVERHEAD_BYTES + member.as_key().len());
                 let _ = self.meter.add_bytes(ENTRY_OVERHEAD_BYTES + member_sizes.sum::<usize>());
-                self.slice_bytes += reader.row_count * ROW_COST_BYTES;
                 self.ranks.push(result);
             }
-            Err(RankError::DamagedSet) => {
+            Err(DamagedSet) => {
                 let message = format!(
                     "the set of ranks[{}] is damaged: other mutations have written or removed some of its rows",
                     self.ranks.len()
                 );
                 self.meter.refuse_result(Unknown::new(UnknownReason::Conflict, message));
             }
-            Err(RankError::Read(error)) => return Err(error),
         }
-        Ok(())
     }
 
     /// Returns `None` if `allowance` or the slice ends first.

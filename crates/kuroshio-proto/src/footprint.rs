@@ -4,6 +4,7 @@
 //! mutation does not compile without its bounds.
 
 use crate::limits::*;
+use crate::rank_tree::compute_max_written_bytes;
 use crate::{Bundle, Mutation, PatchOperation};
 
 /// An upper bound of an encoded result, entry or change without its key and value.
@@ -43,13 +44,14 @@ impl Footprint {
         matches!(self.effect, SpaceEffect::Consumes | SpaceEffect::Relocates)
     }
 
-    /// Describes a change of one member of a ranked set. It writes 3 rows of the member, and up to 4 in each of 4 levels.
+    /// Describes a change of one member of a ranked set.
     fn for_score(request_bytes: usize, effect: SpaceEffect) -> Self {
-        const MAX_ROW_COUNT: usize = 3 + 4 * 4;
-        let row_bytes = MAX_ROW_COUNT * (request_bytes + 2 * MAX_ELEMENT_BYTES);
+        /// The member's row and its entry in a leaf, a node with counts in each level, and a new root.
+        const MAX_NEW_ROW_COUNT: usize = 2 + 2 * 8 + 2;
+        let row_bytes = request_bytes + 2 * MAX_ELEMENT_BYTES;
         Self {
-            max_growth_bytes: row_bytes,
-            max_feed_bytes: row_bytes,
+            max_growth_bytes: MAX_NEW_ROW_COUNT * row_bytes,
+            max_feed_bytes: row_bytes + compute_max_written_bytes(row_bytes, effect == SpaceEffect::Grows),
             ..Self::from_request(request_bytes, effect)
         }
     }

@@ -28,6 +28,7 @@ mod outcome;
 mod patch;
 mod position;
 mod prefetch;
+pub mod rank_tree;
 mod ranked_set;
 mod read;
 mod request_id;

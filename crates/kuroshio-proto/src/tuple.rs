@@ -139,6 +139,13 @@ fn get_inversion_mask(is_negative: bool) -> u8 {
     if is_negative { 0xff } else { 0 }
 }
 
+/// Appends the part `KeyPart::BigInt(integer)`, without an allocation.
+pub(crate) fn encode_unsigned(integer: u64, output: &mut Vec<u8>) {
+    let magnitude = &integer.to_be_bytes()[integer.leading_zeros() as usize / 8..];
+    output.push(ZERO_TAG + magnitude.len() as u8);
+    output.extend_from_slice(magnitude);
+}
+
 fn encode_bigint(integer: &BigInt, output: &mut Vec<u8>) {
     let (sign, magnitude) = integer.to_bytes_be();
     let mask = get_inversion_mask(sign == Sign::Minus);

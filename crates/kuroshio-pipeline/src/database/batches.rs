@@ -4,6 +4,8 @@
 //! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
 //! needs a further fetch or if the database has used its turn; the remainder becomes the next batch.
 //!
+//! The keys of a score follow from other rows, so a batch with scores fetches in further rounds, until it lacks none.
+//!
 //! After thousands of bundles that found all their keys in memory, a batch is resolved without a pass that pins its keys.
 //! That pass follows at its first missing key.
 
@@ -17,6 +19,7 @@ use super::Database;
 use super::expansion::MAX_RANGE_WRITE_BYTES;
 use super::fetches::MIN_ROUND_BYTES;
 use super::purges::{begin_purges, index_writes};
+use super::score_prefetch::ScorePrefetch;
 use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::disk_share::DiskCharge;
@@ -60,6 +63,7 @@ pub(super) struct UnresolvedBatch {
     next_index: usize,
     /// Whether its keys were pinned and fetched. If not, it is the only unresolved batch.
     is_pinned: bool,
+    scores: ScorePrefetch,
     pub unfinished_task_count: usize,
     /// The applied sequence number when the unfinished range fetches took their snapshot.
     pub snapshot_sequence: Option<u64>,
@@ -118,6 +122,10 @@ impl Database {
             self.expansion.ticket.take_if(|_| !is_resolvable);
             if !self.range_fetches.is_empty() {
                 operation_count += RANGE_ROW_OPERATION_COUNT * (1 + self.insert_range_fetch(context));
+            } else if let Some(index) = (self.unresolved_batches.iter())
+                .position(|batch| batch.unfinished_task_count == 0 && !batch.scores.is_finished())
+            {
+                self.fetch_score_rows(index, &mut operation_count, context)?;
             } else if is_resolvable && self.reserve_awaited_bytes(context) {
                 self.resolve_first_batch(&mut operation_count, context)?;
             } else if !self.start_batch(&mut operation_count, context)? {
@@ -173,6 +181,7 @@ impl Database {
             || self.cached_bundle_count < 2 * context.config.slice_row_count;
         self.unresolved_batches.push_back(UnresolvedBatch {
             is_pinned: false,
+            scores: ScorePrefetch::default(),
             pinned_sequence: header.sequence,
             fetched_bytes: 0,
             prefetched_bytes: 0,
@@ -221,6 +230,7 @@ impl Database {
                         }
                     }
                 }
+                Access::RankedSet => batch.scores.add_bundle(batch.next_index + index),
                 Access::Range(access) => {
                     if !access.range.is_empty() && !self.overlay.is_covered(&access.range.start) {
                         self.cached_bundle_count = 0;
@@ -231,6 +241,26 @@ impl Database {
         }
         *operation_count += keys.len() + ranges.len();
         self.start_fetches(self.unresolved_batches.len() - 1, Missing { keys, ranges }, false, context)
+    }
+
+    /// Starts the next round of fetches for the scores of a batch.
+    fn fetch_score_rows(
+        &mut self,
+        batch_index: usize,
+        operation_count: &mut usize,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let mut scores = std::mem::take(&mut self.unresolved_batches[batch_index].scores);
+        let earlier = self.unresolved_batches.range(..batch_index).map(|batch| &batch.scores);
+        let UnresolvedBatch { bundles, header, .. } = &self.unresolved_batches[batch_index];
+        let keys =
+            scores.pin_next_round(bundles, header.sequence, earlier, &mut self.overlay, operation_count);
+        self.unresolved_batches[batch_index].scores = scores;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.cached_bundle_count = 0;
+        self.start_fetches(batch_index, Missing { keys, ranges: Vec::new() }, false, context)
     }
 
     pub(super) fn release_overlay_versions(&mut self, context: &mut Context) {
@@ -681,7 +711,7 @@ impl Database {
             }
             self.reset_moved_stages(batch.kind, &batch.descriptor, context);
             if batch.kind == BatchKind::Deletion {
-                context.released_overlays.push(std::mem::take(&mut self.overlay));
+                context.released_overlays.push(self.overlay.take_contents());
                 self.sequencer.resume_after_deletion();
             }
             if batch.ends_maintenance {

@@ -13,6 +13,7 @@ mod moves;
 mod purges;
 mod queries;
 mod reads;
+mod score_prefetch;
 mod tasks;
 pub(crate) mod token_fences;
 
@@ -289,7 +290,7 @@ impl Database {
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::Read { query, read, output, .. } => {
-                self.complete_read(query, &read, output, is_inline, context)
+                self.complete_read(query, read, output, is_inline, context)
             }
             Task::ReadGroup(tasks) => {
                 tasks.into_iter().try_for_each(|task| self.complete_task(task, is_inline, context))?

@@ -264,7 +264,7 @@ impl Database {
         let is_activation =
             self.applied.header.get_forwarding().is_some() && descriptor.header.get_forwarding().is_none();
         if is_activation || kind == BatchKind::Removal {
-            context.released_overlays.push(std::mem::take(&mut self.overlay));
+            context.released_overlays.push(self.overlay.take_contents());
             self.maintenance_floors = None;
         }
         if is_activation {

@@ -30,6 +30,8 @@ pub(super) struct WaitingReads {
     /// Each with the `batch_count` that must be applied first, in ascending order.
     unapplied: VecDeque<(u64, Query, ReadAttempt)>,
     interrupted: VecDeque<(Query, ReadAttempt)>,
+    /// The reads that have loaded rows of ranked sets.
+    loaded: VecDeque<(Query, ReadAttempt)>,
     /// The running attempts that follow an interruption.
     resumed_count: usize,
     /// The rows of the overlay that reads passed while the applied `batch_count` was `passed_batch_count`.
@@ -39,7 +41,10 @@ pub(super) struct WaitingReads {
 
 impl WaitingReads {
     pub fn is_empty(&self) -> bool {
-        !self.has_queued_read() && self.unapplied.is_empty() && self.interrupted.is_empty()
+        !self.has_queued_read()
+            && self.unapplied.is_empty()
+            && self.interrupted.is_empty()
+            && self.loaded.is_empty()
     }
 
     fn has_queued_read(&self) -> bool {
@@ -61,12 +66,14 @@ impl WaitingReads {
             Some((_, query, attempt)) => {
                 Some((query, ReadAttempt { is_applied_state_current: true, ..attempt }))
             }
-            None => self.interrupted.pop_front_if(|_| self.resumed_count == 0),
+            None => {
+                self.loaded.pop_front().or_else(|| self.interrupted.pop_front_if(|_| self.resumed_count == 0))
+            }
         }
     }
 
     pub fn drain_queries(&mut self) -> impl Iterator<Item = Query> {
-        let interrupted = self.interrupted.drain(..).map(|(query, _)| query);
+        let interrupted = self.interrupted.drain(..).chain(self.loaded.drain(..)).map(|(query, _)| query);
         let queued = self.queued.iter_mut().flat_map(|queue| queue.drain_items());
         self.unapplied.drain(..).map(|(_, query, _)| query).chain(interrupted).chain(queued)
     }
@@ -157,7 +164,9 @@ impl Database {
         let limit = context.build_result_limit(&query.waiter, request.max_result_bytes);
         // The caller has tested the request against the committed revision only.
         attempt.is_applied_state_current &= self.applied.header.is_active_since(header.revision);
-        let mut read = Some(CapturedRead::without_overlay(&request, &self.committed, current_time_ms, limit));
+        let mut read = CapturedRead::without_overlay(&request, &self.committed, current_time_ms, limit);
+        read.attempt = attempt;
+        let mut read = Some(read);
         if !attempt.is_applied_state_current {
             let mut cost =
                 CaptureCost { slice_row_count: context.config.slice_row_count, ..CaptureCost::default() };
@@ -166,11 +175,10 @@ impl Database {
             let unapplied_row_count = cost.passed_row_count - cost.indexed_key_count;
             self.waiting_reads.record_passed_rows(self.applied.batch_count, unapplied_row_count);
         }
-        let Some(mut read) = read else {
+        let Some(read) = read else {
             self.waiting_reads.unapplied.push_back((self.committed.batch_count, query, attempt));
             return Ok(());
         };
-        read.attempt = attempt;
         self.waiting_reads.resumed_count += usize::from(attempt.interruption_count > 0);
         self.charge_memory(read.get_range_memory_bytes(), context);
         let read_count = read.count_reads(&request);
@@ -181,7 +189,7 @@ impl Database {
     pub(super) fn complete_read(
         &mut self,
         mut query: Query,
-        read: &CapturedRead,
+        read: CapturedRead,
         output: ReadOutput,
         is_inline: bool,
         context: &mut Context,
@@ -196,6 +204,10 @@ impl Database {
         if read.is_suspended() {
             let message = "the read did not finish before its deadline".to_owned();
             self.answer_query(query, encode_unknown(UnknownReason::Timeout, message), context);
+        } else if let Some(load) = read.into_rank_load() {
+            load.insert_rows(&mut self.overlay);
+            attempt.rank_load_count += 1;
+            self.waiting_reads.loaded.push_back((query, attempt));
         } else if output.is_interrupted {
             attempt.interruption_count += 1;
             self.waiting_reads.interrupted.push_back((query, attempt));

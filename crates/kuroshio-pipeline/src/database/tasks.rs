@@ -84,7 +84,7 @@ impl Database {
             if self.try_execute_inline(&mut task, read_count, context)? {
                 return self.complete_task(task, true, context);
             }
-            if matches!(&task, Task::Read { request, .. } if request.has_only_keys()) {
+            if matches!(&task, Task::Read { request, .. } if request.ranges.is_empty()) {
                 self.tasks.read_group.push(task);
                 self.tasks.group_read_count += read_count.max(1);
                 if self.tasks.group_read_count >= max_read_count {

@@ -1,6 +1,6 @@
 //! Evaluates `Mutation::PurgeRange` within its bundle. It reads no row: the purge begins once the bundle has committed.
 
-use kuroshio_proto::{Key, KeyRange};
+use kuroshio_proto::KeyRange;
 
 use super::{Abort, RowSource, Transaction};
 use crate::format::row::Row;
@@ -19,7 +19,7 @@ impl<S: RowSource> Transaction<'_, S> {
 
     /// Returns whether the stored `row` of `key` has neither expired, nor been purged by this bundle or an earlier one.
     #[inline]
-    pub(super) fn is_row_live(&self, key: &Key, row: &Row) -> bool {
+    pub(super) fn is_row_live(&self, key: &[u8], row: &Row) -> bool {
         row.is_live_at(self.time.commit_ms)
             && !self.purges.contains_row(key, row)
             && (self.cleared_ranges.get_range_count() == 0

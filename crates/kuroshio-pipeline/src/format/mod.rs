@@ -10,7 +10,6 @@ pub(crate) mod feed_record;
 pub(crate) mod layout;
 pub(crate) mod legacy_descriptor;
 pub(crate) mod purge;
-pub(crate) mod ranked_set;
 pub(crate) mod request_record;
 pub(crate) mod row;
 pub(crate) mod stamped_key;

@@ -1,161 +1,152 @@
-//! Answers a query of a ranked set from a snapshot. It descends the levels of [`crate::format::ranked_set`], and sums about 32
-//! counts in each.
-
-use std::ops::ControlFlow;
+//! Answers the queries of ranked sets in a read.
+//!
+//! A query does not know its keys in advance, so the leader cannot copy their unapplied rows for a job. It answers from its
+//! overlay instead. If that lacks rows, a task loads them into the overlay, and the read starts again.
 
 use foldhash::HashMap;
-use kuroshio_proto::{Key, Member, RankRead, RankResult, RankSelector, Standing, Value};
-use kuroshio_storage::{Direction, ReadError};
+use kuroshio_proto::limits::READ_PAGE_BYTES;
+use kuroshio_proto::rank_tree::{DamagedSet, RankTree};
+use kuroshio_proto::{Key, RankRead, RankResult, Value};
+use kuroshio_storage::ReadError;
 
-use crate::format::layout::{ScanAllowance, StoreView};
+use crate::format::layout::StoreView;
 use crate::format::purge::PurgeSet;
-use crate::format::ranked_set::{
-    Level, Position, TOP_LEVEL, build_member_key, decode_leaf_member, decode_member_count,
-};
 use crate::format::row::Row;
+use crate::overlay::{LoadTicket, Overlay};
 
-/// The rows that a typical descent visits.
-pub(super) const DESCENT_ROW_COUNT: usize = 128;
-/// The rows that one query visits. An intact set of a billion members needs a tenth of it for the longest list.
-const MAX_ROW_COUNT: usize = 120_000;
+/// The point reads of a rank among millions of members.
+const DESCENT_READ_COUNT: usize = 8;
+const TYPICAL_LEAF_MEMBER_COUNT: usize = 12;
 
-pub(super) enum RankError {
+pub(super) fn estimate_read_count(read: &RankRead) -> usize {
+    DESCENT_READ_COUNT + read.count_max_members() / TYPICAL_LEAF_MEMBER_COUNT
+}
+
+enum QueryError {
     Read(ReadError),
-    /// Other mutations have written or removed some of the set's rows.
     DamagedSet,
 }
 
-impl From<ReadError> for RankError {
-    fn from(error: ReadError) -> Self {
-        Self::Read(error)
+impl From<DamagedSet> for QueryError {
+    fn from(_: DamagedSet) -> Self {
+        Self::DamagedSet
     }
 }
 
-/// Answers the queries of one slice of a read.
+pub(super) type QueryResult = Result<RankResult, DamagedSet>;
+
+/// The commit time and the purges that decide which rows a state has.
+#[derive(Clone, Copy)]
 pub(super) struct RankReader<'a> {
-    view: StoreView<'a>,
-    time_ms: u64,
-    purges: &'a PurgeSet,
-    /// The rows that the latest query scanned.
-    pub row_count: usize,
-    /// The suffixes and counts that earlier descents scanned, by the start of their scan. Descents share the upper levels,
-    /// whose rows are the slowest to scan, because the store passes their many old versions.
-    scanned_counts: HashMap<Key, Vec<(Vec<u8>, u64)>>,
+    pub time_ms: u64,
+    pub purges: &'a PurgeSet,
 }
 
-/// A row of a level, as a descent visits it.
-struct RankRow<'a> {
-    level: u8,
-    suffix: &'a [u8],
-    value: Option<&'a Value>,
-    /// The rank of the last member that the row counts.
-    rank: u64,
-}
-
-impl<'a> RankReader<'a> {
-    pub fn new(view: StoreView<'a>, time_ms: u64, purges: &'a PurgeSet) -> Self {
-        Self { view, time_ms, purges, row_count: 0, scanned_counts: HashMap::default() }
+impl RankReader<'_> {
+    fn get_live_value(self, key: &[u8], row: Option<&Row>) -> Option<Value> {
+        row.filter(|row| row.is_live_at(self.time_ms) && !self.purges.contains_row(key, row))?
+            .get_value()
+            .cloned()
     }
 
-    pub fn read_selection(
-        &mut self,
-        RankRead { prefix, selector }: &RankRead,
-    ) -> Result<RankResult, RankError> {
-        self.row_count = 0;
-        let (standing, ranks) = match selector {
-            RankSelector::Member { member, around } => {
-                let Some(standing) = self.find_standing(prefix, member)? else {
-                    return Ok(RankResult::default());
-                };
-                let build_bounds =
-                    |around: u64| (standing.rank.saturating_sub(around), standing.rank + around);
-                (Some(standing), around.map(u64::from).map(build_bounds))
-            }
-            &RankSelector::Ranks { start_rank, limit } => {
-                (None, Some((start_rank, start_rank.saturating_add(limit.into()).saturating_sub(1))))
-            }
+    pub fn read_snapshot(self, read: &RankRead, view: StoreView<'_>) -> Result<QueryResult, ReadError> {
+        execute_query(read, |key| Ok(self.get_live_value(key, Row::load_record(view, key)?.as_ref())))
+    }
+
+    /// Answers `reads` from the versions of `overlay` at `sequence`, or prepares the load of the rows that it lacks.
+    pub fn read_overlay(self, reads: &[RankRead], overlay: &Overlay, sequence: u64) -> CapturedRanks {
+        let read_query = |read| {
+            execute_query(read, |key| {
+                Ok(self.get_live_value(
+                    key,
+                    overlay.get_committed_row(key, sequence).ok_or(ReadError::NotCached)?,
+                ))
+            })
         };
-        let members = ranks
-            .map(|(first_rank, last_rank)| self.list_members(prefix, first_rank, last_rank))
-            .transpose()?;
-        Ok(RankResult { standing, members })
-    }
-
-    fn find_standing(&mut self, prefix: &Key, member: &Member) -> Result<Option<Standing>, RankError> {
-        let key = build_member_key(prefix, member);
-        let row = Row::load_record(self.view, &key)?.filter(|row| !self.purges.contains_row(&key, row));
-        let Some(row) = row.filter(|row| row.is_live_at(self.time_ms)) else { return Ok(None) };
-        let position = row.get_value().and_then(Position::from_value).ok_or(RankError::DamagedSet)?;
-        let (suffix, mut rank) = (position.encode_suffix(), None);
-        self.descend_levels(prefix, |row| {
-            rank = row.suffix.starts_with(&suffix).then_some(row.rank).filter(|_| row.level == 0);
-            row.suffix < &suffix[..]
-        })?;
-        Ok(Some(Standing { score: position.score, rank: rank.ok_or(RankError::DamagedSet)? }))
-    }
-
-    fn list_members(
-        &mut self,
-        prefix: &Key,
-        first_rank: u64,
-        last_rank: u64,
-    ) -> Result<Vec<(Member, Standing)>, RankError> {
-        let mut members = Vec::new();
-        self.descend_levels(prefix, |RankRow { level, suffix, value, rank }| {
-            if level > 0 || rank < first_rank {
-                return rank < first_rank;
-            }
-            if let Some(&Value::Int(score)) = value {
-                members.push(decode_leaf_member(suffix).map(|member| (member, Standing { score, rank })));
-            }
-            rank < last_rank
-        })?;
-        members.into_iter().collect::<Option<_>>().ok_or(RankError::DamagedSet)
-    }
-
-    /// In each level from the top, passes the rows for which `should_pass` holds, from the last row passed above.
-    fn descend_levels(
-        &mut self,
-        prefix: &Key,
-        mut should_pass: impl FnMut(RankRow<'_>) -> bool,
-    ) -> Result<(), RankError> {
-        let (mut passed_suffix, mut passed_rank) = (Vec::new(), 0);
-        let allowance = ScanAllowance::new(self.time_ms, self.purges, 1);
-        for level in (0..=TOP_LEVEL).rev() {
-            let keys = Level::new(prefix, level);
-            let mut range = keys.build_range((passed_rank > 0).then_some(&passed_suffix), None);
-            let mut visit_row = |suffix: &[u8], count: u64, value: Option<&Value>| {
-                if !should_pass(RankRow { level, suffix, value, rank: passed_rank + count }) {
-                    return ControlFlow::Break(());
+        if let Ok(results) = reads.iter().map(read_query).collect() {
+            return CapturedRanks::Results(results);
+        }
+        let mut known_values = HashMap::default();
+        for read in reads {
+            let _ = execute_query(read, |key| {
+                let value = self.get_live_value(
+                    key,
+                    overlay.get_committed_row(key, sequence).ok_or(ReadError::NotCached)?,
+                );
+                if !known_values.contains_key(key) {
+                    known_values.insert(Key::copy_from_slice(key), value.clone());
                 }
-                suffix.clone_into(&mut passed_suffix);
-                passed_rank += count;
-                ControlFlow::Continue(())
-            };
-            let counts = self.scanned_counts.entry(range.start.clone()).or_default();
-            if counts.iter().try_for_each(|(suffix, count)| visit_row(suffix, *count, None)).is_break() {
-                continue;
-            }
-            if let Some((suffix, _)) = counts.last() {
-                range = keys.build_range(Some(suffix), None);
-            }
-            let mut is_damaged = false;
-            let interrupted_end =
-                self.view.scan_live_rows(&range, Direction::Forward, &allowance, |key, record| {
-                    let (suffix, row) = (keys.get_suffix(key), Row::decode_record(record)?);
-                    self.row_count += 1;
-                    let count = decode_member_count(level, row.get_value());
-                    let Some(count) = count.filter(|_| self.row_count <= MAX_ROW_COUNT) else {
-                        is_damaged = true;
-                        return Ok(ControlFlow::Break(()));
-                    };
-                    counts.extend((level > 1).then(|| (suffix.to_vec(), count as u64)));
-                    Ok(visit_row(suffix, count as u64, row.get_value()))
-                })?;
-            if is_damaged || interrupted_end.is_some() {
-                return Err(RankError::DamagedSet);
-            }
+                Ok(value)
+            });
+        }
+        let ticket = overlay.start_load();
+        CapturedRanks::Load(Box::new(RankLoad {
+            ticket,
+            known_values,
+            loaded_rows: Vec::new(),
+            loaded_bytes: 0,
+        }))
+    }
+
+    /// Follows `reads` through the known values, and beyond them through `view`. That may mix two states, so only the loaded
+    /// rows are kept. The first of each query is one that it needs, and the others nearly always are.
+    pub fn load_rows(
+        self,
+        reads: &[RankRead],
+        load: &mut RankLoad,
+        view: StoreView<'_>,
+    ) -> Result<(), ReadError> {
+        for read in reads {
+            let _ = execute_query(read, |key| {
+                if load.loaded_bytes > READ_PAGE_BYTES {
+                    return Ok(None);
+                }
+                if let Some(value) = load.known_values.get(key) {
+                    return Ok(value.clone());
+                }
+                let (key, row) = (Key::copy_from_slice(key), Row::load_record(view, key)?);
+                let value = self.get_live_value(&key, row.as_ref());
+                load.loaded_bytes += key.len() + row.as_ref().map_or(0, Row::get_value_bytes);
+                load.known_values.insert(key.clone(), value.clone());
+                load.loaded_rows.push((key, row));
+                Ok(value)
+            })?;
         }
         Ok(())
+    }
+}
+
+fn execute_query(
+    read: &RankRead,
+    mut get_value: impl FnMut(&[u8]) -> Result<Option<Value>, ReadError>,
+) -> Result<QueryResult, ReadError> {
+    match RankTree::new(&read.prefix, |key| get_value(key).map_err(QueryError::Read))
+        .read_selection(&read.selector)
+    {
+        Ok(result) => Ok(Ok(result)),
+        Err(QueryError::DamagedSet) => Ok(Err(DamagedSet)),
+        Err(QueryError::Read(error)) => Err(error),
+    }
+}
+
+/// The source of the results of a read's queries.
+pub(super) enum CapturedRanks {
+    Snapshot,
+    Results(Vec<QueryResult>),
+    /// The attempt has no result.
+    Load(Box<RankLoad>),
+}
+
+/// The stored rows that the overlay lacks for a read.
+pub(crate) struct RankLoad {
+    ticket: LoadTicket,
+    known_values: HashMap<Key, Option<Value>>,
+    loaded_rows: Vec<(Key, Option<Row>)>,
+    loaded_bytes: usize,
+}
+
+impl RankLoad {
+    pub fn insert_rows(self, overlay: &mut Overlay) {
+        overlay.cache_loaded_rows(self.ticket, self.loaded_rows);
     }
 }

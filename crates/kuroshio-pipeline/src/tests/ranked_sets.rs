@@ -1,4 +1,4 @@
-//! Ranked sets with rows in every level, compared with a sorted list.
+//! Ranked sets with two levels of branches, compared with a sorted list.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -8,9 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::host::Host;
-use super::scenarios::{get_unknown_reason, start_host};
+use super::scenarios::{DATABASE, get_unknown_reason, start_host};
 use crate::PipelineConfig;
-use crate::format::ranked_set::{Position, TOP_LEVEL};
 
 fn build_score(member: u32, score: Option<i64>) -> Mutation {
     let (prefix, member) = (key!["board"], Member::new(member));
@@ -51,12 +50,8 @@ fn assert_ranks(host: &mut Host, positions: &BTreeMap<u32, (Reverse<i64>, usize)
 }
 
 #[test]
-fn ranks_are_exact_while_rows_of_every_level_come_and_go() {
-    let has_top_row =
-        |sequence| (0..1000).any(|index| Position::new(0, sequence, index).compute_height() == TOP_LEVEL);
-    let initial_sequence = (5..).find(|&sequence| has_top_row(sequence)).unwrap() - 5;
-    let mut host =
-        start_host(PipelineConfig::default(), DatabaseSettings { initial_sequence, ..Default::default() });
+fn ranks_are_exact_while_the_tree_grows_and_vanishes() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
     let (mut random, mut positions) =
         (SmallRng::seed_from_u64(1), BTreeMap::<u32, (Reverse<i64>, usize)>::new());
     for bundle_index in 0..30_usize {
@@ -83,6 +78,74 @@ fn ranks_are_exact_while_rows_of_every_level_come_and_go() {
         panic!("expected a status")
     };
     assert_eq!((positions.len(), status.size_bytes), (0, 0));
+}
+
+/// Returns a new leader of a set in which each of 5,000 members has its name as its score. No row is cached.
+fn start_cold_host() -> Host {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    for start in (0..5000).step_by(1000) {
+        host.execute_mutations(
+            (start..start + 1000).map(|member| build_score(member, Some(member.into()))).collect(),
+        )
+        .unwrap();
+    }
+    host.change_epoch(0);
+    host.execute_mutations(vec![build_score(0, Some(-1))]).unwrap();
+    host.replica.store.set_not_cached_probability(1.0);
+    host
+}
+
+fn send_rank_read(host: &mut Host, member: u32) -> u64 {
+    let ranks = vec![RankRead::for_member(key!["board"], member, Some(100))];
+    host.send_request(
+        DATABASE,
+        Operation::Read(ReadRequest { ranks, consistency: Consistency::Eventual, ..Default::default() }),
+    )
+}
+
+fn get_standing(host: &Host, token: u64) -> Option<Standing> {
+    host.replies[&token].as_ref().unwrap().get_read().unwrap().ranks[0].standing
+}
+
+#[test]
+fn cold_scores_share_their_rounds_of_fetches() {
+    let mut host = start_cold_host();
+    for member in (1..5000).step_by(10) {
+        // The members gather in a few leaves, which therefore split.
+        host.send_mutations(DATABASE, vec![build_score(member, Some(2500 - i64::from(member)))]);
+    }
+    let mut round_count = 0;
+    host.advance_pipeline();
+    while !host.jobs.is_empty() || host.pipeline.get_next_deadline_us() == Some(host.now.monotonic_us) {
+        round_count += usize::from(!host.jobs.is_empty());
+        // Without a turn, only the queued jobs of the same round start.
+        while !host.jobs.is_empty() {
+            host.finish_jobs();
+            host.jobs.extend(std::iter::from_fn(|| host.pipeline.poll_job()));
+        }
+        host.advance_pipeline();
+    }
+    while host.commit_entry().is_some() {}
+    host.collect_replies();
+    assert!(
+        host.replies.len() == 500 && round_count <= 5,
+        "{} replies after {round_count} rounds",
+        host.replies.len()
+    );
+}
+
+#[test]
+fn rank_read_sees_committed_scores_without_an_apply_and_no_uncommitted_ones() {
+    let mut host = start_cold_host();
+    for member in [1, 2] {
+        while host.commit_entry().is_some() {}
+        host.send_mutations(DATABASE, vec![build_score(member, Some(10_000))]);
+        host.run_evaluation();
+    }
+    let tokens = [1, 2, 3000].map(|member| send_rank_read(&mut host, member));
+    host.run_evaluation();
+    let expected = [(10_001, 1), (2, 4999), (3000, 2001)].map(|(score, rank)| Some(Standing { score, rank }));
+    assert_eq!(tokens.map(|token| get_standing(&host, token)), expected);
 }
 
 #[test]

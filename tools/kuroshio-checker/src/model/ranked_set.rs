@@ -1,15 +1,14 @@
-//! The specified meaning of a ranked set: its member rows, sorted. Ranks never come from the `"$rank"` rows. Those are
-//! derived from the sorted members after each mutation, as `docs/reference/formats.md` defines them.
+//! The specified meaning of a ranked set: its member rows, sorted. Ranks never come from the `"$rank"` rows. Those
+//! appear in the feed and in range reads, so the model keeps them with the server's `RankTree`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
+use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree};
 use kuroshio_proto::{
-    BigInt, Entry, Key, KeyRange, Member, RankRead, RankResult, RankSelector, RejectionReason, ScoreMode,
-    Standing, Value, key,
+    Entry, Key, KeyRange, Member, RankRead, RankResult, RankSelector, RejectionReason, ScoreMode, Standing,
+    Value, key,
 };
 use serde_json::{Value as Json, json};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Model, Transaction};
 
@@ -37,27 +36,6 @@ fn sort_records<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Record>
     let mut records: Vec<_> = entries.into_iter().map(parse_record).collect();
     records.sort_by_key(|record| (Reverse(record.score), record.order));
     records
-}
-
-/// Returns all `"$rank"` rows of the sorted `records`.
-fn derive_rank_rows(prefix: &Key, records: &[Record]) -> BTreeMap<Key, Value> {
-    let mut rows = BTreeMap::new();
-    for level in 0..=4 {
-        let (level_prefix, mut count) = (prefix.append_bytes(&key!["$rank", BigInt::from(level)]), 0);
-        for Record { member, score, order } in records {
-            let build_key = || level_prefix.append_bytes(&key![-BigInt::from(*score), BigInt::from(*order)]);
-            if level == 0 {
-                rows.insert(build_key().append_bytes(member.as_key()), Value::Int(*score));
-                continue;
-            }
-            count += 1;
-            if xxh3_64(&u128::from(*order).to_le_bytes()).is_multiple_of(32_u64.pow(level)) {
-                rows.insert(build_key(), Value::Int(std::mem::take(&mut count)));
-            }
-        }
-        rows.extend((count > 0).then(|| (level_prefix.append_bytes(&key![true]), Value::Int(count))));
-    }
-    rows
 }
 
 impl Model {
@@ -97,7 +75,8 @@ impl Transaction<'_> {
         mode: ScoreMode,
     ) -> Result<i64, RejectionReason> {
         let key = prefix.append_bytes(&key!["$member"]).append_bytes(member.as_key());
-        let old_score = self.get_entry(&key).map(|entry| parse_record(entry).score);
+        let old = self.get_entry(&key).map(parse_record);
+        let old_score = old.as_ref().map(|record| record.score);
         let score = match (old_score, mode) {
             (None, _) | (_, ScoreMode::Set) => operand,
             (Some(old), ScoreMode::Max) => old.max(operand),
@@ -105,10 +84,10 @@ impl Transaction<'_> {
             (Some(old), ScoreMode::Add) => old.checked_add(operand).ok_or(RejectionReason::Overflow)?,
         };
         if old_score != Some(score) {
-            let fields =
-                json!({"order": self.versionstamp.sequence * 1000 + u64::from(index), "score": score});
+            let order = self.versionstamp.sequence * 1000 + u64::from(index);
+            let fields = json!({"order": order, "score": score});
             self.write_entry(&key, &Value::Json(fields.to_string().into()), None);
-            self.update_rank_rows(prefix);
+            self.update_rank_rows(prefix, member, old, Some(Position { order: order.into(), score }));
         }
         Ok(score)
     }
@@ -117,17 +96,28 @@ impl Transaction<'_> {
         let mut entries = self.list_entries(&build_range(prefix, "$member"));
         entries.retain(|entry| parse_record(entry).member == *member);
         self.remove_entries(&entries);
-        self.update_rank_rows(prefix);
+        for entry in &entries {
+            self.update_rank_rows(prefix, member, Some(parse_record(entry)), None);
+        }
     }
 
-    /// Writes the rows that differ.
-    fn update_rank_rows(&mut self, prefix: &Key) {
-        let mut rows =
-            derive_rank_rows(prefix, &sort_records(&self.list_entries(&build_range(prefix, "$member"))));
-        let mut removed_entries = self.list_entries(&build_range(prefix, "$rank"));
-        removed_entries.retain(|entry| !rows.contains_key(&entry.key));
-        self.remove_entries(&removed_entries);
-        rows.retain(|key, value| self.get_entry(key).is_none_or(|entry| entry.value != *value));
-        rows.iter().for_each(|(key, value)| self.write_entry(key, value, None));
+    fn update_rank_rows(
+        &mut self,
+        prefix: &Key,
+        member: &Member,
+        old: Option<Record>,
+        new: Option<Position>,
+    ) {
+        let get_value = |key: &[u8]| {
+            Ok::<_, DamagedSet>(self.get_entry(&Key::copy_from_slice(key)).map(|entry| entry.value.clone()))
+        };
+        let old = old.map(|Record { score, order, .. }| Position { order: order.into(), score });
+        let writes = RankTree::new(prefix, get_value).move_member(member, old, new);
+        for (key, value) in writes.expect("no other mutation writes a part of a set") {
+            match value {
+                Some(value) => self.write_entry(&key, &value, None),
+                None => self.remove_entries(&Vec::from_iter(self.get_entry(&key).cloned())),
+            }
+        }
     }
 }
