@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the purchase and hot-counter transactions on etcd, PostgreSQL, Valkey and Kuroshio, one after another on
+# Runs the same transactions on etcd, PostgreSQL, Valkey and Kuroshio, one after another on
 # this machine, and prints a table. docs/peer-comparison.md describes the method.
 set -euo pipefail
 repository="$(cd "$(dirname "$0")/.." && pwd)"
@@ -8,12 +8,13 @@ print_usage() {
     cat <<'EOF'
 Usage: compare-peers.sh [OPTION VALUE]...
   --systems LIST            default: etcd,postgresql,valkey,kuroshio
-  --workloads LIST          default: purchase,hot-counter
+  --workloads LIST          default: purchase,hot-counter; leaderboard needs --systems valkey,kuroshio
   --duration-s S            measured time of each row; default: 10
   --warmup-s S              default: 2
-  --key-count N             counters and items of the purchase; default: 1000000
+  --key-count N             counters and items of the purchase, or members; default: 1000000
   --purchase-rates LIST     transactions/s offered to Kuroshio, one row each; default: 300000
   --hot-counter-rates LIST  default: 500000
+  --leaderboard-rates LIST  default: 100000
   --server-cpus LIST        as for taskset; default: 0-11
   --load-cpus LIST          default: 12 to the last CPU
   --data-parent DIR         where the temporary data goes, on the disk to measure; default: /var/tmp
@@ -34,7 +35,7 @@ declare -A options=(
     [systems]="etcd,postgresql,valkey,kuroshio" [workloads]="purchase,hot-counter"
     [duration-s]=10 [warmup-s]=2 [key-count]=1000000 [purchase-rates]=300000 [hot-counter-rates]=500000
     [server-cpus]=0-11 [load-cpus]="12-$(($(nproc --all) - 1))" [data-parent]=/var/tmp [base-port]=23000
-    [kuroshio]="" [etcd]="$packages/etcd" [report]=""
+    [kuroshio]="" [etcd]="$packages/etcd" [report]="" [leaderboard-rates]=100000
 )
 while (($#)); do
     [[ "$1" != --help ]] || { print_usage && exit; }
@@ -48,12 +49,12 @@ done
 validate_option() {
     [[ "${options[$1]}" =~ ^($2)$ ]] || exit_with_error "--$1 is '${options[$1]}', expected $3"
 }
-integer='[1-9][0-9]*' system_name='(etcd|postgresql|valkey|kuroshio)' workload_name='(purchase|hot-counter)'
+integer='[1-9][0-9]*' system_name='(etcd|postgresql|valkey|kuroshio)' workload_name='(purchase|hot-counter|leaderboard)'
 validate_option systems "$system_name(,$system_name)*" "a list of $system_name"
 validate_option workloads "$workload_name(,$workload_name)*" "a list of $workload_name"
 validate_option warmup-s "0|$integer" "an integer of at least 0"
 for name in duration-s key-count base-port; do validate_option $name "$integer" "a positive integer"; done
-for name in purchase-rates hot-counter-rates; do
+for name in purchase-rates hot-counter-rates leaderboard-rates; do
     validate_option $name "$integer(,$integer)*" "a list of positive integers"
 done
 for name in server-cpus load-cpus; do
@@ -122,7 +123,8 @@ wait_until() {
 # Usage: record_row LABEL NOTE <REPORT
 record_row() {
     jq -c --arg workload "$workload" --arg system "$system" --arg name "$1" --arg note "$2" \
-        '{$workload, $system, $name, $note, committed_per_s, commit_ms: (.commit_ms // .local_commit_ms),
+        '{$workload, $system, $name, $note, commit_ms: (.commit_ms // .local_commit_ms),
+          committed_per_s: (.completed_per_s // .committed_per_s),
           server_cpu_us_per_transaction, unknown_count: (.unknown_count // 0)}' >>"$directory/rows.json"
 }
 

@@ -81,7 +81,7 @@ impl Peer for Etcd {
                 counters.push(match (self.encoding, workload.kind) {
                     (CounterEncoding::Value, _) => decode_counter(&entry)?,
                     (CounterEncoding::Version, WorkloadKind::Purchase) => INITIAL_COUNTER - entry.version,
-                    (CounterEncoding::Version, WorkloadKind::HotCounter) => entry.version,
+                    (CounterEncoding::Version, _) => entry.version,
                 });
             }
         }

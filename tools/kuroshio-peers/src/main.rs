@@ -1,4 +1,4 @@
-//! Runs the transactions of `workloads/purchase.toml` and `workloads/hot-counter.toml` on another database,
+//! Runs the transactions of `workloads/purchase.toml`, `hot-counter.toml` or `leaderboard.toml` on another database,
 //! and prints one JSON object. `docs/peer-comparison.md` describes the method.
 //!
 //! Every counter is read before and after the load. The program fails unless each one changed by exactly the
@@ -47,7 +47,7 @@ struct Arguments {
     address: String,
     #[arg(long)]
     workload: WorkloadKind,
-    /// The number of counters and of items of `purchase`
+    /// The number of counters and of items of `purchase`, or of members of `leaderboard`
     #[arg(long, default_value = "1000000")]
     key_count: NonZeroU32,
     /// Use the keys that an earlier run wrote
@@ -77,6 +77,10 @@ struct Arguments {
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    ensure!(
+        arguments.workload != WorkloadKind::Leaderboard || matches!(arguments.system, System::Valkey),
+        "--workload is leaderboard, expected --system valkey"
+    );
     let address = &arguments.address;
     let connect_etcd = |encoding| Etcd::connect(address, arguments.connection_count.get(), encoding);
     match arguments.system {

@@ -42,9 +42,7 @@ impl Measurement {
     pub fn record_commits(&self, batch: &[Transaction], start_time: Instant) {
         let end_time = Instant::now();
         let mut totals = self.totals.lock();
-        for (key_index, amount) in batch.iter().map(Transaction::get_counter_change) {
-            totals.expected_counters[key_index as usize] += amount;
-        }
+        batch.iter().for_each(|transaction| transaction.apply_to_counters(&mut totals.expected_counters));
         if self.window.contains(&start_time) {
             let latency_us = (end_time - start_time).as_micros() as u64;
             totals.latency_us.record_n(latency_us, batch.len() as u64).expect("the histogram resizes");

@@ -84,6 +84,7 @@ impl Session for PostgresqlSession {
                     self.client.execute(&self.purchase, &[&i64::from(*key_index), item]).await?
                 }
                 Transaction::Add { amount } => self.client.execute(&self.add, &[amount]).await?,
+                Transaction::Ranked(_) => unreachable!("only Valkey runs the leaderboard"),
             };
             ensure!(row_count == 1, "a transaction updated {row_count} rows, expected 1");
         }

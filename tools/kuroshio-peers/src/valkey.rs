@@ -7,7 +7,8 @@ use redis::{AsyncConnectionConfig, Client, Pipeline};
 
 use crate::load::{Peer, Session};
 use crate::workload::{
-    INITIAL_COUNTER, Transaction, Workload, format_counter_key, format_item_key, generate_item,
+    INITIAL_COUNTER, RankedOperation, Transaction, Workload, WorkloadKind, format_counter_key,
+    format_item_key, generate_item, generate_score,
 };
 
 const LIBRARY: &str = "#!lua name=shop
@@ -15,7 +16,12 @@ server.register_function('purchase', function(keys, arguments)
     if tonumber(server.call('GET', keys[1])) < 1 then return server.error_reply('the guard failed') end
     server.call('SET', keys[2], arguments[1])
     return server.call('DECR', keys[1])
+end)
+server.register_function('read_neighbors', function(keys, arguments)
+    local rank = server.call('ZREVRANK', keys[1], arguments[1])
+    return {rank, server.call('ZREVRANGE', keys[1], math.max(rank - 5, 0), rank + 5, 'WITHSCORES')}
 end)";
+const BOARD_KEY: &str = "board";
 const CHUNK_SIZE: u32 = 10_000;
 
 pub struct Valkey {
@@ -36,8 +42,14 @@ impl Peer for Valkey {
         let load_library = redis::cmd("FUNCTION").arg(&["LOAD", "REPLACE", LIBRARY]).clone();
         load_library.exec_async(&mut session.connection).await?;
         for chunk in workload.split_keys(CHUNK_SIZE) {
-            let mut command = redis::cmd("MSET");
+            let is_leaderboard = workload.kind == WorkloadKind::Leaderboard;
+            let mut command = redis::cmd(if is_leaderboard { "ZADD" } else { "MSET" });
+            command.arg(is_leaderboard.then_some(BOARD_KEY));
             for key_index in chunk {
+                if is_leaderboard {
+                    command.arg(generate_score()).arg(format_counter_key(key_index));
+                    continue;
+                }
                 command.arg(format_counter_key(key_index)).arg(INITIAL_COUNTER);
                 command.arg(format_item_key(key_index)).arg(generate_item());
             }
@@ -52,7 +64,10 @@ impl Peer for Valkey {
         let mut counters = Vec::new();
         for chunk in workload.split_keys(CHUNK_SIZE) {
             let keys: Vec<_> = chunk.map(format_counter_key).collect();
-            counters.extend(redis::cmd("MGET").arg(keys).query_async::<Vec<i64>>(&mut connection).await?);
+            let is_leaderboard = workload.kind == WorkloadKind::Leaderboard;
+            let mut command = redis::cmd(if is_leaderboard { "ZMSCORE" } else { "MGET" });
+            command.arg(is_leaderboard.then_some(BOARD_KEY)).arg(keys);
+            counters.extend(command.query_async::<Vec<i64>>(&mut connection).await?);
         }
         Ok(counters)
     }
@@ -83,6 +98,21 @@ impl ValkeySession {
     }
 }
 
+fn append_ranked_command<'a>(pipeline: &'a mut Pipeline, operation: &RankedOperation) -> &'a mut Pipeline {
+    match *operation {
+        RankedOperation::Submit { member, score } => {
+            pipeline.cmd("ZADD").arg(&[BOARD_KEY, "GT"]).arg(score).arg(format_counter_key(member))
+        }
+        RankedOperation::ReadRank { member } => {
+            pipeline.cmd("ZREVRANK").arg(BOARD_KEY).arg(format_counter_key(member)).arg("WITHSCORE")
+        }
+        RankedOperation::ReadNeighbors { member } => {
+            pipeline.cmd("FCALL").arg(&["read_neighbors", "1", BOARD_KEY]).arg(format_counter_key(member))
+        }
+        RankedOperation::ReadTop => pipeline.cmd("ZREVRANGE").arg(&[BOARD_KEY, "0", "99", "WITHSCORES"]),
+    }
+}
+
 impl Session for ValkeySession {
     async fn commit_batch(&mut self, batch: &[Transaction]) -> Result<()> {
         let mut pipeline = Pipeline::with_capacity(batch.len() + 1);
@@ -93,6 +123,7 @@ impl Session for ValkeySession {
                     pipeline.cmd("FCALL").arg("purchase").arg(keys.len()).arg(&keys).arg(item)
                 }
                 Transaction::Add { amount } => pipeline.cmd("INCRBY").arg(format_counter_key(0)).arg(amount),
+                Transaction::Ranked(operation) => append_ranked_command(&mut pipeline, operation),
             }
             .ignore();
         }

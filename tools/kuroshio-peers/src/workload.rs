@@ -1,4 +1,4 @@
-//! The transactions, with the parameters of `workloads/purchase.toml` and `workloads/hot-counter.toml`.
+//! The transactions, with the parameters of the files in `workloads/` that have their names.
 
 use std::ops::Range;
 
@@ -10,11 +10,14 @@ use rand_distr::Zipf;
 pub const INITIAL_COUNTER: i64 = 1_000_000_000;
 const VALUE_BYTES: usize = 200;
 const KEY_ZIPF: f64 = 0.99;
+const MEMBER_ZIPF: f64 = 0.6;
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum WorkloadKind {
     Purchase,
     HotCounter,
+    /// Only on Valkey
+    Leaderboard,
 }
 
 pub enum Transaction {
@@ -22,6 +25,25 @@ pub enum Transaction {
     Purchase { key_index: u32, item: Vec<u8> },
     /// Adds `amount` to counter 0.
     Add { amount: i64 },
+    /// An operation on a sorted set, whose scores are the counters.
+    Ranked(RankedOperation),
+}
+
+pub enum RankedOperation {
+    /// Keeps the higher of the member's score and `score`.
+    Submit {
+        member: u32,
+        score: i64,
+    },
+    ReadRank {
+        member: u32,
+    },
+    /// Also lists 5 ranks on each side.
+    ReadNeighbors {
+        member: u32,
+    },
+    /// Lists the first 100 ranks.
+    ReadTop,
 }
 
 impl Transaction {
@@ -30,6 +52,15 @@ impl Transaction {
         match *self {
             Self::Purchase { key_index, .. } => (key_index, -1),
             Self::Add { amount } => (0, amount),
+            Self::Ranked(_) => (0, 0),
+        }
+    }
+
+    pub fn apply_to_counters(&self, counters: &mut [i64]) {
+        let (key_index, amount) = self.get_counter_change();
+        counters[key_index as usize] += amount;
+        if let Self::Ranked(RankedOperation::Submit { member, score }) = *self {
+            counters[member as usize] = score.max(counters[member as usize]);
         }
     }
 }
@@ -43,9 +74,10 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(kind: WorkloadKind, purchase_key_count: u32, has_unit_amounts: bool) -> Result<Self> {
-        let key_count = if kind == WorkloadKind::Purchase { purchase_key_count } else { 1 };
-        let key_distribution = Zipf::new(key_count.into(), KEY_ZIPF)?;
+    pub fn new(kind: WorkloadKind, key_count: u32, has_unit_amounts: bool) -> Result<Self> {
+        let key_count = if kind == WorkloadKind::HotCounter { 1 } else { key_count };
+        let exponent = if kind == WorkloadKind::Leaderboard { MEMBER_ZIPF } else { KEY_ZIPF };
+        let key_distribution = Zipf::new(key_count.into(), exponent)?;
         Ok(Self { kind, key_count, key_distribution, max_amount: if has_unit_amounts { 1 } else { 100 } })
     }
 
@@ -57,6 +89,15 @@ impl Workload {
                 Transaction::Purchase { key_index, item: generate_item() }
             }
             WorkloadKind::HotCounter => Transaction::Add { amount: random.random_range(1..=self.max_amount) },
+            WorkloadKind::Leaderboard => {
+                let member = random.sample(self.key_distribution) as u32 - 1;
+                Transaction::Ranked(match random.random_range(0..100) {
+                    0..50 => RankedOperation::Submit { member, score: generate_score() },
+                    50..90 => RankedOperation::ReadRank { member },
+                    90..99 => RankedOperation::ReadNeighbors { member },
+                    _ => RankedOperation::ReadTop,
+                })
+            }
         }
     }
 
@@ -67,6 +108,10 @@ impl Workload {
             .step_by(chunk_size as usize)
             .map(move |start| start..key_count.min(start.saturating_add(chunk_size)))
     }
+}
+
+pub fn generate_score() -> i64 {
+    rand::rng().random_range(0..=1_000_000)
 }
 
 pub fn generate_item() -> Vec<u8> {
