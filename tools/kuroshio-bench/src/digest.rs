@@ -8,8 +8,6 @@ use kuroshio_proto::{Change, Entry, Outcome, RankResult, ReadResponse, codec};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::keys::{BOARD_PREFIX, CLAIM_PREFIX};
-
 fn compute_digest(value: &impl Serialize) -> u32 {
     thread_local! {
         static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -75,10 +73,7 @@ pub fn digest_page(page: &ScanAnswer<'_>) -> u32 {
     compute_digest(page)
 }
 
-/// Returns the sum of the digests of `changes`, so that the verifier can add an optional change to it. It omits the
-/// rows of the ranked set and of claimed entries, which the model does not have.
+/// Returns the sum of the digests of `changes`, so that the verifier can add an optional change to it.
 pub fn digest_changes<'a>(changes: impl IntoIterator<Item = &'a Change>) -> u32 {
-    let is_modeled =
-        |change: &&Change| !change.key.starts_with(&BOARD_PREFIX) && !change.key.starts_with(&CLAIM_PREFIX);
-    changes.into_iter().filter(is_modeled).map(compute_digest).fold(0, u32::wrapping_add)
+    changes.into_iter().map(compute_digest).fold(0, u32::wrapping_add)
 }

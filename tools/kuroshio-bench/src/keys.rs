@@ -14,9 +14,7 @@ pub const MAX_ENCODED_KEY_BYTES: usize = 32;
 pub static BOARD_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["b"]);
 
 /// The start of the keys of claimed entries, which have no codes.
-pub static CLAIM_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["$claim", 1, "q"]);
-/// The lease of every claim. It outlasts any run.
-pub const LEASE_MS: u64 = 1_000_000_000;
+static CLAIM_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["$claim", 1, "q"]);
 
 /// The three key spaces, in key order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -99,6 +97,12 @@ impl KeyCode {
     /// Returns the key space.
     pub fn get_space(self) -> KeySpace {
         KEY_SPACES[(self.0 >> SPACE_SHIFT) as usize]
+    }
+
+    /// Returns the key of this queue entry while it has a lease that ends at `deadline_ms`.
+    pub fn encode_claimed_key(self, deadline_ms: u64) -> Key {
+        let suffix = &self.encode_key()[KeySpace::Queue.get_prefix().len()..];
+        CLAIM_PREFIX.append_bytes(&key![deadline_ms as f64]).append_bytes(suffix)
     }
 
     /// Returns the key as the cluster stores it.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{DatabaseIndex, RandomStream, TenantPlan, derive_random};
-use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace, LEASE_MS};
+use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace};
 use crate::workload::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
 
 /// One attempt of one transaction: a generator (12 bits), a phase (8 bits), the generator's transaction
@@ -314,12 +314,9 @@ impl Transaction<'_> {
                     score: self.operands[index],
                     mode,
                 },
-                MutationStep::Claim { count } => Mutation::Claim {
-                    prefix: get_queue_prefix(),
-                    count,
-                    min_count: count,
-                    lease_ms: LEASE_MS,
-                },
+                MutationStep::Claim { count, lease_ms } => {
+                    Mutation::Claim { prefix: get_queue_prefix(), count, min_count: count, lease_ms }
+                }
                 MutationStep::Push => {
                     Mutation::Push { prefix: get_queue_prefix(), value: derive_value(), expiry: None }
                 }

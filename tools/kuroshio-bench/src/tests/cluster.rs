@@ -45,6 +45,10 @@ pub enum Fault {
     WrongFeedEvent,
     /// Keys are removed 100 ms before they expire.
     EarlyExpiry,
+    /// Leases end by a clock with this offset. A small negative one is permitted.
+    LeaseClockOffsetMs(i64),
+    /// The feed omits the changes whose key contains this text.
+    OmittedChanges(&'static str),
 }
 
 #[derive(Default)]
@@ -80,6 +84,10 @@ impl FaultyDatabase {
         let outcome = match fault {
             _ if has_timeouts && self.commit_count % 20 == 10 => return timeout(),
             Fault::LostCommit if is_faulty_commit => database.clone().apply_bundle(&bundle),
+            Fault::LeaseClockOffsetMs(offset_ms) => {
+                database.serial.model.confirmed_offset_ms = offset_ms;
+                database.apply_bundle(&bundle)
+            }
             Fault::LostWrites if is_faulty_commit => {
                 let previous_entries = database.serial.model.entries.clone();
                 let outcome = database.apply_bundle(&bundle);
@@ -220,6 +228,11 @@ impl Connection for MemoryCluster {
                 events.iter().position(|event| event.versionstamp.sequence == FAULTY_COMMIT_NUMBER),
             ) {
                 (Fault::FeedGap, Some(index)) => drop(events.remove(index)),
+                (Fault::OmittedChanges(text), _) => {
+                    for event in &mut events {
+                        event.changes.retain(|change| !String::from_utf8_lossy(&change.key).contains(text));
+                    }
+                }
                 (Fault::WrongFeedEvent, Some(index)) => events[index].changes.clear(),
                 _ => {}
             }

@@ -19,6 +19,7 @@ use crate::workload::Workload;
 use cluster::{Fault, MemoryCluster};
 
 pub const EVERY_OPERATION: &str = include_str!("every_operation.toml");
+const GAME_ACTIONS: &str = include_str!("game_actions.toml");
 
 #[derive(Parser)]
 struct CommandLine {
@@ -110,7 +111,28 @@ fn verifies_every_operation() {
 
 #[test]
 fn verifies_game_actions() {
-    assert_verified(&run_with_fault(Fault::None, include_str!("game_actions.toml")));
+    assert_verified(&run_with_fault(Fault::None, GAME_ACTIONS));
+}
+
+#[test]
+fn accepts_a_slightly_late_redelivery_and_finds_an_early_one() {
+    assert_verified(&run_with_fault(Fault::LeaseClockOffsetMs(-60), GAME_ACTIONS));
+    assert_violation(&run_with_fault(Fault::LeaseClockOffsetMs(60), GAME_ACTIONS), "the outcome of");
+}
+
+#[test]
+fn finds_a_lease_that_never_ends() {
+    let workload = create_workload(1, "commit = ['push q', 'claim q 1 1']")
+        .replace("duration_s = 1", "duration_s = 7")
+        .replace("rate = 300", "rate = 20");
+    assert_violation(&run_with_fault(Fault::LeaseClockOffsetMs(-60_000), &workload), "the outcome of");
+}
+
+#[test]
+fn finds_missing_feed_rows_of_ranked_sets_and_claims() {
+    for text in ["$member", "$rank", "$claim"] {
+        assert_violation(&run_with_fault(Fault::OmittedChanges(text), GAME_ACTIONS), "the feed event of");
+    }
 }
 
 #[test]

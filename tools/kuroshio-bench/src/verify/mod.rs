@@ -6,6 +6,7 @@
 //! 4. The owner replays the records against a serial model.
 
 mod board;
+mod board_rows;
 mod evidence;
 mod feed_log;
 mod findings;

@@ -1,24 +1,31 @@
-//! A serial model of one database, for the operations of the workload format. It shares no code with the
+//! A serial model of one database, for the operations of the workload format. Its answers share no code with the
 //! cluster's evaluator. It stores the seed of each value, and builds the bytes only for an answer.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::HashMap;
 use kuroshio_proto::limits::MAX_RESULT_BYTES;
 use kuroshio_proto::{
-    Change, Commit, Entry, FailedCheck, MutationResult, Outcome, Rejection, RejectionReason, ScoreMode,
-    Value, Versionstamp, key,
+    Change, Commit, Entry, FailedCheck, Key, MutationResult, Outcome, Rejection, RejectionReason, ScoreMode,
+    Value, Versionstamp,
 };
 
-use super::board::{Board, Position};
-use crate::keys::{CLAIM_PREFIX, KeyCode, KeySpace, LEASE_MS};
+use super::board::Board;
+use super::board_rows::{BoardRows, Move};
+use crate::keys::{KeyCode, KeySpace};
 use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
 use crate::workload::{CheckStep, CounterFunction, MutationStep};
 
 /// The deadline that a key gets when it is purged.
 const PURGED_DEADLINE_MS: Option<u64> = Some(0);
+
+/// A lease ends by the time that a quorum has confirmed, which may lag behind the commit time by this much.
+const MAX_LEASE_LAG_MS: u64 = 5000;
+
+/// The end of a lease, and the key that its entry had in the queue.
+type Lease = (u64, KeyCode);
 
 /// The sequence number, term and commit time of a bundle.
 #[derive(Debug, Clone, Copy)]
@@ -26,6 +33,8 @@ pub struct Stamp {
     pub sequence: u32,
     pub term: u16,
     pub time_ms: u64,
+    /// The time by which leases have ended.
+    pub confirmed_ms: u64,
 }
 
 impl Stamp {
@@ -66,11 +75,19 @@ impl StoredValue {
 }
 
 /// The changes that the feed must show for the latest bundle.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct ExpectedChanges {
     pub required: Vec<Change>,
     /// Deletions of keys that were absent before the bundle, which the feed may show or omit.
     pub optional: Vec<Change>,
+}
+
+impl ExpectedChanges {
+    /// `was_live` tells whether `key` had an entry before the bundle.
+    pub fn add_change(&mut self, key: Key, value: Option<Value>, expires_at_ms: Option<u64>, was_live: bool) {
+        let changes = if value.is_some() || was_live { &mut self.required } else { &mut self.optional };
+        changes.push(Change { key, value, expires_at_ms });
+    }
 }
 
 /// The state of one database.
@@ -85,12 +102,16 @@ pub struct Model<'plan> {
     undo_log: Vec<(KeyCode, Option<StoredValue>)>,
     pub board: Board,
     /// The same for the members of `board`.
-    board_undo_log: Vec<(u32, Option<Position>)>,
+    board_undo_log: Vec<Move>,
+    /// Kept only if the feed is verified, with the changes that the latest bundle made to them.
+    board_rows: Option<(BoardRows, ExpectedChanges)>,
+    claims: BTreeMap<Lease, ValueId>,
+    claim_undo_log: Vec<(Lease, Option<ValueId>)>,
 }
 
 impl<'plan> Model<'plan> {
     /// Creates an empty database.
-    pub fn new(tenant: &'plan TenantPlan, database: DatabaseIndex) -> Self {
+    pub fn new(tenant: &'plan TenantPlan, database: DatabaseIndex, has_feed_events: bool) -> Self {
         Self {
             tenant,
             database,
@@ -99,6 +120,9 @@ impl<'plan> Model<'plan> {
             undo_log: Vec::new(),
             board: Board::default(),
             board_undo_log: Vec::new(),
+            board_rows: has_feed_events.then(Default::default),
+            claims: BTreeMap::new(),
+            claim_undo_log: Vec::new(),
         }
     }
 
@@ -164,11 +188,41 @@ impl<'plan> Model<'plan> {
     pub fn begin_bundle(&mut self) {
         self.undo_log.clear();
         self.board_undo_log.clear();
+        self.claim_undo_log.clear();
+        self.finish_bundle();
+    }
+
+    /// Ends a bundle, which cannot be reverted afterwards.
+    pub fn finish_bundle(&mut self) {
+        if let Some((rows, changes)) = &mut self.board_rows {
+            *changes = ExpectedChanges::default();
+            rows.apply_moves(&self.board_undo_log, changes);
+        }
+    }
+
+    /// Returns the next lower `confirmed_ms` at which `transaction` would take fewer ended leases, if that is permitted.
+    pub fn find_earlier_confirmed_ms(&self, transaction: &Transaction<'_>, stamp: Stamp) -> Option<u64> {
+        let counts = transaction.program.mutations.iter().map(|step| match step {
+            MutationStep::Claim { count, .. } => *count as usize,
+            _ => 0,
+        });
+        let deadlines_ms = self.claims.keys().take(counts.sum()).map(|(deadline_ms, _)| *deadline_ms);
+        let deadline_ms = deadlines_ms.take_while(|&deadline_ms| deadline_ms <= stamp.confirmed_ms).last()?;
+        (deadline_ms + MAX_LEASE_LAG_MS > stamp.time_ms).then(|| deadline_ms - 1)
+    }
+
+    fn replace_claim(&mut self, lease: Lease, value: Option<ValueId>) {
+        self.claim_undo_log.push((lease, self.claims.remove(&lease)));
+        self.claims.extend(value.map(|value| (lease, value)));
     }
 
     /// Reverts the changes of the current bundle.
     pub fn revert_bundle(&mut self) {
-        while let Some((member, previous)) = self.board_undo_log.pop() {
+        while let Some((lease, previous)) = self.claim_undo_log.pop() {
+            self.claims.remove(&lease);
+            self.claims.extend(previous.map(|value| (lease, value)));
+        }
+        while let Some((member, previous, _)) = self.board_undo_log.pop() {
             self.board.replace_position(member, previous);
         }
         while let Some((key, previous)) = self.undo_log.pop() {
@@ -197,7 +251,7 @@ impl<'plan> Model<'plan> {
     ) -> MutationResult {
         if self.board.get_score(member) != Some(score) {
             let position = (Reverse(score), stamp.sequence, mutation_index as u16);
-            self.board_undo_log.push((member, self.board.replace_position(member, Some(position))));
+            self.board_undo_log.push((member, self.board.replace_position(member, Some(position)), position));
         }
         MutationResult::Score(score)
     }
@@ -318,14 +372,8 @@ impl<'plan> Model<'plan> {
                 });
                 self.write_score(member, score.ok_or(RejectionReason::Overflow)?, index, stamp)
             }
-            MutationStep::Claim { count } => {
-                let mut entries = self.pop_entries(count as usize, stamp.time_ms, result_bytes)?;
-                let prefix = CLAIM_PREFIX.append_bytes(&key![(stamp.time_ms + LEASE_MS) as f64]);
-                for entry in &mut entries {
-                    entry.key = prefix.append_bytes(&entry.key[KeySpace::Queue.get_prefix().len()..]);
-                    entry.versionstamp = Versionstamp { sequence: stamp.sequence.into(), term: stamp.term };
-                }
-                MutationResult::Entries(entries)
+            MutationStep::Claim { count, lease_ms } => {
+                MutationResult::Entries(self.claim_entries(count as usize, lease_ms, stamp, result_bytes)?)
             }
             MutationStep::Push => {
                 let key = KeyCode::from_push(stamp.sequence, stamp.term, index);
@@ -344,6 +392,40 @@ impl<'plan> Model<'plan> {
             let previous = self.replace_value(key, (purged.sequence != stamp.sequence).then_some(purged));
             self.undo_log.push((key, previous));
         }
+    }
+
+    fn claim_entries(
+        &mut self,
+        count: usize,
+        lease_ms: u64,
+        stamp: Stamp,
+        result_bytes: &mut usize,
+    ) -> Result<Vec<Entry>, RejectionReason> {
+        let ended = self
+            .claims
+            .iter()
+            .take(count)
+            .take_while(|((deadline_ms, _), _)| *deadline_ms <= stamp.confirmed_ms);
+        let mut taken = Vec::new();
+        for ((deadline_ms, key), value) in Vec::from_iter(ended.map(|(&lease, &value)| (lease, value))) {
+            *result_bytes +=
+                key.encode_claimed_key(deadline_ms).len() + self.tenant.derive_value(value).get_size_bytes();
+            self.replace_claim((deadline_ms, key), None);
+            taken.push((key, value));
+        }
+        let write_count = self.undo_log.len();
+        self.pop_entries(count - taken.len(), stamp.time_ms, result_bytes)?;
+        taken.extend(
+            self.undo_log[write_count..].iter().filter_map(|&(key, popped)| Some((key, popped?.value))),
+        );
+        let (deadline_ms, versionstamp) =
+            (stamp.time_ms + lease_ms, Versionstamp { sequence: stamp.sequence.into(), term: stamp.term });
+        let lease_entry = |(key, value): (KeyCode, _)| {
+            self.replace_claim((deadline_ms, key), Some(value));
+            let (key, value) = (key.encode_claimed_key(deadline_ms), self.tenant.derive_value(value));
+            Entry { key, value, versionstamp, expires_at_ms: None }
+        };
+        Ok(taken.into_iter().map(lease_entry).collect())
     }
 
     fn pop_entries(
@@ -372,19 +454,23 @@ impl<'plan> Model<'plan> {
         let mut first_writes = self.undo_log.clone();
         first_writes.sort_by_key(|(key, _)| *key);
         first_writes.dedup_by_key(|(key, _)| *key);
-        let mut changes = ExpectedChanges::default();
+        let mut changes = self.board_rows.as_ref().map(|(_, changes)| changes.clone()).unwrap_or_default();
+        // A lease that a bundle begins cannot end in it, so each occurs once.
+        for &(lease @ (deadline_ms, key), _) in &self.claim_undo_log {
+            let value = self.claims.get(&lease).map(|&value| self.tenant.derive_value(value));
+            changes.add_change(key.encode_claimed_key(deadline_ms), value, None, true);
+        }
         for (key, previous) in first_writes {
             let stored = self.values.get(&key);
             if stored.is_some_and(|stored| stored.expires_at_ms == PURGED_DEADLINE_MS) {
                 continue;
             }
-            let change = Change {
-                key: key.encode_key(),
-                value: stored.map(|stored| self.tenant.derive_value(stored.value)),
-                expires_at_ms: stored.and_then(|stored| stored.expires_at_ms),
-            };
-            let is_required = stored.is_some() || previous.is_some_and(|previous| previous.is_live(time_ms));
-            if is_required { &mut changes.required } else { &mut changes.optional }.push(change);
+            changes.add_change(
+                key.encode_key(),
+                stored.map(|stored| self.tenant.derive_value(stored.value)),
+                stored.and_then(|stored| stored.expires_at_ms),
+                previous.is_some_and(|previous| previous.is_live(time_ms)),
+            );
         }
         changes
     }

@@ -57,7 +57,11 @@ pub fn replay_database(
         database,
         tenant,
         findings,
-        model: Model::new(tenant, database),
+        model: Model::new(
+            tenant,
+            database,
+            records.iter().any(|record| record.kind == RecordKind::FeedEvent),
+        ),
         read_versions: HashMap::default(),
         time_ms: get_unix_time().as_millis() as u64,
         sequence: 0,
@@ -160,8 +164,9 @@ impl Replay<'_> {
     }
 
     fn check_outcome(&mut self, record: &Record) {
-        let id = TransactionId(record.subject);
-        let stamp = Stamp { sequence: record.sequence, term: record.detail, time_ms: self.time_ms };
+        let (id, time_ms) = (TransactionId(record.subject), self.time_ms);
+        let mut stamp =
+            Stamp { sequence: record.sequence, term: record.detail, time_ms, confirmed_ms: time_ms };
         let expected = if record.kind == RecordKind::Cancelled {
             Outcome::NotCommitted(stamp.build_rejection(RejectionReason::Cancelled, None))
         } else if let Some(bundle_index) = id.get_preload_index() {
@@ -173,12 +178,24 @@ impl Replay<'_> {
             if transaction.program.has_separate_read() && read_versions.is_none() {
                 self.report_violation(|| format!("the bundle of {id} is ordered before its own read"));
             }
-            self.model.apply_bundle(&transaction, id, &read_versions.unwrap_or_default(), stamp)
+            let read_versions = read_versions.unwrap_or_default();
+            loop {
+                let outcome = self.model.apply_bundle(&transaction, id, &read_versions, stamp);
+                if digest_outcome(&outcome) == record.digest {
+                    break outcome;
+                }
+                self.model.revert_bundle();
+                let Some(earlier_ms) = self.model.find_earlier_confirmed_ms(&transaction, stamp) else {
+                    break outcome;
+                };
+                stamp.confirmed_ms = earlier_ms;
+            }
         };
         if record.kind != RecordKind::Committed {
             // Following the cluster after a wrong rejection keeps one violation from causing many.
             self.model.revert_bundle();
         }
+        self.model.finish_bundle();
         self.record_check(digest_outcome(&expected) == record.digest, || {
             format!("the outcome of {id} ({:?}) differs from the model's {expected:?}", record.kind)
         });

@@ -62,7 +62,7 @@ pub enum MutationStep {
     Score { slot: Slot, mode: ScoreMode, operands: RangeInclusive<i64> },
     Push,
     Pop { count: u32 },
-    Claim { count: u32 },
+    Claim { count: u32, lease_ms: u64 },
 }
 
 /// The read and the bundle of a transaction type.
@@ -163,7 +163,7 @@ impl Program {
             ReadStep::Get(_) => None,
         });
         let pop_counts = self.mutations.iter().filter_map(|step| match step {
-            MutationStep::Pop { count } | MutationStep::Claim { count } => Some(*count),
+            MutationStep::Pop { count } | MutationStep::Claim { count, .. } => Some(*count),
             _ => None,
         });
         let scan_count = scan_limits.clone().count();
@@ -277,9 +277,10 @@ impl Parser {
                 mode: serde_json::from_value(mode.into())?,
                 operands: parse_operands(operands)?,
             },
-            ["claim", "q", count] => {
-                MutationStep::Claim { count: parse_count("the count", count, limits::MAX_POP_COUNT)? }
-            }
+            ["claim", "q", count, lease_ms] => MutationStep::Claim {
+                count: parse_count("the count", count, limits::MAX_POP_COUNT)?,
+                lease_ms: parse_count("the lease", lease_ms, u32::MAX)?.into(),
+            },
             ["push", "q"] => MutationStep::Push,
             ["pop", "q", count] => {
                 MutationStep::Pop { count: parse_count("the count", count, limits::MAX_POP_COUNT)? }
@@ -287,7 +288,7 @@ impl Parser {
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
                  `set v0 [ttl=MS]`, `delete KEY`, `purge KEY N`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
-                 `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q` or `pop|claim q N`"
+                 `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q`, `pop q N` or `claim q N MS`"
             ),
         })
     }
