@@ -12,7 +12,9 @@ mod ranked_set;
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_POP_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
+use kuroshio_proto::limits::{
+    MAX_FAILED_CHECK_BYTES, MAX_KEY_BYTES, MAX_POP_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES,
+};
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
     Rejection, RejectionReason, Value, Versionstamp,
@@ -313,9 +315,15 @@ struct Transaction<'a, S> {
 
 impl<S: RowSource> Transaction<'_, S> {
     fn execute_bundle(&mut self, bundle: &Bundle) -> Result<Vec<MutationResult>, Abort> {
+        let mut entry_bytes = 0;
         for (index, check) in bundle.checks.iter().enumerate() {
             if !self.test_check(check)? {
                 let entry = self.get_checked_entry(check)?;
+                entry_bytes +=
+                    entry.as_ref().map_or(0, |entry| entry.key.len() + entry.value.get_size_bytes());
+                if entry_bytes > MAX_FAILED_CHECK_BYTES {
+                    return Err(RejectionReason::ResultTooLarge.into());
+                }
                 self.failed_checks.push(FailedCheck { index: index as u32, entry });
             }
         }

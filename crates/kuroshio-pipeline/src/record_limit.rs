@@ -4,15 +4,15 @@
 //! after evaluation. A refusal must precede the stamp. So a stamped bundle counts with the upper bound of its record
 //! until it is evaluated. A request that only this bound or speculative records would exclude waits, and a refusal
 //! depends on committed records alone. The limit of UUIDv7s is therefore exceeded by one record at most. The margin of the size quota
-//! is never exceeded: a request is refused unless its record fits with one entry, and a larger one that does not fit becomes
+//! is never exceeded: a request is refused unless its record fits with 66 KiB of entries, and a larger one that does not fit becomes
 //! `QuotaExceeded`.
 
-use kuroshio_proto::limits::MAX_ENTRY_BYTES;
 use kuroshio_proto::{Bundle, DatabaseSettings, MAX_ELEMENT_BYTES, RequestId, SpaceEffect, codec};
 
 use crate::evaluator::Evaluation;
 use crate::format::descriptor::Contents;
 use crate::format::request_record::get_charged_bytes;
+use crate::format::row_bounds::RowBounds;
 use crate::requests::Request;
 use crate::sequencer::Refusal;
 
@@ -24,9 +24,8 @@ const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
 const MAX_EMPTY_RECORD_BYTES: usize = 256;
 /// The variant indexes of `Ok` and `Response::Outcome`, which precede a recorded outcome.
 const REPLY_TAG_BYTES: usize = 2;
-/// The size up to which the record of a stamped request always fits in the margin. It covers one result with one entry.
-const GUARANTEED_RECORD_BYTES: u64 =
-    (MAX_EMPTY_RECORD_BYTES + MAX_ENTRY_BYTES + 2 * MAX_ELEMENT_BYTES) as u64;
+/// The size up to which the record of a stamped request always fits in the margin. It covers one result with 66 KiB of entries.
+const GUARANTEED_RECORD_BYTES: u64 = (MAX_EMPTY_RECORD_BYTES + (66 << 10) + 2 * MAX_ELEMENT_BYTES) as u64;
 
 /// The space that the records of a database occupy, or soon may.
 pub(crate) struct RecordUsage<'a> {
@@ -37,6 +36,8 @@ pub(crate) struct RecordUsage<'a> {
     pub reserved_bytes: u64,
     /// The same sum of [`compute_max_row_bytes`]. These rows may take the free space below the size quota.
     pub reserved_row_bytes: u64,
+    /// The bounds after all stamped requests.
+    pub row_bounds: RowBounds,
 }
 
 impl RecordUsage<'_> {
@@ -46,12 +47,13 @@ impl RecordUsage<'_> {
         &self,
         id: &RequestId,
         bundle: Option<&Bundle>,
+        max_record_bytes: u64,
         settings: &DatabaseSettings,
         time_ms: u64,
     ) -> Result<bool, Refusal> {
         let check_limits = |contents, reserved_bytes: u64, reserved_row_bytes: u64| {
             if get_charged_bytes(id, time_ms).is_some() {
-                let record_bytes = compute_max_record_bytes(bundle).min(GUARANTEED_RECORD_BYTES);
+                let record_bytes = max_record_bytes.min(GUARANTEED_RECORD_BYTES);
                 let added_bytes = reserved_bytes + reserved_row_bytes + record_bytes;
                 check_size_margin(bundle, settings.max_size_bytes, contents, added_bytes)?;
             }
@@ -128,12 +130,10 @@ fn check_timed_limit(
     Ok(())
 }
 
-/// Returns an upper bound of the record of `bundle`, or of a cancellation.
-pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>) -> u64 {
-    let content_bytes = bundle.map_or(0, |bundle| {
-        let result_bytes = bundle.iter_footprints().map(|footprint| footprint.max_result_bytes).sum();
-        (bundle.checks.len() * (MAX_ENTRY_BYTES + MAX_ELEMENT_BYTES)).max(result_bytes)
-    });
+/// Returns an upper bound of the record of `bundle`, or of a cancellation, if it meets rows within `row_bounds`.
+pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>, row_bounds: RowBounds) -> u64 {
+    let entry_bytes = row_bounds.key_bytes + row_bounds.value_bytes;
+    let content_bytes = bundle.map_or(0, |bundle| bundle.compute_max_outcome_bytes(entry_bytes));
     (MAX_EMPTY_RECORD_BYTES + content_bytes) as u64
 }
 

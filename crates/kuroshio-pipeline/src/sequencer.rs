@@ -26,6 +26,7 @@ use crate::disk_share::DiskCharge;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
 use crate::format::entry::BatchKind;
+use crate::format::row_bounds::RowBounds;
 use crate::gate::Query;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
 use crate::quorum_time::BatchTime;
@@ -144,6 +145,8 @@ pub(crate) struct SequencedBatch {
     pub max_record_bytes: u64,
     /// The same for the growth of their rows.
     pub max_row_bytes: u64,
+    /// The bounds after `bundles`.
+    pub row_bounds: RowBounds,
     pub disk_charge: DiskCharge,
 }
 

@@ -28,8 +28,10 @@ pub enum SpaceEffect {
 pub struct Footprint {
     /// The size of the keys and values in the mutation itself.
     pub request_bytes: usize,
-    /// An upper bound of its result in the request record.
+    /// An upper bound of its result in the request record, without the keys and values of stored entries.
     pub max_result_bytes: usize,
+    /// An upper bound of the stored entries in its result.
+    pub max_entry_count: usize,
     /// An upper bound of the size by which it grows the rows of its database, beyond `request_bytes`.
     pub max_growth_bytes: usize,
     /// An upper bound of the keys and values in its feed event that are in neither its request nor its result.
@@ -61,6 +63,7 @@ impl Footprint {
         Self {
             request_bytes,
             max_result_bytes: MAX_ELEMENT_BYTES,
+            max_entry_count: 0,
             max_growth_bytes: 0,
             max_feed_bytes: 0,
             effect,
@@ -106,7 +109,8 @@ impl Mutation {
                 let count = *count as usize;
                 Footprint {
                     request_bytes: prefix.len(),
-                    max_result_bytes: compute_max_entry_list_bytes(count) + count * CLAIM_KEY_BYTES,
+                    max_result_bytes: (count + 1) * MAX_ELEMENT_BYTES + count * CLAIM_KEY_BYTES,
+                    max_entry_count: count,
                     max_growth_bytes: count * CLAIM_KEY_BYTES,
                     max_feed_bytes: count * MAX_KEY_BYTES,
                     effect: Relocates,
@@ -116,7 +120,8 @@ impl Mutation {
                 let (count, into_bytes) = (*count as usize, into.as_ref().map_or(0, |into| into.len()));
                 Footprint {
                     request_bytes: prefix.len() + into_bytes,
-                    max_result_bytes: compute_max_entry_list_bytes(count),
+                    max_result_bytes: (count + 1) * MAX_ELEMENT_BYTES,
+                    max_entry_count: count,
                     max_growth_bytes: count * into_bytes,
                     max_feed_bytes: count * into_bytes,
                     effect: if into.is_some() { Relocates } else { Consumes },
@@ -129,10 +134,6 @@ impl Mutation {
 /// The size of the keys that the range operations of one bundle visit.
 const MAX_RANGE_KEY_BYTES: usize = MAX_RANGE_KEY_COUNT as usize * MAX_KEY_BYTES;
 
-fn compute_max_entry_list_bytes(entry_count: usize) -> usize {
-    (entry_count * MAX_ENTRY_BYTES).min(MAX_RESULT_BYTES) + (entry_count + 1) * MAX_ELEMENT_BYTES
-}
-
 impl Bundle {
     /// Iterates over the footprints of the mutations.
     pub fn iter_footprints(&self) -> impl Iterator<Item = Footprint> {
@@ -144,13 +145,26 @@ impl Bundle {
         self.iter_footprints().map(|footprint| footprint.effect).max().unwrap_or(SpaceEffect::Grows)
     }
 
-    /// Returns an upper bound of the keys and values in the feed event that are in neither the request nor the outcome.
-    pub fn compute_max_feed_bytes(&self) -> usize {
+    /// Returns an upper bound of the results or failed checks, if no stored key has more than `entry_bytes` with its value.
+    pub fn compute_max_outcome_bytes(&self, entry_bytes: usize) -> usize {
+        let (mut result_bytes, mut entry_count) = (0, 0);
+        for footprint in self.iter_footprints() {
+            result_bytes += footprint.max_result_bytes;
+            entry_count += footprint.max_entry_count;
+        }
+        let check_bytes = (self.checks.len() * entry_bytes).min(MAX_FAILED_CHECK_BYTES);
+        (result_bytes + (entry_count * entry_bytes).min(MAX_RESULT_BYTES))
+            .max(check_bytes + self.checks.len() * MAX_ELEMENT_BYTES)
+    }
+
+    /// Returns an upper bound of the keys and values in the feed event that are in neither the request nor the outcome, if no
+    /// stored key has more than `key_bytes`.
+    pub fn compute_max_feed_bytes(&self, key_bytes: usize) -> usize {
         let (mut deleted_bytes, mut written_bytes) = (0, 0);
         for Footprint { effect, max_feed_bytes, .. } in self.iter_footprints() {
             *if effect == SpaceEffect::Deletes { &mut deleted_bytes } else { &mut written_bytes } +=
                 max_feed_bytes;
         }
-        deleted_bytes.min(MAX_RANGE_KEY_BYTES) + written_bytes
+        deleted_bytes.min(MAX_RANGE_KEY_COUNT as usize * key_bytes) + written_bytes
     }
 }

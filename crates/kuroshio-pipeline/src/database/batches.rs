@@ -29,6 +29,7 @@ use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, sele
 use crate::format::entry::{BatchKind, DatabasePosition, append_write};
 use crate::format::layout::Section;
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
+use crate::format::row_bounds::RowBounds;
 use crate::gate::{Query, encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
@@ -59,6 +60,7 @@ pub(super) struct UnresolvedBatch {
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
     max_row_bytes: u64,
+    row_bounds: RowBounds,
     disk_charge: DiskCharge,
     next_index: usize,
     /// Whether its keys were pinned and fetched. If not, it is the only unresolved batch.
@@ -156,6 +158,8 @@ impl Database {
             evaluated_sequence: self.evaluated.header.sequence,
             reserved_bytes: self.unresolved_batches.iter().map(|batch| batch.max_record_bytes).sum(),
             reserved_row_bytes: self.unresolved_batches.iter().map(|batch| batch.max_row_bytes).sum(),
+            row_bounds: (self.unresolved_batches.iter().map(|batch| batch.row_bounds))
+                .fold(self.evaluated.contents.row_bounds, RowBounds::merge_bounds),
         };
         let deadlines_ms = self.unresolved_batches.iter().map(|batch| batch.earliest_deadline_ms);
         let deadline_ms = deadlines_ms.fold(self.evaluated.contents.earliest_deadline_ms, select_earliest);
@@ -171,6 +175,7 @@ impl Database {
             outputs,
             max_record_bytes,
             max_row_bytes,
+            row_bounds,
             disk_charge,
         }) = batch
         else {
@@ -194,6 +199,7 @@ impl Database {
             outputs,
             max_record_bytes,
             max_row_bytes,
+            row_bounds,
             disk_charge,
             next_index: 0,
             unfinished_task_count: 0,
@@ -501,7 +507,9 @@ impl Database {
             index_writes(&mut contents.purges, &mut self.overlay, resolved, first_index, is_large);
         }
         for (write_index, (key, row)) in resolved.row_writes.iter().enumerate().skip(first_index) {
-            if row.is_some() {
+            if let Some(row) = row {
+                let sizes = RowBounds { key_bytes: key.len(), value_bytes: row.get_value_bytes() };
+                contents.row_bounds = contents.row_bounds.merge_bounds(sizes);
                 contents.preset_sequences.record_write(key, bundle.versionstamp.sequence);
             }
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);

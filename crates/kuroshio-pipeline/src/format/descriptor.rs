@@ -11,6 +11,7 @@ use super::Reader;
 use super::layout::{Section, StoreView};
 use super::legacy_descriptor::read_legacy_descriptor;
 use super::purge::PurgeSet;
+use super::row_bounds::RowBounds;
 use super::stamped_key::PresetSequences;
 use crate::feed_retention::EarlyTrim;
 use crate::{DatabaseLoad, DatabaseUsage};
@@ -150,6 +151,8 @@ pub(crate) struct Contents {
     /// The history of the event `feed_trimmed_sequence`.
     pub feed_trimmed_history_id: HistoryId,
     pub purges: PurgeSet,
+    /// The largest key and value that were written.
+    pub row_bounds: RowBounds,
 }
 
 /// The accounting of the records of UUIDv7s.

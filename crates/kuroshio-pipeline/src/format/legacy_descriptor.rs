@@ -6,6 +6,7 @@ use kuroshio_storage::StorageError;
 
 use super::Reader;
 use super::descriptor::Descriptor;
+use super::row_bounds::RowBounds;
 use super::stamped_key::PresetSequences;
 
 /// Decodes the bytes after the version byte.
@@ -39,6 +40,7 @@ pub(super) fn read_legacy_descriptor(
     if version >= 5 {
         header.loss_count = reader.read_value()?;
     }
+    contents.row_bounds = RowBounds::LEGACY;
     Ok(descriptor)
 }
 

@@ -12,6 +12,7 @@ pub(crate) mod legacy_descriptor;
 pub(crate) mod purge;
 pub(crate) mod request_record;
 pub(crate) mod row;
+pub(crate) mod row_bounds;
 pub(crate) mod stamped_key;
 
 use kuroshio_proto::codec;

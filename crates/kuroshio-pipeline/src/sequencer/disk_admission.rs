@@ -4,14 +4,20 @@ use kuroshio_budget::DiskPriority;
 use kuroshio_proto::SpaceEffect;
 
 use crate::disk_share::DiskCharge;
-use crate::record_limit::{RecordUsage, compute_max_record_bytes};
+use crate::format::row_bounds::RowBounds;
+use crate::record_limit::RecordUsage;
 use crate::requests::Request;
 
 /// Returns the priority and the charge of a bundle or cancellation.
-pub(super) fn compute_disk_charge(request: &Request, usage: &RecordUsage<'_>) -> (DiskPriority, DiskCharge) {
+pub(super) fn compute_disk_charge(
+    request: &Request,
+    usage: &RecordUsage<'_>,
+    row_bounds: RowBounds,
+    max_record_bytes: u64,
+) -> (DiskPriority, DiskCharge) {
     let mut charge = DiskCharge { input_bytes: request.cost_bytes as u64, max_expansion_bytes: 0 };
     let Some(bundle) = request.get_bundle() else { return (DiskPriority::Delete, charge) };
-    charge.max_expansion_bytes = bundle.compute_max_feed_bytes() as u64;
+    charge.max_expansion_bytes = bundle.compute_max_feed_bytes(row_bounds.key_bytes) as u64;
     if charge.max_expansion_bytes > 0 {
         // Deletions copy only keys of the database.
         let writes = bundle.iter_footprints().filter(|footprint| footprint.effect != SpaceEffect::Deletes);
@@ -21,7 +27,7 @@ pub(super) fn compute_disk_charge(request: &Request, usage: &RecordUsage<'_>) ->
         charge.max_expansion_bytes = charge.max_expansion_bytes.min(stored_bytes + written_bytes);
     }
     if !bundle.checks.is_empty() || bundle.iter_footprints().any(|footprint| footprint.returns_entries()) {
-        charge.max_expansion_bytes += compute_max_record_bytes(Some(bundle));
+        charge.max_expansion_bytes += max_record_bytes;
     }
     let priority = match bundle.get_space_effect() {
         SpaceEffect::Deletes if bundle.checks.is_empty() => DiskPriority::Delete,

@@ -5,6 +5,7 @@ use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 
 use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
 use crate::format::descriptor::select_earliest;
+use crate::format::row_bounds::RowBounds;
 use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes};
 use crate::requests::RequestIndex;
 
@@ -62,10 +63,18 @@ impl Sequencer {
         if !purges.is_empty() {
             self.check_purge_limits(&purges, &cut.usage)?;
         }
-        let (priority, charge) = disk_admission::compute_disk_charge(request, &cut.usage);
+        let row_bounds = bundle.into_iter().fold(cut.usage.row_bounds, RowBounds::add_bundle);
+        let max_record_bytes = compute_max_record_bytes(bundle, row_bounds);
+        let (priority, charge) =
+            disk_admission::compute_disk_charge(request, &cut.usage, row_bounds, max_record_bytes);
         let refusal = Refusal::DiskFull { priority, required_bytes: charge.get_space_bytes() };
-        if !cut.usage.has_capacity(&request.id, bundle, &self.header.settings, cut.batch.time.commit_ms)?
-            || !cut.context.disk.try_reserve(cut.database, priority, charge).ok_or(refusal)?
+        if !cut.usage.has_capacity(
+            &request.id,
+            bundle,
+            max_record_bytes,
+            &self.header.settings,
+            cut.batch.time.commit_ms,
+        )? || !cut.context.disk.try_reserve(cut.database, priority, charge).ok_or(refusal)?
         {
             return Ok(CutStep::Requeue(Input::Request(index)));
         }
@@ -73,7 +82,8 @@ impl Sequencer {
             self.charge_rate_quota(cut.context.now.monotonic_us)?;
         }
         cut.context.disk.charge_input(priority, charge, &mut cut.batch.disk_charge);
-        self.stamp_request(index, cut);
+        (cut.usage.row_bounds, cut.batch.row_bounds) = (row_bounds, row_bounds);
+        self.stamp_request(index, max_record_bytes, cut);
         self.stamped_purges.extend(purges);
         Ok(if cut.context.disk.is_batch_full(cut.batch.disk_charge) {
             CutStep::End
@@ -109,9 +119,8 @@ impl Sequencer {
         Ok(())
     }
 
-    fn stamp_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) {
+    fn stamp_request(&mut self, index: RequestIndex, max_record_bytes: u64, cut: &mut Cut<'_>) {
         let (request, batch) = (&mut cut.requests[index], &mut cut.batch);
-        let max_record_bytes = compute_max_record_bytes(request.get_bundle());
         cut.usage.reserved_bytes += max_record_bytes;
         batch.max_record_bytes += max_record_bytes;
         let max_row_bytes = compute_max_row_bytes(request);

@@ -260,6 +260,10 @@ impl Transaction<'_> {
         read: Option<&ReadResponse>,
     ) -> Bundle {
         let encode_key = |slot| self.get_key(slot).encode_key();
+        let encode_range = |start, count| {
+            let Range { start, end } = self.get_key_range(start, count);
+            KeyRange { start: start.encode_key(), end: end.encode_key() }
+        };
         let checks = self.program.checks.iter().map(|step| match *step {
             CheckStep::Version(slot) => {
                 let key = encode_key(slot);
@@ -295,11 +299,11 @@ impl Transaction<'_> {
                     },
                     expiry: ttl_ms.map(Expiry::AfterMs),
                 },
+                MutationStep::DeleteRange { start, count } => {
+                    Mutation::DeleteRange { range: encode_range(start, count) }
+                }
                 MutationStep::Purge { start, count } => {
-                    let Range { start, end } = self.get_key_range(start, count);
-                    Mutation::PurgeRange {
-                        range: KeyRange { start: start.encode_key(), end: end.encode_key() },
-                    }
+                    Mutation::PurgeRange { range: encode_range(start, count) }
                 }
                 MutationStep::Patch(slot) => {
                     let action = PatchAction::Increment { amount: 1.into(), min: None, max: None };

@@ -346,6 +346,13 @@ impl<'plan> Model<'plan> {
                 self.write_key(key, ValueId::Counter(counter), expires_at_ms, stamp);
                 MutationResult::Value(Value::Int(counter))
             }
+            MutationStep::DeleteRange { start, count } => {
+                let keys = Vec::from_iter(
+                    self.list_live_keys(transaction.get_key_range(start, count), stamp.time_ms),
+                );
+                keys.into_iter().for_each(|key| self.delete_key(key));
+                MutationResult::Empty
+            }
             MutationStep::Purge { start, count } => {
                 self.purge_range(transaction.get_key_range(start, count), stamp);
                 MutationResult::Empty

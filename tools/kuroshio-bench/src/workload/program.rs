@@ -56,6 +56,7 @@ pub enum CounterFunction {
 pub enum MutationStep {
     Set { slot: Slot, ttl_ms: Option<u64> },
     Delete(Slot),
+    DeleteRange { start: Slot, count: u32 },
     Purge { start: Slot, count: u32 },
     Counter { slot: Slot, function: CounterFunction, operands: RangeInclusive<i64>, ttl_ms: Option<u64> },
     Patch(Slot),
@@ -163,7 +164,9 @@ impl Program {
             ReadStep::Get(_) => None,
         });
         let pop_counts = self.mutations.iter().filter_map(|step| match step {
-            MutationStep::Pop { count } | MutationStep::Claim { count, .. } => Some(*count),
+            MutationStep::Pop { count }
+            | MutationStep::Claim { count, .. }
+            | MutationStep::DeleteRange { count, .. } => Some(*count),
             _ => None,
         });
         let scan_count = scan_limits.clone().count();
@@ -267,6 +270,10 @@ impl Parser {
                 operands: parse_operands(operands)?,
                 ttl_ms: parse_ttl(options)?,
             },
+            ["delete", key, count] => MutationStep::DeleteRange {
+                start: self.parse_slot(key, ANY_KEY)?,
+                count: parse_count("the count", count, limits::MAX_RANGE_KEY_COUNT)?,
+            },
             ["purge", key, count] => MutationStep::Purge {
                 start: self.parse_slot(key, ANY_KEY)?,
                 count: parse_count("the count", count, u32::MAX)?,
@@ -287,7 +294,7 @@ impl Parser {
             }
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
-                 `set v0 [ttl=MS]`, `delete KEY`, `purge KEY N`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
+                 `set v0 [ttl=MS]`, `delete KEY [N]`, `purge KEY N`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
                  `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q`, `pop q N` or `claim q N MS`"
             ),
         })
