@@ -11,10 +11,12 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::error::ConnectionError;
 use crate::peer::{Channel, Peer, PeerState, QueueKind};
-use crate::{MAX_REDUNDANT_MESSAGE_BYTES, Priority, tcp, wan};
+use crate::{Priority, tcp, wan};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Between regions, a message up to this size overtakes a larger one that is partly sent.
+const MAX_MEDIUM_MESSAGE_BYTES: usize = 128 << 10;
 /// A request or reply up to this size overtakes larger ones.
 const MAX_SMALL_MESSAGE_BYTES: usize = 2 << 10;
 
@@ -25,14 +27,14 @@ pub(crate) fn select_queue(
     priority: Priority,
     message_bytes: usize,
 ) -> QueueKind {
-    let needs_stream = !peer.is_same_region && message_bytes > MAX_REDUNDANT_MESSAGE_BYTES;
+    let is_large = !peer.is_same_region && message_bytes > MAX_MEDIUM_MESSAGE_BYTES;
     match priority {
         _ if channel != Channel::Primary => peer.get_queue_kinds(channel)[0],
-        Priority::Control | Priority::Replication if needs_stream => QueueKind::LargeReplication,
+        Priority::Control | Priority::Replication if is_large => QueueKind::LargeReplication,
         Priority::Control => QueueKind::Control,
         Priority::Replication => QueueKind::Replication,
         Priority::Bulk if !peer.is_same_region => QueueKind::Bulk,
-        _ if needs_stream => QueueKind::Large,
+        _ if is_large => QueueKind::Large,
         _ if message_bytes > MAX_SMALL_MESSAGE_BYTES => QueueKind::Medium,
         _ => QueueKind::Normal,
     }

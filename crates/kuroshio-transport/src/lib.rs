@@ -42,6 +42,6 @@ pub use transport::{MessageHandler, Priority, Transport};
 /// The size limit of one message.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
-/// The size limit of a message that is sent redundantly between regions. A larger message uses a QUIC
-/// stream, on which a lost packet costs a round trip.
-pub const MAX_REDUNDANT_MESSAGE_BYTES: usize = 128 << 10;
+/// The size limit of a message that is sent redundantly between regions. It holds the largest bundle. A larger
+/// message uses a QUIC stream, on which a lost packet costs a round trip.
+pub const MAX_REDUNDANT_MESSAGE_BYTES: usize = 1088 << 10;

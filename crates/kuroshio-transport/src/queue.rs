@@ -123,6 +123,10 @@ impl MessageQueue {
         }
     }
 
+    pub fn get_first_message_bytes(&self) -> Option<usize> {
+        self.messages.front().map(|(_, message)| message.len())
+    }
+
     pub fn get_message_count(&self) -> usize {
         self.messages.len()
     }

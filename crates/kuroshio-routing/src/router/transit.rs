@@ -10,7 +10,7 @@ use super::{Origin, Pending, RELAY_MARGIN_US, Router, RouterOutput, Target, enco
 use crate::DeterministicMap;
 use crate::message::{Header, MessageId, OutgoingMessage};
 
-/// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
+/// The size above which a result may take a stream, and is announced by `ResultFollows`.
 const LARGE_RESULT_BYTES: usize = 100 * 1024;
 const ANNOUNCEMENT_INTERVAL_US: u64 = 250_000;
 /// The time for which `ResultFollows` suspends the timers of its request, and that time if the sender is suspect.
@@ -42,6 +42,7 @@ pub(super) struct OutgoingRequest {
 pub(super) struct Announcement {
     pub sender: NodeId,
     received_us: u64,
+    first_received_us: u64,
 }
 
 struct OutgoingResult {
@@ -152,7 +153,8 @@ impl<C> Router<C> {
         let Some(pending) = self.pending.get_mut(&token) else {
             return self.send_header(sender, &Header::CancelResult { token });
         };
-        pending.announcement = Some(Announcement { sender, received_us: now_us });
+        let first_received_us = pending.announcement.map_or(now_us, |earlier| earlier.first_received_us);
+        pending.announcement = Some(Announcement { sender, received_us: now_us, first_received_us });
         if pending.target != Target::Queued {
             pending.resend_at_us = now_us;
         }
@@ -177,9 +179,13 @@ impl<C> Router<C> {
     /// its announcement.
     pub(super) fn await_announced_result(&mut self, now_us: u64, token: u64) -> bool {
         let pending = self.pending.get_mut(&token).expect("the request is pending");
-        let Some(Announcement { sender, received_us }) = pending.announcement else { return false };
+        let Some(Announcement { sender, received_us, first_received_us }) = pending.announcement else {
+            return false;
+        };
         // After the deadline no other node can be asked, so a shorter wait would gain nothing.
-        let is_suspect = self.paths.has_failed(sender) && now_us < pending.deadline_us;
+        // A result that is not announced again has left its sender, perhaps in datagrams that were lost.
+        let may_be_lost = received_us < first_received_us + ANNOUNCEMENT_INTERVAL_US;
+        let is_suspect = (may_be_lost || self.paths.has_failed(sender)) && now_us < pending.deadline_us;
         let timeout_us = if is_suspect { SUSPECT_ANNOUNCEMENT_TIMEOUT_US } else { ANNOUNCEMENT_TIMEOUT_US };
         let end_us = (received_us + timeout_us).min(pending.deadline_us + MAX_DEADLINE_EXTENSION_US);
         if end_us <= now_us {

@@ -89,6 +89,8 @@ pub(super) struct DelayController {
     peak_bytes_per_s: f64,
     bottleneck: Option<Bottleneck>,
     drain: Option<Drain>,
+    /// The latest loss that made a round one of heavy loss.
+    heavy_loss_at: Option<Instant>,
 }
 
 impl DelayController {
@@ -103,12 +105,19 @@ impl DelayController {
             peak_bytes_per_s: 0.0,
             bottleneck: None,
             drain: None,
+            heavy_loss_at: None,
         }
     }
 
     /// Returns the latest bottleneck of a connection that was built with [`DelayControllerFactory`].
     pub fn get_bottleneck(controller: &dyn Controller) -> Option<Bottleneck> {
         controller.clone_box().into_any().downcast::<Self>().ok()?.bottleneck
+    }
+
+    /// Returns the latest time at which such a connection lost heavily or measured a bottleneck.
+    pub fn get_last_congestion_time(controller: &dyn Controller) -> Option<Instant> {
+        let controller = controller.clone_box().into_any().downcast::<Self>().ok()?;
+        controller.heavy_loss_at.max(controller.bottleneck.map(|bottleneck| bottleneck.measured_at))
     }
 
     fn record_acknowledgment(&mut self, now: Instant, sent_at: Instant, bytes: u64) {
@@ -240,14 +249,11 @@ impl Controller for DelayController {
         self.record_bytes_in_flight(now, in_flight_bytes);
     }
 
-    fn on_congestion_event(
-        &mut self,
-        _now: Instant,
-        _sent_at: Instant,
-        is_persistent: bool,
-        lost_bytes: u64,
-    ) {
+    fn on_congestion_event(&mut self, now: Instant, _sent_at: Instant, is_persistent: bool, lost_bytes: u64) {
         self.round.lost_bytes += lost_bytes;
+        if self.round.has_heavy_loss() {
+            self.heavy_loss_at = Some(now);
+        }
         if let Some(drain) = &mut self.drain {
             drain.window_bytes = drain.window_bytes.saturating_sub(lost_bytes);
         }

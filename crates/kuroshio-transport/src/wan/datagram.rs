@@ -4,7 +4,7 @@
 //! u8    flags: kind (2 bits), transmission_index (2), copy_count (2), requested_copy_count (2)
 //! u48   sequence of the unit
 //! kind 0, messages:  (u16 length, bytes) repeated
-//! kind 1, fragment:  u32 message_bytes, u8 original_count, u8 parity_count, u8 index, fragment bytes
+//! kind 1, fragment:  u32 message_bytes, u16 original_count, u16 parity_count, u16 index, fragment bytes
 //! kind 2, fragment:  the same, of a compressed message: its u32 size, then an LZ4 block
 //! ```
 
@@ -16,7 +16,8 @@ use crate::error::{ConnectionError, validate_field};
 const SEQUENCE_BYTES: usize = 6;
 pub(super) const HEADER_BYTES: usize = 1 + SEQUENCE_BYTES;
 pub(super) const LENGTH_PREFIX_BYTES: usize = 2;
-pub(super) const FRAGMENT_HEADER_BYTES: usize = 7;
+pub(super) const FRAGMENT_HEADER_BYTES: usize = 10;
+const MAX_FRAGMENT_COUNT: usize = 2048;
 const KIND_MESSAGES: u8 = 0;
 const KIND_FRAGMENT: u8 = 1;
 const KIND_COMPRESSED_FRAGMENT: u8 = 2;
@@ -71,7 +72,9 @@ pub(super) fn encode_datagram(header: Header, payload: &Payload) -> Bytes {
     datagram.put_uint(header.sequence, SEQUENCE_BYTES);
     if let Payload::Fragment { layout, index, .. } = payload {
         datagram.put_u32(layout.message_bytes as u32);
-        datagram.put_slice(&[layout.original_count as u8, layout.parity_count as u8, *index as u8]);
+        [layout.original_count, layout.parity_count, *index]
+            .into_iter()
+            .for_each(|field| datagram.put_u16(field as u16));
     }
     datagram.put_slice(data);
     datagram.into()
@@ -92,13 +95,15 @@ pub(super) fn decode_datagram(mut data: Bytes) -> Result<(Header, Payload), Conn
     }
     let is_compressed = kind == KIND_COMPRESSED_FRAGMENT;
     validate_field(kind == KIND_FRAGMENT || is_compressed, "datagram kind", kind.into(), "0..=2")?;
-    validate_field(data.len() >= FRAGMENT_HEADER_BYTES, "fragment header length", data.len(), "7")?;
+    validate_field(data.len() >= FRAGMENT_HEADER_BYTES, "fragment header length", data.len(), "10")?;
     let message_bytes = data.get_u32() as usize;
-    let [original_count, parity_count, index] = [(); 3].map(|()| usize::from(data.get_u8()));
+    let [original_count, parity_count, index] = [(); 3].map(|()| usize::from(data.get_u16()));
     let is_size_valid = (1..=MAX_REDUNDANT_MESSAGE_BYTES).contains(&message_bytes);
-    validate_field(is_size_valid, "message_bytes", message_bytes, "1..=131072")?;
+    validate_field(is_size_valid, "message_bytes", message_bytes, "1..=1114112")?;
     validate_field(original_count > 0, "original_count", original_count, "at least 1")?;
-    validate_field(index < original_count + parity_count, "index", index, "less than the fragment count")?;
+    let fragment_count = original_count + parity_count;
+    validate_field(fragment_count <= MAX_FRAGMENT_COUNT, "fragment count", fragment_count, "at most 2048")?;
+    validate_field(index < fragment_count, "index", index, "less than the fragment count")?;
     let layout = FragmentLayout { is_compressed, message_bytes, original_count, parity_count };
     let is_length_valid = data.len() == layout.get_fragment_bytes();
     validate_field(is_length_valid, "fragment length", data.len(), "the size given by the layout")?;
@@ -137,7 +142,7 @@ pub(super) fn compress_message(message: &[u8]) -> Option<Vec<u8>> {
 pub(super) fn decompress_message(mut data: &[u8]) -> Result<Vec<u8>, ConnectionError> {
     let message_bytes = data.try_get_u32().unwrap_or(0) as usize;
     let is_size_valid = (1..=MAX_REDUNDANT_MESSAGE_BYTES).contains(&message_bytes);
-    validate_field(is_size_valid, "decompressed size", message_bytes, "1..=131072")?;
+    validate_field(is_size_valid, "decompressed size", message_bytes, "1..=1114112")?;
     let mut message = vec![0; message_bytes];
     let is_complete =
         lz4_flex::block::decompress_into(data, &mut message).is_ok_and(|size| size == message_bytes);

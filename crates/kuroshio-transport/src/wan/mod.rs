@@ -15,6 +15,7 @@ mod driver;
 mod emulation;
 mod endpoint;
 mod failure_detector;
+mod large_messages;
 mod link;
 mod loss_estimator;
 mod receiver;

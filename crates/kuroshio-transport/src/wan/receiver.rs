@@ -232,7 +232,7 @@ mod tests {
 
     #[test]
     fn refuses_a_wrong_decompressed_size() {
-        for (stated_bytes, actual_bytes) in [(999, 1000), (1001, 1000), (131_073_u32, 131_073)] {
+        for (stated_bytes, actual_bytes) in [(999, 1000), (1001, 1000), (1_114_113_u32, 1_114_113)] {
             let data = [&stated_bytes.to_be_bytes()[..], &lz4_flex::block::compress(&vec![0; actual_bytes])]
                 .concat();
             let error = decompress_message(&data).unwrap_err().to_string();
@@ -259,8 +259,8 @@ mod tests {
 
         #[test]
         fn parity_replaces_any_lost_fragments(
-            length in prop_oneof![1000..5000usize, 1000..=MAX_REDUNDANT_MESSAGE_BYTES, Just(MAX_REDUNDANT_MESSAGE_BYTES)],
-            losses in vec(any::<Index>(), 32),
+            length in prop_oneof![8 => 1000..5000usize, 8 => 1000..150_000usize, 1 => 1000..=MAX_REDUNDANT_MESSAGE_BYTES, 1 => Just(MAX_REDUNDANT_MESSAGE_BYTES)],
+            losses in vec(any::<Index>(), 150),
         ) {
             let now = Instant::now();
             let expected = [generate_message(0, length)];

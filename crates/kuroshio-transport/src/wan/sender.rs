@@ -9,6 +9,8 @@
 //! loss. Later copies exist to survive an outage, and repeat every fragment.
 //!
 //! A message is compressed before its division. If it then fits in one fragment, it has plain copies.
+//!
+//! The transmissions of a large message wait in a queue of their own, so that the datagrams of other messages overtake them.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -24,7 +26,7 @@ use super::datagram::{
 use crate::RedundancyConfig;
 use crate::config::MAX_COPY_COUNT;
 
-/// With smaller datagrams, the fragment count of the largest message would not fit in its `u8` field.
+/// With smaller datagrams, the fragment count of the largest message could exceed its limit.
 pub(super) const MIN_DATAGRAM_BYTES: usize = 1000;
 
 enum UnitBody {
@@ -35,6 +37,7 @@ enum UnitBody {
 struct Unit {
     sequence: u64,
     copy_count: usize,
+    is_large: bool,
     body: UnitBody,
 }
 
@@ -70,6 +73,8 @@ pub(super) struct RedundantSender {
     next_sequence: u64,
     /// Element `n` holds the units that wait for copy `n + 1` with their send times, oldest first.
     scheduled_copies: [VecDeque<(Instant, Arc<Unit>)>; MAX_COPY_COUNT],
+    /// The unfinished transmissions of large units, each with its index and the number of its emitted datagrams.
+    large_transmissions: VecDeque<(Arc<Unit>, usize, usize)>,
 }
 
 impl RedundantSender {
@@ -89,6 +94,7 @@ impl RedundantSender {
             has_fragment_parity: config.fragment_parity,
             next_sequence: 0,
             scheduled_copies: Default::default(),
+            large_transmissions: VecDeque::new(),
         }
     }
 
@@ -99,19 +105,45 @@ impl RedundantSender {
         for message in messages {
             let encoded_bytes = LENGTH_PREFIX_BYTES + message.len();
             if !body.is_empty() && body.len() + encoded_bytes > max_body_bytes {
-                self.emit_unit(now, UnitBody::Messages(Payload::Messages(mem::take(&mut body).into())));
+                self.emit_unit(
+                    now,
+                    false,
+                    UnitBody::Messages(Payload::Messages(mem::take(&mut body).into())),
+                );
             }
             if encoded_bytes > max_body_bytes {
                 let fragments = self.fragment_message(message);
-                self.emit_unit(now, fragments);
+                self.emit_unit(now, false, fragments);
             } else {
                 self.message_bytes += message.len();
                 append_message(&mut body, message);
             }
         }
         if !body.is_empty() {
-            self.emit_unit(now, UnitBody::Messages(Payload::Messages(body.into())));
+            self.emit_unit(now, false, UnitBody::Messages(Payload::Messages(body.into())));
         }
+    }
+
+    /// Queues the first transmission of `message` for [`Self::emit_large_datagrams`].
+    pub fn queue_large_message(&mut self, now: Instant, message: &[u8]) {
+        let fragments = self.fragment_message(message);
+        self.emit_unit(now, true, fragments);
+    }
+
+    pub fn has_large_datagrams(&self) -> bool {
+        !self.large_transmissions.is_empty()
+    }
+
+    /// Emits up to `max_count` datagrams of large messages, and returns their size.
+    pub fn emit_large_datagrams(&mut self, max_count: usize) -> usize {
+        let Some((unit, transmission_index, start)) = self.large_transmissions.pop_front() else { return 0 };
+        let (first_index, payloads) = (self.datagrams.len(), unit.get_payloads(transmission_index));
+        let end = payloads.len().min(start + max_count);
+        self.encode_payloads(&unit, transmission_index, &payloads[start..end]);
+        if end < payloads.len() {
+            self.large_transmissions.push_front((unit, transmission_index, end));
+        }
+        self.datagrams[first_index..].iter().map(Bytes::len).sum()
     }
 
     /// Emits every copy that is eligible at `now`.
@@ -137,8 +169,9 @@ impl RedundantSender {
         self.scheduled_copies.iter_mut().for_each(VecDeque::clear);
     }
 
-    fn emit_unit(&mut self, now: Instant, body: UnitBody) {
-        let unit = Arc::new(Unit { sequence: self.next_sequence, copy_count: self.copy_count, body });
+    fn emit_unit(&mut self, now: Instant, is_large: bool, body: UnitBody) {
+        let unit =
+            Arc::new(Unit { sequence: self.next_sequence, copy_count: self.copy_count, is_large, body });
         self.next_sequence += 1;
         self.emit_transmission(&unit, 0);
         for units in &mut self.scheduled_copies[..self.copy_count] {
@@ -146,14 +179,21 @@ impl RedundantSender {
         }
     }
 
-    fn emit_transmission(&mut self, unit: &Unit, transmission_index: usize) {
+    fn emit_transmission(&mut self, unit: &Arc<Unit>, transmission_index: usize) {
+        if unit.is_large {
+            self.large_transmissions.push_back((unit.clone(), transmission_index, 0));
+        } else {
+            self.encode_payloads(unit, transmission_index, unit.get_payloads(transmission_index));
+        }
+    }
+
+    fn encode_payloads(&mut self, unit: &Unit, transmission_index: usize, payloads: &[Payload]) {
         let header = Header {
             sequence: unit.sequence,
             transmission_index,
             copy_count: unit.copy_count,
             requested_copy_count: self.requested_copy_count,
         };
-        let payloads = unit.get_payloads(transmission_index);
         self.datagrams.extend(payloads.iter().map(|payload| encode_datagram(header, payload)));
     }
 

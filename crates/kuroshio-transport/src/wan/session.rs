@@ -16,6 +16,7 @@ use quinn_proto::Connection;
 use super::congestion::DelayController;
 use super::copy_limiter::CopyLimiter;
 use super::failure_detector::FailureDetector;
+use super::large_messages::{LargeMessagePolicy, has_redundant_message};
 use super::link::{LinkEnvironment, MAX_POLL_INTERVAL};
 use super::loss_estimator::LossEstimator;
 use super::receiver::RedundantReceiver;
@@ -23,12 +24,14 @@ use super::sender::{MIN_DATAGRAM_BYTES, RedundantSender};
 use super::streams::MessageStreams;
 use crate::context::Context;
 use crate::error::{ConnectionError, validate_field};
-use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, LinkStatus, Peer, QueueKind};
+use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, LinkStatus, Peer, PeerState, QueueKind};
 use crate::queue::compute_share_bytes;
 use crate::{RedundancyConfig, RedundancyMode};
 
 /// The amount of messages passed to quinn at a time.
 const BATCH_BYTES: usize = 16 << 10;
+/// The datagrams of large messages that are passed to quinn at a time.
+const LARGE_BATCH_DATAGRAM_COUNT: usize = 12;
 /// On a congested link, an older message is dropped, because its sender has retried it.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// The initiator closes an unselected connection after this long without a message. It exceeds the
@@ -58,6 +61,9 @@ pub(super) struct Session {
     /// The value of `send_buffer_space` when quinn holds no datagram.
     empty_buffer_space: usize,
     batch: Vec<Bytes>,
+    /// An upper bound of the datagrams of large messages that quinn holds. They are no backlog of the other messages.
+    buffered_large_bytes: usize,
+    large_message_policy: LargeMessagePolicy,
     established_at: Instant,
     last_message_at: Instant,
     failure_detector: FailureDetector,
@@ -93,6 +99,8 @@ impl Session {
             requested_copy_count: None,
             empty_buffer_space: connection.datagrams().send_buffer_space(),
             batch: Vec::new(),
+            buffered_large_bytes: 0,
+            large_message_policy: LargeMessagePolicy::new(now),
             established_at: now,
             last_message_at: now,
             failure_detector: FailureDetector::default(),
@@ -164,8 +172,18 @@ impl Session {
         loop {
             let mut state = self.peer.state.lock();
             let is_selected = state.is_selected(Channel::Primary, &self.signal);
+            let large_kind = self
+                .large_message_policy
+                .select_large_queue(now, connection, &mut state)
+                .filter(|_| is_selected);
+            let leaves_message =
+                |kind, state: &mut PeerState| large_kind.is_some() && has_redundant_message(kind, state);
             let has_stream_data =
-                self.streams.write_messages(connection, is_selected.then_some(&mut state))?;
+                self.streams.write_messages(connection, is_selected.then_some(&mut state), leaves_message)?;
+            let mut large_messages = Vec::new();
+            if let Some(kind) = large_kind.filter(|_| !self.sender.has_large_datagrams()) {
+                state.take_batch(kind, 1, &mut large_messages);
+            }
             let mut queued_bytes = 0;
             if is_selected {
                 if self.limiter.is_congested(now) {
@@ -188,15 +206,21 @@ impl Session {
             }
             drop(state);
 
-            if has_stream_data || !self.batch.is_empty() {
+            large_messages.into_iter().for_each(|message| self.sender.queue_large_message(now, &message));
+            if has_stream_data || !self.batch.is_empty() || self.sender.has_large_datagrams() {
                 self.last_message_at = now;
                 self.failure_detector.record_send(now, connection.rtt());
             }
             self.submit_datagrams(now, connection);
             environment.collect_packets(now, connection);
             let buffered_bytes = self.get_buffered_bytes(connection);
-            if queued_bytes == 0 || buffered_bytes > 0 {
-                self.limiter.record_backlog(now, queued_bytes + buffered_bytes);
+            if buffered_bytes > 0
+                || (queued_bytes == 0 && large_kind.is_none() && !self.sender.has_large_datagrams())
+            {
+                self.limiter.record_backlog(
+                    now,
+                    queued_bytes + buffered_bytes.saturating_sub(self.buffered_large_bytes),
+                );
                 return Ok(());
             }
         }
@@ -215,14 +239,16 @@ impl Session {
         self.sender.requested_copy_count = self.receiver.loss_estimator.get_required_copy_count();
     }
 
-    /// Passes `self.batch`, and the copies that accompany it or are due, to quinn.
+    /// Passes `self.batch`, and the copies that accompany it or are due, to quinn. Large messages follow once quinn is empty.
     fn submit_datagrams(&mut self, now: Instant, connection: &mut Connection) {
-        if self.batch.is_empty() && self.sender.get_copy_deadline().is_none_or(|deadline| now < deadline) {
-            return;
+        if !self.batch.is_empty() || self.sender.get_copy_deadline().is_some_and(|deadline| now >= deadline) {
+            self.sender.emit_eligible_copies(now);
+            self.sender.emit_messages(now, &self.batch);
+            self.batch.clear();
         }
-        self.sender.emit_eligible_copies(now);
-        self.sender.emit_messages(now, &self.batch);
-        self.batch.clear();
+        if self.get_buffered_bytes(connection) == 0 {
+            self.buffered_large_bytes = self.sender.emit_large_datagrams(LARGE_BATCH_DATAGRAM_COUNT);
+        }
         for datagram in self.sender.datagrams.drain(..) {
             if let Err(error) = connection.datagrams().send(datagram, false) {
                 tracing::debug!(peer = %self.peer.node, "dropped a datagram: {error}");

@@ -49,17 +49,22 @@ impl MessageStreams {
         Self { outgoing, incoming: Vec::new() }
     }
 
-    /// Writes as much as flow control permits. It takes new messages from `queues`, if present.
-    /// Returns whether any bytes were written.
+    /// Writes as much as flow control permits. It takes new messages from `queues`, if present, except
+    /// those for which `leaves_message` holds. Returns whether any bytes were written.
     pub fn write_messages(
         &mut self,
         connection: &mut Connection,
         mut queues: Option<&mut PeerState>,
+        leaves_message: impl Fn(QueueKind, &mut PeerState) -> bool,
     ) -> Result<bool, ConnectionError> {
         let mut has_written = false;
         loop {
             if let Some(state) = &mut queues {
-                self.outgoing.iter_mut().for_each(|stream| stream.take_messages(state));
+                for stream in &mut self.outgoing {
+                    if !leaves_message(stream.kind, state) {
+                        stream.take_messages(state);
+                    }
+                }
             }
             let backlogged_streams =
                 self.outgoing.iter().enumerate().filter(|(_, stream)| !stream.chunks.is_empty());

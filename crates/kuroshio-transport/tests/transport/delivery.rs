@@ -25,7 +25,9 @@ fn build_emulation(rtt_ms: f64, loss_percent: f64) -> Option<Emulation> {
 #[tokio::test]
 async fn delivers_every_size_once_with_the_sender_id() {
     let limit = MAX_REDUNDANT_MESSAGE_BYTES;
-    let lengths = [0, 1, 2, 300, 5000, 65_536, limit, limit + 1, 3 << 20].into_iter().chain(1290..1330);
+    let lengths = [0, 1, 2, 300, 5000, 65_536, 131_072, 131_073, limit, limit + 1, 3 << 20]
+        .into_iter()
+        .chain(1290..1330);
     let mut expected: Vec<_> = lengths.map(|length| (LOCAL, generate_message(length, length))).collect();
     expected.sort();
     for peer in PEERS {
@@ -198,4 +200,17 @@ async fn reports_congestion_on_a_capped_link_and_recovers() {
     })
     .await;
     local.deliver_text(&remote, "after congestion").await;
+}
+
+#[tokio::test]
+async fn repeated_large_message_crosses_a_link_that_drops_most_of_its_burst() {
+    let emulation = Emulation { bandwidth_mbit_per_s: Some(4.0), ..build_emulation(40.0, 0.0).unwrap() };
+    let (local, remote) = start_pair(OTHER_REGION, |config| config.emulation = Some(emulation.clone()));
+    local.deliver_text(&remote, "connected").await;
+    let message = generate_message(0, 500_000);
+    local.transport.send_messages(OTHER_REGION, Priority::Large, vec![message.clone()]);
+    wait_until("the loss is detected", async || local.get_status(OTHER_REGION).lost_packet_count > 100).await;
+    local.transport.send_messages(OTHER_REGION, Priority::Large, vec![message.clone()]);
+    wait_until("the message arrives", async || remote.recorder.messages.lock().last().unwrap().1 == message)
+        .await;
 }

@@ -7,7 +7,7 @@ use kuroshio_transport::Priority;
 use crate::harness::*;
 
 fn build_message(byte: u8) -> Bytes {
-    vec![byte; 1 << 20].into()
+    vec![byte; kuroshio_transport::MAX_REDUNDANT_MESSAGE_BYTES + 1].into()
 }
 
 #[tokio::test]
