@@ -57,6 +57,10 @@ async fn time_requests(database: &Database) {
         assert_eq!(entries.try_collect::<Vec<_>>().await.unwrap().len(), 1000);
     })
     .await;
+    print_latency("write 1 x 256 KB", 1, async || _ = write_keys(database, "document", 1, 256_000).await)
+        .await;
+    let read_document = async || assert!(database.get_entry(key!["document", 0]).await.unwrap().is_some());
+    print_latency("read 1 x 256 KB", 1, read_document).await;
     print_latency("write 16 x 64 KB", 1, async || _ = write_keys(database, "large", 16, 64_000).await).await;
 }
 

@@ -172,6 +172,10 @@ impl Database {
         self.time_write("write 1,000 x 100 B", "list", 1000, build_text(100)).await?;
         self.time_read("list 1,000 x 100 B", "list", 1000).await?;
         self.time_write("write 16 x 64 KB", "large", 16, build_text(64_000)).await?;
+        if self.is_native() {
+            self.time_write("write 1 x 256 KB", "document", 1, build_text(256_000)).await?;
+            self.time_read("read 1 x 256 KB", "document", 1).await?;
+        }
         let items: Json = (0..25).map(|index| json!({"id": index, "name": "sword", "weight": 1.5})).collect();
         self.time_write("write 1,000 x 1 KB documents", "documents", 1000, json!({"json": items})).await?;
         self.time_read("list 1,000 x 1 KB documents", "documents", 1000).await

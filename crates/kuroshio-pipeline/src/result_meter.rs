@@ -1,16 +1,15 @@
 //! Reserves the memory of a read result while it is collected.
 //!
 //! The size of a result is unknown before the read runs, and its upper bound is far above the usual size. So the
-//! reservation grows in two steps: to [`SMALL_RESULT_BYTES`], and then to the upper bound. A refused read has
-//! therefore read that much at most. The reservation stays attached to the encoded result.
+//! reservation grows in steps, and is never far above the size so far. It stays attached to the encoded result.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_budget::{ByteBudget, Reservation};
-use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, OperationResult, Response, Unknown};
+use kuroshio_proto::limits::{MAX_READ_RESULT_BYTES, SMALL_RESULT_BYTES};
+use kuroshio_proto::{InvalidRequest, NodeId, OperationResult, Response, Unknown};
 
 use crate::gate::encode_result;
 
@@ -18,6 +17,9 @@ use crate::gate::encode_result;
 pub const UNRESERVED_RESULT_BYTES: usize = 4096;
 /// A smaller budget, as in the simulator, meters smaller results too.
 const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
+
+/// Each step reserves this multiple of the size so far, so that a refused read has done a small part of its work.
+const GROWTH_FACTOR: usize = 4;
 
 /// The memory that the result of one read may use.
 #[derive(Clone)]
@@ -95,18 +97,22 @@ impl ResultMeter {
     /// Returns the refusal if the reservation cannot take its next step.
     fn grow_reservation(&mut self) -> Option<OperationResult> {
         let ResultLimit { budget, requester, max_result_bytes } = &self.limit;
+        if self.size_bytes > MAX_READ_RESULT_BYTES {
+            let message = format!("the result has more than {MAX_READ_RESULT_BYTES} bytes; divide the read");
+            return Some(Err(InvalidRequest::new_too_large(message).into()));
+        }
         if self.size_bytes > *max_result_bytes {
             return Some(Ok(Response::ResultTooLarge));
         }
         let reservation =
             self.reservation.get_or_insert_with(|| budget.create_reservation(Some(requester.0.into())));
-        let result = if self.size_bytes <= SMALL_RESULT_BYTES {
-            self.step_bytes = SMALL_RESULT_BYTES.min(*max_result_bytes);
-            reservation.resize_to(self.upper_bound_bytes.min(self.step_bytes))
+        let step_bytes = if self.size_bytes <= SMALL_RESULT_BYTES {
+            SMALL_RESULT_BYTES
         } else {
-            self.step_bytes = *max_result_bytes;
-            reservation.resize_to_bulk(self.upper_bound_bytes.min(self.step_bytes))
+            GROWTH_FACTOR * self.size_bytes
         };
+        self.step_bytes = step_bytes.min(*max_result_bytes).min(MAX_READ_RESULT_BYTES);
+        let result = reservation.resize_by_size_class(self.upper_bound_bytes.min(self.step_bytes));
         result.err().map(|refusal| Err(refusal.into()))
     }
 

@@ -253,7 +253,7 @@ mod tests {
             ("1e99999999999".to_owned(), "exponent 99999999999"),
             (nest_arrays(MAX_JSON_DEPTH + 1), "nesting depth"),
             (nest_arrays(1_000_000), "nesting depth"),
-            (quote_letters(MAX_VALUE_BYTES - 1), "more than 65536 bytes"),
+            (quote_letters(MAX_VALUE_BYTES - 1), "more than 262144 bytes"),
         ] {
             let message = canonicalize_text(&text).unwrap_err().message;
             assert!(message.contains(expected), "message {message:?} lacks {expected:?}");

@@ -6,7 +6,9 @@ pub const MAX_KEY_BYTES: usize = 2048;
 /// The size of a range bound or checked key: a key and one byte that makes it exclusive.
 pub const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 1;
 /// The size of a value.
-pub const MAX_VALUE_BYTES: usize = 64 * 1024;
+pub const MAX_VALUE_BYTES: usize = 256 * 1024;
+/// The size of a value that is written through KV Connect, as in Deno KV.
+pub const MAX_KV_CONNECT_VALUE_BYTES: usize = 64 * 1024;
 /// The size of a key with its value.
 pub const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
 /// The nesting depth of a JSON value.
@@ -56,9 +58,11 @@ pub const MAX_READ_RANGE_COUNT: usize = 100;
 pub const MAX_READ_ENTRY_COUNT: u32 = 10_000;
 /// The size after which the ranges of a read end early and return a continuation.
 pub const READ_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The size of the result of a read.
+pub const MAX_READ_RESULT_BYTES: usize = 80 * 1024 * 1024;
 /// The size of the result of a commit's read. It holds a whole page of ranges.
 pub const MAX_COMMIT_READ_BYTES: usize = READ_PAGE_BYTES + 1024 * 1024;
-/// The size of the largest result for which a gateway reserves no memory in advance.
+/// The size above which a request or result yields memory and links to smaller ones.
 pub const SMALL_RESULT_BYTES: usize = 128 * 1024;
 /// The events in one page of the change feed.
 pub const MAX_FEED_EVENT_COUNT: u32 = 100_000;

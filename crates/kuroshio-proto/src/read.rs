@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ENTRY_BYTES, MAX_RANKED_KEY_BYTES, READ_PAGE_BYTES};
+use crate::limits::{MAX_ENTRY_BYTES, MAX_RANKED_KEY_BYTES, MAX_READ_RESULT_BYTES, READ_PAGE_BYTES};
 use crate::{Entry, FeedPosition, Key, KeyRange, RankRead, RankResult};
 
 /// The freshness that a read requires.
@@ -63,7 +63,8 @@ impl ReadRequest {
         let range_bytes = ((entry_count - self.keys.len()) * MAX_ENTRY_BYTES).min(page_bytes);
         let rank_bytes = self.count_max_members() * (MAX_RANKED_KEY_BYTES + ENTRY_OVERHEAD_BYTES)
             + self.ranks.len() * ENTRY_OVERHEAD_BYTES;
-        self.keys.len() * MAX_ENTRY_BYTES + range_bytes + rank_bytes + entry_count * ENTRY_OVERHEAD_BYTES
+        (self.keys.len() * MAX_ENTRY_BYTES + range_bytes + rank_bytes + entry_count * ENTRY_OVERHEAD_BYTES)
+            .min(MAX_READ_RESULT_BYTES)
     }
 }
 

@@ -566,6 +566,13 @@ fn unanswered_request_waits_until_its_deadline_also_on_a_full_link() {
 
 #[test]
 fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
+    assert_eq!(count_retransmissions_after_announcements(&[250, 2900]), 0);
+    assert_eq!(count_retransmissions_after_announcements(&[550]), 0);
+    assert_eq!(count_retransmissions_after_announcements(&[650]), 1);
+}
+
+/// Announces a result that never arrives, before each of `intervals_ms`.
+fn count_retransmissions_after_announcements(intervals_ms: &[u64]) -> u64 {
     let mut network = Network::new(RouterConfig::default());
     let leader = MEMBERS[1];
     network.submit_request(MEMBERS[0], 1, false);
@@ -580,9 +587,12 @@ fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
     let Ok([RouterOutput::Send(_, announcement), _]) = <[_; 2]>::try_from(router.take_outputs()) else {
         panic!("expected an announcement and the result")
     };
-    deliver_message(network.get_router(MEMBERS[0]), Now::default(), leader, announcement.content);
-    network.run_for_ms(2900);
-    assert_eq!(network.get_router(MEMBERS[0]).get_metrics().retransmitted_count, 0);
+    for &interval_ms in intervals_ms {
+        let now = network.now;
+        deliver_message(network.get_router(MEMBERS[0]), now, leader, announcement.content.clone());
+        network.run_for_ms(interval_ms);
+    }
+    network.get_router(MEMBERS[0]).get_metrics().retransmitted_count
 }
 
 #[test]

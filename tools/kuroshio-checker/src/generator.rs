@@ -36,7 +36,7 @@ pub struct GeneratorOptions {
     pub max_ttl_ms: Option<u64>,
     /// The sequence number at which the database was created.
     pub initial_sequence: u64,
-    /// Whether one value in 100 has up to 64 KiB, so that messages span many datagrams.
+    /// Whether one value in 100 has up to 256 KiB, so that messages span many datagrams.
     pub uses_large_values: bool,
 }
 
@@ -391,7 +391,7 @@ impl Generator {
 
     fn generate_value(&mut self) -> Value {
         if self.options.uses_large_values && self.random.random_ratio(1, 100) {
-            let mut content = vec![0; MAX_VALUE_BYTES >> self.random.random_range(0..8)];
+            let mut content = vec![0; MAX_VALUE_BYTES >> self.random.random_range(0..10)];
             self.random.fill(&mut content[..]);
             return Value::from(content);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use denokv_proto::datapath::{self, KvValue, MutationType, ValueEncoding};
+use kuroshio_proto::limits::MAX_KV_CONNECT_VALUE_BYTES;
 use kuroshio_proto::{
     Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyPart, Mutation, RequestId, Value,
     Versionstamp,
@@ -53,6 +54,12 @@ impl TryFrom<AtomicWrite> for KvWrite {
             bundle.checks.push(Check::Versionstamp { key: Key(check.key.into()), expected });
         }
         for (index, mutation) in write.mutations.into_iter().enumerate() {
+            let value_bytes = mutation.value.as_ref().map_or(0, |value| value.data.len());
+            if value_bytes > MAX_KV_CONNECT_VALUE_BYTES {
+                return Err(InvalidRequest::new_too_large(format!(
+                    "mutations[{index}].value has {value_bytes} bytes, expected at most {MAX_KV_CONNECT_VALUE_BYTES}"
+                )));
+            }
             let (mutation, sum) = convert_mutation(mutation)
                 .map_err(|error| error.prepend_path(format_args!("mutations[{index}]")))?;
             bundle.mutations.push(mutation);

@@ -1,9 +1,9 @@
 //! Reads and feed pages, whose results can be far larger than their requests.
 //!
-//! No result above [`SMALL_RESULT_BYTES`] reaches this node before its memory is reserved. Reserving the upper bound of
-//! every query would waste the budget, because most results are small. So a query is first sent with `max_result_bytes`,
-//! above which the replica answers with `ResultTooLarge`. It then waits for the upper bound, and is sent
-//! again. While the budget is mostly free, a query that is probably large reserves first, and saves that round trip.
+//! Most results are far below their upper bound, so a query is first sent without a reservation, and its result is reserved
+//! on arrival. Above `max_result_bytes` the replica answers with `ResultTooLarge`. After that answer, or a result that did
+//! not fit, the query waits for a larger reservation and is sent again. While the budget is mostly free, a query that is
+//! probably large reserves first, and saves that round trip.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,10 @@ use tokio::time::{Instant, sleep};
 use super::body::REQUEST_OVERHEAD_BYTES;
 use super::{Service, Session, convert_result, describe_unexpected_response};
 
+/// The size of the largest read result that needs no reservation in advance. It holds what one bundle can write.
+const MAX_UNRESERVED_READ_BYTES: usize = MAX_BUNDLE_BYTES + (48 << 10);
+/// The first reservation of a read whose upper bound is higher. It holds a page, and 127 values of 64 KiB.
+const FIRST_RESERVATION_BYTES: usize = 17 << 19;
 /// The number of entries from which a read is probably large.
 const LARGE_READ_ENTRY_COUNT: usize = 128;
 /// The listed members of a ranked set that have the size of a typical entry.
@@ -57,11 +61,13 @@ impl WaitQueues {
     }
 }
 
-/// What the one or two attempts of a query have in common.
+/// What the attempts of a query have in common.
 pub struct QueryAttempts {
     route: FencedRoute,
     timeout: Duration,
     pub(super) has_surplus_connection: bool,
+    /// Whether the result of the next attempt is reserved in advance.
+    is_reserved: bool,
     /// The credits that the latest attempt returned.
     pub credit_count: Option<u8>,
 }
@@ -69,7 +75,7 @@ pub struct QueryAttempts {
 impl QueryAttempts {
     /// Each attempt goes to `route`, and may take `timeout`.
     pub fn new(route: FencedRoute, timeout: Duration) -> Self {
-        Self { route, timeout, has_surplus_connection: false, credit_count: None }
+        Self { route, timeout, has_surplus_connection: false, is_reserved: false, credit_count: None }
     }
 }
 
@@ -80,7 +86,7 @@ pub fn is_probably_large(request: &ReadRequest) -> bool {
 
 /// Returns whether the result of `request` can exceed the size that needs no reservation.
 pub fn can_be_large(request: &ReadRequest) -> bool {
-    request.compute_result_bound_bytes() > SMALL_RESULT_BYTES
+    request.compute_result_bound_bytes() > MAX_UNRESERVED_READ_BYTES
 }
 
 /// Returns whether `operation` is a read that a follower may answer, whose result needs the token lease on arrival.
@@ -104,7 +110,7 @@ pub fn build_read_operation(
 ) -> Operation {
     let request = bind_read(catalog, database, request);
     Operation::Read(ReadRequest {
-        max_result_bytes: can_be_large(&request).then_some(SMALL_RESULT_BYTES),
+        max_result_bytes: can_be_large(&request).then_some(MAX_UNRESERVED_READ_BYTES),
         ..request
     })
 }
@@ -159,7 +165,7 @@ impl Service {
         &self,
         attempts: &mut QueryAttempts,
         operation: &Operation,
-        reservation: &Reservation,
+        reservation: &mut Reservation,
     ) -> OperationResult {
         let caller_memory = match operation {
             // Feed requests wait by design, and have a budget of their own.
@@ -173,6 +179,13 @@ impl Service {
         let Delivery { result, credit_count, .. } =
             self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;
         attempts.credit_count = credit_count;
+        // A large result may wait for a thread that decodes it.
+        if result.len() > SMALL_RESULT_BYTES
+            && !attempts.is_reserved
+            && reservation.resize_to_bulk(result.len()).is_err()
+        {
+            return Ok(Response::ResultTooLarge);
+        }
         let result = convert_result(result.len(), move || decode_query_result(&result)).await;
         let response = self.catalog.resolve_fenced_result(result)?;
         if is_leaderless_read(operation) {
@@ -196,7 +209,7 @@ impl Service {
             _ => false,
         };
         if should_reserve
-            && let max_result_bytes = compute_result_bound_bytes(&operation)
+            && let max_result_bytes = compute_first_reservation_bytes(&operation)
             && let budget = reservation.get_budget()
             && budget.get_reserved_bytes() + max_result_bytes <= budget.get_max_bytes() / SPECULATIVE_DIVISOR
             && reservation.resize_to_bulk(max_result_bytes).is_ok()
@@ -216,7 +229,7 @@ impl Service {
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
-        self.reserve_result(reservation, compute_result_bound_bytes(&operation)).await?;
+        self.reserve_result(reservation, compute_first_reservation_bytes(&operation)).await?;
         self.fetch_reserved_result(attempts, operation, reservation).await
     }
 
@@ -234,20 +247,31 @@ impl Service {
         wait_queues.wait_for_memory(reservation, size_bytes).await
     }
 
+    /// Performs `operation`, whose first reservation is in `reservation`.
     pub(super) async fn fetch_reserved_result(
         &self,
         attempts: &mut QueryAttempts,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
-        let operation = match operation {
-            Operation::Read(request) => Operation::Read(ReadRequest { max_result_bytes: None, ..request }),
+        attempts.is_reserved = true;
+        let bound_bytes = compute_result_bound_bytes(&operation);
+        let max_result_bytes = (bound_bytes > FIRST_RESERVATION_BYTES).then_some(FIRST_RESERVATION_BYTES);
+        let mut operation = match operation {
+            Operation::Read(request) => Operation::Read(ReadRequest { max_result_bytes, ..request }),
             Operation::Changes(request) => {
                 Operation::Changes(ChangesRequest { wait_ms: 0, max_result_bytes: None, ..request })
             }
             operation => operation,
         };
-        let response = self.send_attempt(attempts, &operation, reservation).await?;
+        let mut response = self.send_attempt(attempts, &operation, reservation).await?;
+        if let (Response::ResultTooLarge, Operation::Read(request)) = (&response, &mut operation) {
+            request.max_result_bytes = None;
+            // Reads that kept their first reservations would wait for each other.
+            reservation.take_all();
+            self.reserve_result(reservation, bound_bytes).await?;
+            response = self.send_attempt(attempts, &operation, reservation).await?;
+        }
         fit_reservation(reservation, response)
     }
 }
@@ -270,6 +294,10 @@ pub(super) fn compute_result_bound_bytes(operation: &Operation) -> usize {
         }
         _ => RESERVED_FEED_PAGE_BYTES,
     }
+}
+
+fn compute_first_reservation_bytes(operation: &Operation) -> usize {
+    compute_result_bound_bytes(operation).min(FIRST_RESERVATION_BYTES)
 }
 
 pub(super) fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {

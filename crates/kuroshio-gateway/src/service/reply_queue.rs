@@ -302,6 +302,12 @@ impl QueueState {
             .push_back((PendingRequest { size_bytes, limited_read: None, write: None, ..request }, result));
     }
 
+    /// Returns whether the request with `tag` is a read that will be repeated with a reservation.
+    fn repeat_read(&mut self, tag: u64) -> bool {
+        let read = self.pending_requests.get_value_mut(tag).limited_read.take();
+        read.map(|read| self.large_reads.push((tag, read))).is_some()
+    }
+
     /// Returns whether the request with `tag` stays pending until its outcome of `size_bytes` fits.
     fn defer_outcome(&mut self, tag: u64, size_bytes: usize, refusal: &Bytes) -> bool {
         let request = self.pending_requests.get_value_mut(tag);
@@ -346,10 +352,7 @@ impl ResultSink for ReplyQueue {
             // Small results take over the memory of their requests, with one update of the shared budget.
             let mut released_bytes = 0;
             for Delivery { tag, mut result, credit_count } in results {
-                if is_result_too_large(&result)
-                    && let Some(read) = state.pending_requests.get_value_mut(tag).limited_read.take()
-                {
-                    state.large_reads.push((tag, read));
+                if is_result_too_large(&result) && state.repeat_read(tag) {
                     continue;
                 }
                 let PendingRequest { size_bytes: request_bytes, is_write, is_repeated, .. } =
@@ -362,6 +365,9 @@ impl ResultSink for ReplyQueue {
                 if size_bytes <= request_bytes {
                     released_bytes += request_bytes - size_bytes;
                 } else if let Err(refusal) = state.reserve_result(size_bytes - request_bytes) {
+                    if size_bytes > SMALL_RESULT_BYTES && state.repeat_read(tag) {
+                        continue;
+                    }
                     let refusal = describe_discarded_result(refusal, is_write);
                     result = codec::encode::<OperationResult>(&Err(refusal.into()));
                     if state.defer_outcome(tag, size_bytes, &result) {

@@ -20,6 +20,7 @@ mod game_actions;
 mod import;
 mod import_sources;
 mod incarnations;
+mod large_values;
 mod model;
 mod program;
 mod purges;

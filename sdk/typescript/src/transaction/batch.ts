@@ -17,7 +17,7 @@ export const MAX_CHECK_COUNT = 100;
 const MAX_MUTATION_COUNT = 1000;
 const MAX_BUNDLE_BYTES = 1024 * 1024;
 /** Only the gateway can tell whether a value with a longer text is valid. */
-const MAX_VALUE_BYTES = 64 * 1024;
+const MAX_VALUE_BYTES = 256 * 1024;
 /** UTF-8 needs up to this many bytes for a code unit. */
 const MAX_CODE_UNIT_BYTES = 3;
 const MAX_ESTIMATED_LENGTH = 300;
