@@ -4,8 +4,8 @@
 //! u8    flags: kind (2 bits), transmission_index (2), copy_count (2), requested_copy_count (2)
 //! u48   sequence of the unit
 //! kind 0, messages:  (u16 length, bytes) repeated
-//! kind 1, fragment:  u32 message_bytes, u16 original_count, u16 parity_count, u16 index, fragment bytes
-//! kind 2, fragment:  the same, of a compressed message: its u32 size, then an LZ4 block
+//! kind 1, fragment:  u32 message_bytes, u16 fragment_bytes, u16 parity_count, u16 index, fragment bytes
+//! kind 2, fragment:  the same, of a compressed message: its little-endian u32 size, then an LZ4 block
 //! ```
 
 use bytes::{Buf, BufMut, Bytes};
@@ -17,6 +17,7 @@ const SEQUENCE_BYTES: usize = 6;
 pub(super) const HEADER_BYTES: usize = 1 + SEQUENCE_BYTES;
 pub(super) const LENGTH_PREFIX_BYTES: usize = 2;
 pub(super) const FRAGMENT_HEADER_BYTES: usize = 10;
+const MAX_FRAGMENT_BYTES: usize = 1472;
 const MAX_FRAGMENT_COUNT: usize = 2048;
 const KIND_MESSAGES: u8 = 0;
 const KIND_FRAGMENT: u8 = 1;
@@ -33,20 +34,27 @@ pub(super) struct Header {
     pub requested_copy_count: usize,
 }
 
-/// The division of a message into fragments of equal size. Any `original_count` of them restore it.
+/// The division of a message into fragments of equal size, of which the last original is sent without its padding.
+/// As many fragments as there are originals restore it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct FragmentLayout {
     /// Whether the fragments and `message_bytes` are those of the output of [`compress_message`].
     pub is_compressed: bool,
     pub message_bytes: usize,
-    pub original_count: usize,
+    /// Reed-Solomon over GF(2^16) requires an even size.
+    pub fragment_bytes: usize,
     pub parity_count: usize,
 }
 
 impl FragmentLayout {
-    /// Returns the size of every fragment. Reed-Solomon over GF(2^16) requires an even size.
-    pub fn get_fragment_bytes(&self) -> usize {
-        self.message_bytes.div_ceil(self.original_count).next_multiple_of(2)
+    pub fn count_originals(&self) -> usize {
+        self.message_bytes.div_ceil(self.fragment_bytes)
+    }
+
+    /// Returns the size of the fragment at `index` without its padding.
+    pub fn get_sent_bytes(&self, index: usize) -> usize {
+        let is_last_original = index + 1 == self.count_originals();
+        if is_last_original { self.message_bytes - index * self.fragment_bytes } else { self.fragment_bytes }
     }
 }
 
@@ -72,7 +80,7 @@ pub(super) fn encode_datagram(header: Header, payload: &Payload) -> Bytes {
     datagram.put_uint(header.sequence, SEQUENCE_BYTES);
     if let Payload::Fragment { layout, index, .. } = payload {
         datagram.put_u32(layout.message_bytes as u32);
-        [layout.original_count, layout.parity_count, *index]
+        [layout.fragment_bytes, layout.parity_count, *index]
             .into_iter()
             .for_each(|field| datagram.put_u16(field as u16));
     }
@@ -97,15 +105,17 @@ pub(super) fn decode_datagram(mut data: Bytes) -> Result<(Header, Payload), Conn
     validate_field(kind == KIND_FRAGMENT || is_compressed, "datagram kind", kind.into(), "0..=2")?;
     validate_field(data.len() >= FRAGMENT_HEADER_BYTES, "fragment header length", data.len(), "10")?;
     let message_bytes = data.get_u32() as usize;
-    let [original_count, parity_count, index] = [(); 3].map(|()| usize::from(data.get_u16()));
+    let [fragment_bytes, parity_count, index] = [(); 3].map(|()| usize::from(data.get_u16()));
     let is_size_valid = (1..=MAX_REDUNDANT_MESSAGE_BYTES).contains(&message_bytes);
     validate_field(is_size_valid, "message_bytes", message_bytes, "1..=1114112")?;
-    validate_field(original_count > 0, "original_count", original_count, "at least 1")?;
-    let fragment_count = original_count + parity_count;
+    let is_fragment_size_valid =
+        (2..=MAX_FRAGMENT_BYTES).contains(&fragment_bytes) && fragment_bytes.is_multiple_of(2);
+    validate_field(is_fragment_size_valid, "fragment_bytes", fragment_bytes, "an even number in 2..=1472")?;
+    let layout = FragmentLayout { is_compressed, message_bytes, fragment_bytes, parity_count };
+    let fragment_count = layout.count_originals() + parity_count;
     validate_field(fragment_count <= MAX_FRAGMENT_COUNT, "fragment count", fragment_count, "at most 2048")?;
     validate_field(index < fragment_count, "index", index, "less than the fragment count")?;
-    let layout = FragmentLayout { is_compressed, message_bytes, original_count, parity_count };
-    let is_length_valid = data.len() == layout.get_fragment_bytes();
+    let is_length_valid = data.len() == layout.get_sent_bytes(index);
     validate_field(is_length_valid, "fragment length", data.len(), "the size given by the layout")?;
     Ok((header, Payload::Fragment { layout, index, data }))
 }
@@ -133,14 +143,13 @@ pub(super) fn split_messages(mut body: Bytes, messages: &mut Vec<Bytes>) -> Resu
 /// Returns the compressed form of `message`, unless it saves less than a sixteenth. No state is shared with another
 /// message, so the size of one reveals nothing about another's content.
 pub(super) fn compress_message(message: &[u8]) -> Option<Vec<u8>> {
-    let (size_prefix, block) = ((message.len() as u32).to_be_bytes(), lz4_flex::block::compress(message));
-    (size_prefix.len() + block.len() < message.len() - message.len() / 16)
-        .then(|| [&size_prefix[..], &block].concat())
+    Some(lz4_flex::block::compress_prepend_size(message))
+        .filter(|block| block.len() < message.len() - message.len() / 16)
 }
 
 /// Reverses [`compress_message`].
 pub(super) fn decompress_message(mut data: &[u8]) -> Result<Vec<u8>, ConnectionError> {
-    let message_bytes = data.try_get_u32().unwrap_or(0) as usize;
+    let message_bytes = data.try_get_u32_le().unwrap_or(0) as usize;
     let is_size_valid = (1..=MAX_REDUNDANT_MESSAGE_BYTES).contains(&message_bytes);
     validate_field(is_size_valid, "decompressed size", message_bytes, "1..=1114112")?;
     let mut message = vec![0; message_bytes];

@@ -44,9 +44,11 @@ impl LinkEnvironment {
     pub fn collect_packets(&mut self, now: Instant, connection: &mut Connection) {
         self.packet_buffer.clear();
         while let Some(transmit) = connection.poll_transmit(now, 1, &mut self.packet_buffer) {
-            let payload = self.packet_buffer[..transmit.size].to_vec();
+            let payload = std::mem::replace(
+                &mut self.packet_buffer,
+                Vec::with_capacity(self.config.max_packet_bytes.into()),
+            );
             self.packets.push(Packet { destination: transmit.destination, source_ip: None, payload });
-            self.packet_buffer.clear();
         }
     }
 }

@@ -91,7 +91,7 @@ impl RedundantReceiver {
         let is_consistent = *unit.layout.get_or_insert(layout) == layout;
         validate_field(is_consistent, "fragment layout", layout.message_bytes, "that of earlier fragments")?;
         self.fragment_count += usize::from(unit.fragments.insert(index, data).is_none());
-        if unit.fragments.len() < layout.original_count {
+        if unit.fragments.len() < layout.count_originals() {
             return Ok(None);
         }
         self.remove_pending(sequence).map(|unit| restore_message(layout, &unit.fragments)).transpose()
@@ -115,22 +115,27 @@ impl RedundantReceiver {
     }
 }
 
-/// `fragments` holds `layout.original_count` fragments that `decode_datagram` validated against `layout`.
+/// `fragments` holds as many fragments as `layout` has originals, which `decode_datagram` has validated.
 fn restore_message(
     layout: FragmentLayout,
     fragments: &BTreeMap<usize, Bytes>,
 ) -> Result<Bytes, ConnectionError> {
-    let FragmentLayout { is_compressed, message_bytes, original_count, parity_count } = layout;
-    let originals = fragments.range(..original_count).map(|(&index, data)| (index, data));
-    let parity = fragments.range(original_count..).map(|(&index, data)| (index - original_count, data));
-    let restored = match parity.clone().next() {
-        None => BTreeMap::new(),
-        Some(_) => reed_solomon_simd::decode(original_count, parity_count, originals, parity)
-            .expect("the fragments are distinct, sufficient and of equal even size"),
-    };
-    let mut message = Vec::with_capacity(original_count * layout.get_fragment_bytes());
+    let FragmentLayout { is_compressed, message_bytes, fragment_bytes, parity_count } = layout;
+    let original_count = layout.count_originals();
+    let mut message = Vec::with_capacity(original_count * fragment_bytes);
     for index in 0..original_count {
-        message.extend_from_slice(fragments.get(&index).map_or_else(|| &restored[&index][..], Bytes::as_ref));
+        message.extend_from_slice(fragments.get(&index).map_or(&[], Bytes::as_ref));
+        message.resize((index + 1) * fragment_bytes, 0);
+    }
+    let parity = fragments.range(original_count..).map(|(&index, data)| (index - original_count, data));
+    if parity.clone().next().is_some() {
+        let originals =
+            message.chunks(fragment_bytes).enumerate().filter(|(index, _)| fragments.contains_key(index));
+        let restored = reed_solomon_simd::decode(original_count, parity_count, originals, parity)
+            .expect("the fragments are distinct, sufficient and of equal even size");
+        for (index, fragment) in restored {
+            message[index * fragment_bytes..][..fragment_bytes].copy_from_slice(&fragment);
+        }
     }
     message.truncate(message_bytes);
     Ok(if is_compressed { decompress_message(&message)? } else { message }.into())
@@ -197,7 +202,7 @@ mod tests {
         let layout = FragmentLayout {
             is_compressed: false,
             message_bytes: 100_000,
-            original_count: 100,
+            fragment_bytes: 1000,
             parity_count: 0,
         };
         for sequence in (0..1000).chain([1 << 40]) {
@@ -233,7 +238,7 @@ mod tests {
     #[test]
     fn refuses_a_wrong_decompressed_size() {
         for (stated_bytes, actual_bytes) in [(999, 1000), (1001, 1000), (1_114_113_u32, 1_114_113)] {
-            let data = [&stated_bytes.to_be_bytes()[..], &lz4_flex::block::compress(&vec![0; actual_bytes])]
+            let data = [&stated_bytes.to_le_bytes()[..], &lz4_flex::block::compress(&vec![0; actual_bytes])]
                 .concat();
             let error = decompress_message(&data).unwrap_err().to_string();
             assert!(error.contains(&format!("decompressed size is {stated_bytes}")), "{error}");

@@ -9,6 +9,7 @@
 //! loss. Later copies exist to survive an outage, and repeat every fragment.
 //!
 //! A message is compressed before its division. If it then fits in one fragment, it has plain copies.
+//! Fragments fill their packets, unless that would enlarge the parity by more than a third.
 //!
 //! The transmissions of a large message wait in a queue of their own, so that the datagrams of other messages overtake them.
 
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use reed_solomon_simd::ReedSolomonEncoder;
 
 use super::datagram::{
     FRAGMENT_HEADER_BYTES, FragmentLayout, HEADER_BYTES, Header, LENGTH_PREFIX_BYTES, Payload,
@@ -46,7 +48,7 @@ impl Unit {
         match &self.body {
             UnitBody::Messages(payload) => std::slice::from_ref(payload),
             UnitBody::Fragments { layout, fragments } => {
-                let (first, second) = fragments.split_at(layout.original_count + layout.parity_count / 2);
+                let (first, second) = fragments.split_at(layout.count_originals() + layout.parity_count / 2);
                 match transmission_index {
                     0 => first,
                     1 if layout.parity_count > 0 => second,
@@ -199,30 +201,57 @@ impl RedundantSender {
 
     fn fragment_message(&mut self, message: &[u8]) -> UnitBody {
         let compressed = compress_message(message);
-        let (is_compressed, message) = (compressed.is_some(), compressed.as_deref().unwrap_or(message));
-        self.message_bytes += message.len();
+        let (is_compressed, message_bytes) =
+            (compressed.is_some(), compressed.as_deref().unwrap_or(message).len());
+        self.message_bytes += message_bytes;
         let max_fragment_bytes = (self.max_datagram_bytes - HEADER_BYTES - FRAGMENT_HEADER_BYTES) & !1;
-        let original_count = message.len().div_ceil(max_fragment_bytes);
+        let original_count = message_bytes.div_ceil(max_fragment_bytes);
         let parity_count =
             if self.has_fragment_parity && original_count > 1 { 2 + original_count / 8 } else { 0 };
-        let layout =
-            FragmentLayout { is_compressed, message_bytes: message.len(), original_count, parity_count };
-        let fragment_bytes = layout.get_fragment_bytes();
+        let equal_bytes = message_bytes.div_ceil(original_count).next_multiple_of(2);
+        let fragment_bytes =
+            if equal_bytes >= max_fragment_bytes / 4 * 3 { max_fragment_bytes } else { equal_bytes };
+        let layout = FragmentLayout { is_compressed, message_bytes, fragment_bytes, parity_count };
 
-        let mut encoded = Vec::with_capacity((original_count + parity_count) * fragment_bytes);
-        encoded.extend_from_slice(message);
+        let mut encoded = compressed.unwrap_or_default();
+        encoded.reserve_exact((original_count + parity_count) * fragment_bytes - encoded.len());
+        encoded.extend_from_slice(if is_compressed { &[] } else { message });
         encoded.resize(original_count * fragment_bytes, 0);
         if parity_count > 0 {
-            let parity =
-                reed_solomon_simd::encode(original_count, parity_count, encoded.chunks(fragment_bytes))
-                    .expect("the counts are positive and fragment_bytes is even");
-            parity.iter().for_each(|fragment| encoded.extend_from_slice(fragment));
+            Self::append_parity(layout, &mut encoded)
+                .expect("the counts are positive and fragment_bytes is even");
         }
-        let mut encoded = Bytes::from(encoded);
-        let fragments = (0..original_count + parity_count)
-            .map(|index| Payload::Fragment { layout, index, data: encoded.split_to(fragment_bytes) })
-            .collect();
-        UnitBody::Fragments { layout, fragments }
+        let encoded = Bytes::from(encoded);
+        let slice_fragment = |index| {
+            let start = index * fragment_bytes;
+            Payload::Fragment {
+                layout,
+                index,
+                data: encoded.slice(start..start + layout.get_sent_bytes(index)),
+            }
+        };
+        UnitBody::Fragments {
+            layout,
+            fragments: (0..original_count + parity_count).map(slice_fragment).collect(),
+        }
+    }
+
+    fn append_parity(
+        layout: FragmentLayout,
+        fragments: &mut Vec<u8>,
+    ) -> Result<(), reed_solomon_simd::Error> {
+        let mut encoder =
+            ReedSolomonEncoder::new(layout.count_originals(), layout.parity_count, layout.fragment_bytes)?;
+        fragments
+            .chunks(layout.fragment_bytes)
+            .try_for_each(|fragment| encoder.add_original_shard(fragment))?;
+        encoder.encode()?.recovery_iter().for_each(|fragment| fragments.extend_from_slice(fragment));
+        Ok(())
+    }
+
+    /// Moves the full datagrams behind the others. The short ones then share packets, and the full ones a system call.
+    pub fn group_datagrams(&mut self) {
+        self.datagrams.sort_by_key(|datagram| datagram.len() + 1 >= self.max_datagram_bytes);
     }
 }
 

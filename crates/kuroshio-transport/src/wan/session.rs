@@ -245,6 +245,7 @@ impl Session {
             self.sender.emit_eligible_copies(now);
             self.sender.emit_messages(now, &self.batch);
             self.batch.clear();
+            self.sender.group_datagrams();
         }
         if self.get_buffered_bytes(connection) == 0 {
             self.buffered_large_bytes = self.sender.emit_large_datagrams(LARGE_BATCH_DATAGRAM_COUNT);
