@@ -36,7 +36,7 @@ impl FeedHub {
             let (reason, message) =
                 match self.cluster.call_operation(route, &operation, self.config.request_timeout).await? {
                     Response::Changes(page) => return Ok(page),
-                    Response::ResultTooLarge if !is_reserved => {
+                    Response::ResultTooLarge { .. } if !is_reserved => {
                         reservation.resize_to_bulk(RESERVED_FEED_PAGE_BYTES)?;
                         is_reserved = true;
                         continue;

@@ -39,7 +39,10 @@ pub(crate) fn encode_versionstamp(versionstamp: Versionstamp) -> Bytes {
 impl From<Value> for v1::Value {
     fn from(value: Value) -> Self {
         // Gateways store only valid UTF-8 in these variants, and the SDK refuses anything else.
-        let convert_text = |text: Bytes| String::from_utf8_lossy(&text).into_owned();
+        let convert_text = |text: Bytes| {
+            String::from_utf8(text.into())
+                .unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into_owned())
+        };
         let kind = match value {
             Value::Int(number) => Kind::Int(number),
             Value::Bytes(bytes) => Kind::Bytes(bytes),

@@ -64,7 +64,7 @@ pub(crate) fn combine_results(outcome: Outcome, read_reply: ShardReply) -> Shard
     let read = match &read_reply {
         ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. } => match decode_reply(result) {
             Ok(Response::Read(response)) => Ok(response),
-            Ok(Response::ResultTooLarge) => Err(Unknown::new(
+            Ok(Response::ResultTooLarge { .. }) => Err(Unknown::new(
                 UnknownReason::InvalidRequest,
                 format!(
                     "the result of read exceeds {MAX_COMMIT_READ_BYTES} bytes; send it as a separate read"

@@ -18,8 +18,8 @@ pub const UNRESERVED_RESULT_BYTES: usize = 4096;
 /// A smaller budget, as in the simulator, meters smaller results too.
 const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
 
-/// Each step reserves this multiple of the size so far, so that a refused read has done a small part of its work.
-const GROWTH_FACTOR: usize = 4;
+/// A large result reserves one part in this many more than its size so far.
+const HEADROOM_DIVISOR: usize = 8;
 
 /// The memory that the result of one read may use.
 #[derive(Clone)]
@@ -36,6 +36,7 @@ pub(crate) struct ResultMeter {
     limit: ResultLimit,
     upper_bound_bytes: usize,
     size_bytes: usize,
+    element_count: usize,
     /// The `size_bytes` above which the next step is due.
     step_bytes: usize,
     reservation: Option<Reservation>,
@@ -52,6 +53,7 @@ impl ResultMeter {
             limit: limit.clone(),
             upper_bound_bytes,
             size_bytes: 0,
+            element_count: 0,
             step_bytes,
             reservation: None,
             refusal: None,
@@ -61,6 +63,7 @@ impl ResultMeter {
     /// Counts an element of the result. After `Break` the read should stop, and its result is discarded.
     pub fn add_bytes(&mut self, element_bytes: usize) -> ControlFlow<()> {
         self.size_bytes += element_bytes;
+        self.element_count += 1;
         if self.size_bytes > self.step_bytes && self.refusal.is_none() {
             self.refusal = self.grow_reservation();
         }
@@ -102,14 +105,16 @@ impl ResultMeter {
             return Some(Err(InvalidRequest::new_too_large(message).into()));
         }
         if self.size_bytes > *max_result_bytes {
-            return Some(Ok(Response::ResultTooLarge));
+            return Some(Ok(Response::ResultTooLarge {
+                element_bytes: self.size_bytes / self.element_count,
+            }));
         }
         let reservation =
             self.reservation.get_or_insert_with(|| budget.create_reservation(Some(requester.0.into())));
         let step_bytes = if self.size_bytes <= SMALL_RESULT_BYTES {
             SMALL_RESULT_BYTES
         } else {
-            GROWTH_FACTOR * self.size_bytes
+            self.size_bytes + self.size_bytes / HEADROOM_DIVISOR
         };
         self.step_bytes = step_bytes.min(*max_result_bytes).min(MAX_READ_RESULT_BYTES);
         let result = reservation.resize_by_size_class(self.upper_bound_bytes.min(self.step_bytes));
@@ -235,7 +240,6 @@ mod tests {
     #[test]
     fn limited_operation_returns_the_same_result_or_reports_a_larger_one() {
         let mut host = start_loaded_host();
-        let too_large = encode_result(&Ok(Response::ResultTooLarge));
         for (limit, max_bytes, is_small) in [
             (1, 100, false),
             (2, SMALL_RESULT_BYTES, true),
@@ -254,9 +258,13 @@ mod tests {
                     Operation::Changes(ChangesRequest { max_result_bytes, ..build_changes(limit) }),
                 ),
             ] {
-                let expected =
-                    if is_small { fetch_reply(&mut host, 1, operation) } else { too_large.clone() };
-                assert_eq!(fetch_reply(&mut host, 1, small_operation), expected);
+                let reply = fetch_reply(&mut host, 1, small_operation);
+                match codec::decode::<OperationResult>(&reply).unwrap() {
+                    Ok(Response::ResultTooLarge { element_bytes }) => {
+                        assert!(!is_small && (VALUE_BYTES / 2..VALUE_BYTES + 100).contains(&element_bytes))
+                    }
+                    _ => assert!(is_small && reply == fetch_reply(&mut host, 1, operation)),
+                }
             }
         }
     }

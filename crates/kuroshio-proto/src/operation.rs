@@ -256,7 +256,10 @@ pub enum Response {
     /// Answers `Move`.
     Move(Box<MoveStatus>),
     /// Replaces a result above the `max_result_bytes` of a `Read` or `Changes`.
-    ResultTooLarge,
+    ResultTooLarge {
+        /// The mean size of its first elements, from which the sender estimates the whole.
+        element_bytes: usize,
+    },
     /// Answers a request whose [`ShardRequest::max_revision`] is below `revision`. It had no effect on the successor.
     Superseded {
         /// The id that all databases of the name have.

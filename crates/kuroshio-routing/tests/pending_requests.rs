@@ -46,7 +46,11 @@ fn databases_of_a_silent_shard_together_leave_memory_for_others() {
     assert!(admits_healthy_requests(&mut router, 5000));
     let route = build_route(SILENT_SHARD, 1001);
     assert!(!submit_request(&mut router, 5000, route, &Operation::Describe));
-    router.handle_local_reply(build_time(5000), 0, ShardReply::from_result(&Ok(Response::ResultTooLarge)));
+    router.handle_local_reply(
+        build_time(5000),
+        0,
+        ShardReply::from_result(&Ok(Response::ResultTooLarge { element_bytes: 0 })),
+    );
     assert!(submit_request(&mut router, 5000, route, &Operation::Describe));
 }
 
@@ -68,9 +72,10 @@ fn reads_and_errors_of_a_stalled_shard_do_not_end_the_silence_of_its_commits() {
     let lookup = Operation::Lookup("a".parse().unwrap());
     for index in 1..=1000 {
         let (time_ms, route) = (5 * index, build_route(SILENT_SHARD, index));
-        for (operation, result) in
-            [(&commit, build_rate_limit_error()), (&lookup, Ok(Response::ResultTooLarge))]
-        {
+        for (operation, result) in [
+            (&commit, build_rate_limit_error()),
+            (&lookup, Ok(Response::ResultTooLarge { element_bytes: 0 })),
+        ] {
             if submit_request(&mut router, time_ms, route, operation) {
                 answer_last_request(&mut router, time_ms, result);
             }

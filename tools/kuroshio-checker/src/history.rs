@@ -57,7 +57,7 @@ impl Call {
             Response::Database(_)
             | Response::Shard(_)
             | Response::Move(_)
-            | Response::ResultTooLarge
+            | Response::ResultTooLarge { .. }
             | Response::Fences(_)
             | Response::ReadIndex(_)
             | Response::Incarnation(_)

@@ -484,14 +484,15 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     /// Repeats a `request` that was answered with `ResultTooLarge`.
-    fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest) {
+    fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest, element_bytes: usize) {
         let (service, queue) = (self.service.clone(), self.queue.clone());
         let route = request.get_fenced_route();
         let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn_task(async move {
             let mut attempts = QueryAttempts::new(route, service.request_timeout);
-            let result = service.fetch_large_result(&mut attempts, operation, &mut reservation).await;
+            let result =
+                service.fetch_large_result(&mut attempts, operation, element_bytes, &mut reservation).await;
             queue.deliver_result(tag, result, attempts.credit_count, reservation);
         });
     }
@@ -548,8 +549,8 @@ impl<C: EncodedCall> Exchange<C> {
         if has_deferred_outcomes {
             self.repeat_writes(context);
         }
-        for (tag, request) in large_reads {
-            self.spawn_large_read(tag, &request);
+        for (tag, request, element_bytes) in large_reads {
+            self.spawn_large_read(tag, &request, element_bytes);
         }
         let has_token_lease = || self.service.catalog.has_token_lease(Some(self.session.authentication));
         let replies = results.into_iter().map(|(request, mut result)| Reply {

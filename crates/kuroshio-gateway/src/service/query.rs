@@ -25,8 +25,6 @@ use super::{Service, Session, convert_result, describe_unexpected_response};
 
 /// The size of the largest read result that needs no reservation in advance. It holds what one bundle can write.
 const MAX_UNRESERVED_READ_BYTES: usize = MAX_BUNDLE_BYTES + (48 << 10);
-/// The first reservation of a read whose upper bound is higher. It holds a page, and 127 values of 64 KiB.
-const FIRST_RESERVATION_BYTES: usize = 17 << 19;
 /// The number of entries from which a read is probably large.
 const LARGE_READ_ENTRY_COUNT: usize = 128;
 /// The listed members of a ranked set that have the size of a typical entry.
@@ -184,9 +182,14 @@ impl Service {
             && !attempts.is_reserved
             && reservation.resize_to_bulk(result.len()).is_err()
         {
-            return Ok(Response::ResultTooLarge);
+            return Ok(Response::ResultTooLarge { element_bytes: 0 });
         }
-        let result = convert_result(result.len(), move || decode_query_result(&result)).await;
+        // The events of a feed page may outlive each other.
+        let can_share = matches!(operation, Operation::Read(_)) && result.is_unique();
+        let result = convert_result(result.len(), move || {
+            if can_share { decode_shared_result(&result) } else { decode_result(&result) }
+        })
+        .await;
         let response = self.catalog.resolve_fenced_result(result)?;
         if is_leaderless_read(operation) {
             let FencedRoute { route, authentication, .. } = attempts.route;
@@ -199,7 +202,7 @@ impl Service {
     pub async fn run_query(
         &self,
         attempts: &mut QueryAttempts,
-        operation: Operation,
+        mut operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
         let should_reserve = match &operation {
@@ -209,28 +212,45 @@ impl Service {
             _ => false,
         };
         if should_reserve
-            && let max_result_bytes = compute_first_reservation_bytes(&operation)
+            && let size_bytes = compute_result_bound_bytes(&operation).min(RESERVED_FEED_PAGE_BYTES)
             && let budget = reservation.get_budget()
-            && budget.get_reserved_bytes() + max_result_bytes <= budget.get_max_bytes() / SPECULATIVE_DIVISOR
-            && reservation.resize_to_bulk(max_result_bytes).is_ok()
+            && budget.get_reserved_bytes() + size_bytes <= budget.get_max_bytes() / SPECULATIVE_DIVISOR
+            && reservation.resize_to_bulk(size_bytes).is_ok()
         {
-            return self.fetch_reserved_result(attempts, operation, reservation).await;
+            (operation, attempts.is_reserved) = (limit_operation(operation, size_bytes), true);
         }
         match self.send_attempt(attempts, &operation, reservation).await? {
-            Response::ResultTooLarge => self.fetch_large_result(attempts, operation, reservation).await,
+            Response::ResultTooLarge { element_bytes } => {
+                self.fetch_large_result(attempts, operation, element_bytes, reservation).await
+            }
             response => fit_reservation(reservation, response),
         }
     }
 
-    /// Repeats an `operation` that was answered with `ResultTooLarge`, once `reservation` covers its result.
+    /// Repeats an `operation` that was answered with `ResultTooLarge`, with a reservation of the estimate of its result, and if
+    /// that is too low, of its upper bound.
     pub async fn fetch_large_result(
         &self,
         attempts: &mut QueryAttempts,
-        operation: Operation,
+        mut operation: Operation,
+        element_bytes: usize,
         reservation: &mut Reservation,
     ) -> OperationResult {
-        self.reserve_result(reservation, compute_first_reservation_bytes(&operation)).await?;
-        self.fetch_reserved_result(attempts, operation, reservation).await
+        for size_bytes in
+            [estimate_result_bytes(&operation, element_bytes), compute_result_bound_bytes(&operation)]
+        {
+            // Queries that kept their earlier reservations would wait for each other.
+            if std::mem::replace(&mut attempts.is_reserved, true) {
+                reservation.take_all();
+            }
+            self.reserve_result(reservation, size_bytes).await?;
+            operation = limit_operation(operation, size_bytes);
+            match self.send_attempt(attempts, &operation, reservation).await? {
+                Response::ResultTooLarge { .. } => {}
+                response => return fit_reservation(reservation, response),
+            }
+        }
+        Err(describe_unexpected_response("a result within its upper bound"))
     }
 
     /// Resizes `reservation` for a result of `size_bytes`. A large one waits for the memory.
@@ -247,7 +267,7 @@ impl Service {
         wait_queues.wait_for_memory(reservation, size_bytes).await
     }
 
-    /// Performs `operation`, whose first reservation is in `reservation`.
+    /// Performs `operation`, whose upper bound is in `reservation`.
     pub(super) async fn fetch_reserved_result(
         &self,
         attempts: &mut QueryAttempts,
@@ -255,35 +275,15 @@ impl Service {
         reservation: &mut Reservation,
     ) -> OperationResult {
         attempts.is_reserved = true;
-        let bound_bytes = compute_result_bound_bytes(&operation);
-        let max_result_bytes = (bound_bytes > FIRST_RESERVATION_BYTES).then_some(FIRST_RESERVATION_BYTES);
-        let mut operation = match operation {
-            Operation::Read(request) => Operation::Read(ReadRequest { max_result_bytes, ..request }),
-            Operation::Changes(request) => {
-                Operation::Changes(ChangesRequest { wait_ms: 0, max_result_bytes: None, ..request })
-            }
-            operation => operation,
-        };
-        let mut response = self.send_attempt(attempts, &operation, reservation).await?;
-        if let (Response::ResultTooLarge, Operation::Read(request)) = (&response, &mut operation) {
-            request.max_result_bytes = None;
-            // Reads that kept their first reservations would wait for each other.
-            reservation.take_all();
-            self.reserve_result(reservation, bound_bytes).await?;
-            response = self.send_attempt(attempts, &operation, reservation).await?;
-        }
+        let response =
+            self.send_attempt(attempts, &limit_operation(operation, usize::MAX), reservation).await?;
         fit_reservation(reservation, response)
     }
 }
 
-/// A read result that exceeds a page is not copied, unless it holds the reservation of a local replica, which must not
-/// wait for the client.
-fn decode_query_result(result: &Bytes) -> OperationResult {
-    let can_share = result.len() > RESERVED_FEED_PAGE_BYTES && result.is_unique();
-    match can_share.then(|| codec::decode_shared(result)) {
-        Some(Ok(result @ Ok(Response::Read(_)))) => result,
-        _ => decode_result(result),
-    }
+/// The keys and values are slices of `result`, so its reservation must not be that of a local replica.
+pub(super) fn decode_shared_result(result: &Bytes) -> OperationResult {
+    codec::decode_shared(result).unwrap_or_else(|_| decode_result(result))
 }
 
 pub(super) fn compute_result_bound_bytes(operation: &Operation) -> usize {
@@ -296,8 +296,27 @@ pub(super) fn compute_result_bound_bytes(operation: &Operation) -> usize {
     }
 }
 
-fn compute_first_reservation_bytes(operation: &Operation) -> usize {
-    compute_result_bound_bytes(operation).min(FIRST_RESERVATION_BYTES)
+/// Returns the size to reserve for a result whose first elements have a mean size of `element_bytes`.
+fn estimate_result_bytes(operation: &Operation, element_bytes: usize) -> usize {
+    let Operation::Read(request) = operation else { return compute_result_bound_bytes(operation) };
+    let size_bytes = element_bytes.saturating_mul(request.count_max_entries() + request.ranks.len());
+    size_bytes
+        .saturating_add(size_bytes / 8)
+        .max(MAX_UNRESERVED_READ_BYTES)
+        .min(request.compute_result_bound_bytes())
+}
+
+/// Returns `operation` for an attempt that has reserved `reserved_bytes`.
+fn limit_operation(operation: Operation, reserved_bytes: usize) -> Operation {
+    let max_result_bytes =
+        (reserved_bytes < compute_result_bound_bytes(&operation)).then_some(reserved_bytes);
+    match operation {
+        Operation::Read(request) => Operation::Read(ReadRequest { max_result_bytes, ..request }),
+        Operation::Changes(request) => {
+            Operation::Changes(ChangesRequest { wait_ms: 0, max_result_bytes, ..request })
+        }
+        operation => operation,
+    }
 }
 
 pub(super) fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {

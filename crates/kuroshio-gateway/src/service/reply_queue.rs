@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::LazyLock;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -15,18 +16,19 @@ use kuroshio_budget::PartitionCharge;
 use kuroshio_feed::{EventPage, SharedEvent};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
-use kuroshio_routing::{Delivery, ResultSink, Submission, decode_result};
+use kuroshio_routing::{Delivery, ResultSink, Submission};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
+use super::query::decode_shared_result;
 use super::tag_table::{TagTable, is_sparse};
 use super::{FeedPage, Reservation};
 
 /// The stream is not read while its unsent results have this size. Requests in flight do not count, because those of an
 /// unreachable shard would delay all others. The node's budget and the router refuse their excess.
 const MAX_UNSENT_RESULT_BYTES: usize = 64 << 20;
-/// A larger result is copied, because it can hold a reservation of a local replica, which must not wait for the client.
+/// A larger result is copied if it can hold a reservation of a local replica, which must not wait for the client.
 const MAX_SHARED_RESULT_BYTES: usize = 1024;
 /// The memory of a queued result besides its encoding.
 const RESULT_OVERHEAD_BYTES: usize = size_of::<(PendingRequest, QueuedResult)>();
@@ -91,7 +93,7 @@ impl QueuedResult {
     pub fn into_result(self) -> OperationResult {
         match self {
             Self::Page(page) => Ok(Response::Changes(ChangesResponse::new(page.position, Vec::new()))),
-            Self::Encoded(result) => decode_result(&result),
+            Self::Encoded(result) => decode_shared_result(&result),
             Self::Decoded(result) => *result,
         }
     }
@@ -103,8 +105,8 @@ pub struct Deliveries {
     pub results: Vec<(PendingRequest, QueuedResult)>,
     /// Covers `results`.
     pub reservation: Reservation,
-    /// The tags and requests of the reads that need a reservation for their results. They are still pending.
-    pub large_reads: Vec<(u64, Box<ShardRequest>)>,
+    /// The tag, request and `element_bytes` of the reads that need a reservation for their results. They are still pending.
+    pub large_reads: Vec<(u64, Box<ShardRequest>, usize)>,
     pub has_deferred_outcomes: bool,
 }
 
@@ -118,7 +120,7 @@ struct QueueState {
     /// Requests with their results. `size_bytes` is now that of the result.
     results: VecDeque<(PendingRequest, QueuedResult)>,
     result_bytes: usize,
-    large_reads: Vec<(u64, Box<ShardRequest>)>,
+    large_reads: Vec<(u64, Box<ShardRequest>, usize)>,
     /// By size and tag, so that no outcome waits behind a larger one.
     deferred_outcomes: BTreeMap<(usize, u64), DeferredOutcome>,
     /// An empty reservation in the limit of the requests of `deferred_outcomes`.
@@ -303,9 +305,9 @@ impl QueueState {
     }
 
     /// Returns whether the request with `tag` is a read that will be repeated with a reservation.
-    fn repeat_read(&mut self, tag: u64) -> bool {
+    fn repeat_read(&mut self, tag: u64, element_bytes: usize) -> bool {
         let read = self.pending_requests.get_value_mut(tag).limited_read.take();
-        read.map(|read| self.large_reads.push((tag, read))).is_some()
+        read.map(|read| self.large_reads.push((tag, read, element_bytes))).is_some()
     }
 
     /// Returns whether the request with `tag` stays pending until its outcome of `size_bytes` fits.
@@ -341,9 +343,12 @@ fn reserve_request(
         .inspect_err(|_| reservation.release_bytes(size_bytes))
 }
 
-fn is_result_too_large(result: &[u8]) -> bool {
-    // Every other result has fields after its two variant indexes.
-    result.len() == 2 && matches!(decode_result(result), Ok(Response::ResultTooLarge))
+/// Returns the `element_bytes` of a `ResultTooLarge`. It decodes no other result.
+fn parse_result_too_large(result: &[u8]) -> Option<usize> {
+    static ENCODING: LazyLock<Bytes> = LazyLock::new(|| {
+        codec::encode::<OperationResult>(&Ok(Response::ResultTooLarge { element_bytes: 0 }))
+    });
+    codec::decode(result.strip_prefix(&ENCODING[..ENCODING.len() - 1])?).ok()
 }
 
 impl ResultSink for ReplyQueue {
@@ -352,7 +357,9 @@ impl ResultSink for ReplyQueue {
             // Small results take over the memory of their requests, with one update of the shared budget.
             let mut released_bytes = 0;
             for Delivery { tag, mut result, credit_count } in results {
-                if is_result_too_large(&result) && state.repeat_read(tag) {
+                if let Some(element_bytes) = parse_result_too_large(&result)
+                    && state.repeat_read(tag, element_bytes)
+                {
                     continue;
                 }
                 let PendingRequest { size_bytes: request_bytes, is_write, is_repeated, .. } =
@@ -365,7 +372,7 @@ impl ResultSink for ReplyQueue {
                 if size_bytes <= request_bytes {
                     released_bytes += request_bytes - size_bytes;
                 } else if let Err(refusal) = state.reserve_result(size_bytes - request_bytes) {
-                    if size_bytes > SMALL_RESULT_BYTES && state.repeat_read(tag) {
+                    if size_bytes > SMALL_RESULT_BYTES && state.repeat_read(tag, 0) {
                         continue;
                     }
                     let refusal = describe_discarded_result(refusal, is_write);
@@ -377,7 +384,7 @@ impl ResultSink for ReplyQueue {
                     size_bytes = request_bytes;
                 }
                 let request = state.pending_requests.remove_value(tag);
-                if result.len() > MAX_SHARED_RESULT_BYTES {
+                if result.len() > MAX_SHARED_RESULT_BYTES && !result.is_unique() {
                     result = Bytes::copy_from_slice(&result);
                 }
                 state.push_result(

@@ -98,7 +98,7 @@ impl StreamPager {
             let result =
                 service.cluster.call_operation(database.route, &operation, service.request_timeout).await;
             match service.catalog.resolve_fenced_result(result)? {
-                Response::ResultTooLarge => {
+                Response::ResultTooLarge { .. } => {
                     limit = 1;
                     Response::Changes(
                         service.fetch_changes(database, build_request(limit), &mut reservation).await?,

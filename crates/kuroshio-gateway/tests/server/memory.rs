@@ -51,7 +51,7 @@ async fn large_read_runs_only_with_a_reservation_and_unread_results_keep_theirs(
     let cluster = fixture.gateway.cluster.clone();
     let count_large_reads = || {
         cluster.count_operations(
-            |operation| matches!(operation, Operation::Read(read) if read.max_result_bytes.is_none()),
+            |operation| matches!(operation, Operation::Read(read) if read.max_result_bytes.is_none_or(|max_bytes| max_bytes > KEY_COUNT * VALUE_BYTES)),
         )
     };
     stream.send_batch(build_stream_reads(KEY_COUNT, READ_COUNT));

@@ -118,7 +118,14 @@ impl Row {
     }
 
     pub fn load_record(view: StoreView<'_>, key: &[u8]) -> Result<Option<Self>, ReadError> {
-        Ok(view.get_record(Section::Rows, key)?.map(|record| Self::decode_record(&record)).transpose()?)
+        let Some(record) = view.get_record(Section::Rows, key)? else { return Ok(None) };
+        // A slice of a shared record could retain a whole log entry.
+        if record.is_unique()
+            && let Ok((versionstamp, expires_at_ms, value)) = codec::decode_shared(&record)
+        {
+            return Ok(Some(Self { value: RowValue::Loaded(value), versionstamp, expires_at_ms }));
+        }
+        Ok(Some(Self::decode_record(&record)?))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Properties that random schedules do not reach or do not measure: costs, capacities and size limits.
 
 use bytes::Bytes;
-use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_VALUE_BYTES};
+use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::*;
 use kuroshio_storage::{MemoryStore, StateStore, StorageError, Table, WriteBatch};
 
@@ -319,8 +319,9 @@ fn range_key_limit_is_exact() {
 
 #[test]
 fn large_values_bound_pops_read_pages_and_feed_pages() {
+    const VALUE_BYTES: usize = 64 << 10;
     let mut host = start_default_host();
-    host.fill_queue(100, MAX_VALUE_BYTES, None);
+    host.fill_queue(100, VALUE_BYTES, None);
     host.change_epoch(0);
     for (is_unpaged, expected_count) in [(false, 64), (true, 100)] {
         let range = KeyRange::from_prefix(&key!["queue"]);
@@ -348,10 +349,7 @@ fn large_values_bound_pops_read_pages_and_feed_pages() {
         let MutationResult::Entries(entries) = &results[0] else {
             panic!("the result is not a list of entries")
         };
-        assert_eq!(
-            entries.iter().map(|entry| entry.value.get_size_bytes()).sum::<usize>(),
-            15 * MAX_VALUE_BYTES
-        );
+        assert_eq!(entries.iter().map(|entry| entry.value.get_size_bytes()).sum::<usize>(), 15 * VALUE_BYTES);
     }
 }
 
