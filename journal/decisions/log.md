@@ -71,7 +71,7 @@ the writer compares the bound `T + T / n` at neighboring limits, where `T` is th
 
 - A third sync stays while it lengthens `T` by under 12.5%, and a second by under 33%.
 - The writer starts at 1, so that it knows the serial time. A disk that slows down for another reason sends it to 1 for one measurement.
-- A slower limit is tried again for 15 of every 1,920 syncs, which is below the share that would set a p99.
+- A slower limit is tried again after 30, 120 and 480 syncs, and then for 15 of every 1,920, which is below the share that would set a p99.
 
 A device that serializes flushes exists only as a model in the unit test.
 

@@ -10,8 +10,9 @@ use std::time::Duration;
 pub(crate) const MAX_OVERLAP: usize = 3;
 /// The syncs of one measurement. Their median ignores a short stall.
 const SAMPLE_COUNT: usize = 15;
-/// The measurements after which a higher limit that was slower is tried again.
-const RETRY_MEASUREMENT_COUNT: usize = 128;
+/// The measurements after which a higher limit that was slower is tried again, by the number of failed retries. The first
+/// retry is early, because the cause is usually a burst of other writes.
+const RETRY_MEASUREMENT_COUNTS: [usize; 4] = [2, 8, 32, 128];
 
 #[derive(Default)]
 pub(crate) struct SyncOverlap {
@@ -20,7 +21,9 @@ pub(crate) struct SyncOverlap {
     /// The latest median sync time at each limit, or zero if that limit should be tried.
     sync_times: [Duration; MAX_OVERLAP],
     samples: Vec<Duration>,
+    /// The measurements below the highest limit since the last retry.
     measurement_count: usize,
+    retry_index: usize,
 }
 
 impl SyncOverlap {
@@ -36,11 +39,13 @@ impl SyncOverlap {
         }
         let median = *self.samples.select_nth_unstable(SAMPLE_COUNT / 2).1;
         self.samples.clear();
-        self.measurement_count += 1;
         self.sync_times[self.index] = median;
         // Less overlap never lengthens a sync, so a longer time at a lower limit is obsolete.
         self.sync_times[..self.index].iter_mut().for_each(|time| *time = median.min(*time));
-        if self.measurement_count.is_multiple_of(RETRY_MEASUREMENT_COUNT) {
+        self.measurement_count += usize::from(self.get_limit() < MAX_OVERLAP);
+        if self.measurement_count >= RETRY_MEASUREMENT_COUNTS[self.retry_index] {
+            self.measurement_count = 0;
+            self.retry_index = (self.retry_index + 1).min(RETRY_MEASUREMENT_COUNTS.len() - 1);
             self.sync_times[self.index + 1..].fill(Duration::ZERO);
         }
         let compute_latency =
@@ -50,7 +55,11 @@ impl SyncOverlap {
             self.index.checked_sub(1).into_iter().chain(self.index + 1..MAX_OVERLAP.min(self.index + 2));
         let mut better_indexes =
             neighbors.filter(|index| compute_latency(index) < compute_latency(&self.index));
-        self.index = better_indexes.next().unwrap_or(self.index);
+        match better_indexes.next() {
+            Some(index) => self.index = index,
+            None if self.get_limit() == MAX_OVERLAP => self.retry_index = 0,
+            None => {}
+        }
     }
 }
 
@@ -67,6 +76,16 @@ mod tests {
             overlap.record_sync(Duration::from_micros(sync_times_us[overlap.get_limit() - 1] + noise_us));
         }
         sync_counts
+    }
+
+    #[test]
+    fn limit_returns_soon_after_a_burst_of_slow_syncs() {
+        let mut overlap = SyncOverlap::default();
+        for _ in 0..3 {
+            let sync_counts = count_syncs(&mut overlap, [8_000; MAX_OVERLAP]);
+            assert!(sync_counts[MAX_OVERLAP - 1] >= 9_900, "sync_counts is {sync_counts:?}");
+            (0..SAMPLE_COUNT).for_each(|_| overlap.record_sync(Duration::from_millis(11)));
+        }
     }
 
     #[test]
