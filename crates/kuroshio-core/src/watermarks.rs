@@ -1,8 +1,8 @@
 //! What a node remembers outside its data directory, so that it recognizes an old or empty one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
 
-use futures::channel::mpsc;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::Watermark;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ pub struct WatermarkTable(Mutex<TableState>);
 #[derive(Default)]
 struct TableState {
     watermarks: NodeWatermarks,
-    subscribers: Vec<mpsc::Sender<()>>,
+    subscribers: Vec<mpsc::SyncSender<()>>,
 }
 
 impl WatermarkTable {
@@ -41,7 +41,7 @@ impl WatermarkTable {
 
     /// Returns a channel that holds one notification whenever the watermarks have changed since the last one.
     pub fn subscribe_changes(&self) -> mpsc::Receiver<()> {
-        let (sender, receiver) = mpsc::channel(0);
+        let (sender, receiver) = mpsc::sync_channel(1);
         self.0.lock().subscribers.push(sender);
         receiver
     }
@@ -69,8 +69,8 @@ impl WatermarkTable {
 }
 
 impl TableState {
-    fn notify_subscribers(&mut self) {
+    fn notify_subscribers(&self) {
         // A full channel already holds a notification.
-        self.subscribers.iter_mut().for_each(|sender| _ = sender.try_send(()));
+        self.subscribers.iter().for_each(|sender| _ = sender.try_send(()));
     }
 }

@@ -94,6 +94,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
 
     start_watchdog()?;
     node.start_history_threads()?;
+    node.start_watermark_threads()?;
     spawn_task(&node, |node| async move { node.run_router_timer().await });
     spawn_task(&node, |node| async move { node.run_clock_updates().await });
     spawn_task(&node, |node| async move { node.run_speed_rounds().await });
@@ -108,7 +109,6 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         .await
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
-    spawn_task(&node, |node| async move { node.store_watermarks().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
     spawn_task(&node, |node| async move { node.monitor_memory(release_freed_memory).await });
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });

@@ -7,11 +7,11 @@ use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::StreamExt;
 use kuroshio_core::NodeWatermarks;
 use kuroshio_proto::codec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::data_directory::quarantine_unreadable_file;
 use crate::files::{create_directory, write_private_file};
 use crate::node::Node;
+use crate::scheduling::{ThreadClass, set_thread_class};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -92,27 +93,28 @@ impl Node {
         Ok(())
     }
 
-    /// Writes both files after each change. It never returns.
-    pub(crate) async fn store_watermarks(&self) {
-        futures::future::join_all((0..FILES.len()).map(|index| self.maintain_watermark_file(index))).await;
+    /// Starts a thread for each file, which writes it after each change and wakes no event loop.
+    pub(crate) fn start_watermark_threads(&self) -> std::io::Result<()> {
+        (0..FILES.len()).try_for_each(|index| {
+            let (node, builder) = (self.share_node(), thread::Builder::new().name("watermarks".to_owned()));
+            builder.spawn(move || node.maintain_watermark_file(index)).map(drop)
+        })
     }
 
-    async fn maintain_watermark_file(&self, index: usize) {
+    fn maintain_watermark_file(&self, index: usize) {
+        set_thread_class(ThreadClass::Throughput);
         let (file, table) = (&FILES[index], self.core.get_watermark_table());
-        let mut changes = table.subscribe_changes();
+        let (path, changes) = (self.get_watermark_path(file), table.subscribe_changes());
         loop {
             let content = encode_watermarks(&self.config.cluster_id, &table.get_watermarks());
-            let (path, write_file) = (self.get_watermark_path(file), file.write_file);
-            let write = self.background_pool.spawn_blocking(move || write_file(&path, &content));
-            let error =
-                write.await.expect("a panic ends the process").err().map(|error| format!("{error:#}"));
+            let error = (file.write_file)(&path, &content).err().map(|error| format!("{error:#}"));
             let previous_error = std::mem::replace(&mut self.watermark_errors.lock()[index], error.clone());
             if let (None, Some(error)) = (previous_error, &error) {
                 tracing::warn!(error, "cannot store the watermarks");
             }
-            tokio::time::sleep(file.min_write_interval).await;
+            thread::sleep(file.min_write_interval);
             if error.is_none() {
-                changes.next().await;
+                changes.recv().expect("the table keeps the sender");
             }
         }
     }
