@@ -235,6 +235,7 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
     register_metrics!(registry, [(Labels::new(), node.log_writer.get_statistics())], |log| {
         add_counter "log_syncs" "Completed fsyncs" = log.sync_count;
         add_counter "log_sync_seconds" "The total duration of fsyncs" = log.sync_time.as_secs_f64();
+        add_gauge "log_max_sync_seconds" "The longest fsync of the last one to two minutes" = log.max_sync_time.as_secs_f64();
         add_counter "log_written_bytes" "Bytes made durable" = log.written_bytes;
         add_gauge "log_pending_bytes" "Bytes that wait for an fsync" = log.pending_bytes;
     });

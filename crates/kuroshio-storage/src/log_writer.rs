@@ -9,6 +9,7 @@
 //! A sync covers every earlier group, and each thread syncs through its own file handles, so any successful
 //! sync releases all earlier callbacks. A failed write or sync aborts the process.
 
+mod longest_sync;
 mod overlap;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use self::longest_sync::LongestSync;
 use self::overlap::{MAX_OVERLAP, SyncOverlap};
 use crate::{Log, LogReader, LogRecord, StorageError, SyncTotals};
 
@@ -48,6 +50,8 @@ pub struct LogWriterStatistics {
     pub sync_count: u64,
     /// The total duration of those syncs, including `fsync_delay`.
     pub sync_time: Duration,
+    /// The longest of those that ended in the last one to two minutes.
+    pub max_sync_time: Duration,
     /// The bytes that those syncs made durable, as counted by [`LogRecord::get_size_bytes`].
     pub written_bytes: u64,
     /// The bytes that are submitted but not yet durable.
@@ -80,6 +84,7 @@ struct Queue {
     overlap: SyncOverlap,
     last_start_time: Instant,
     mean_sync_time: Duration,
+    longest_sync: LongestSync,
     statistics: LogWriterStatistics,
 }
 
@@ -147,6 +152,7 @@ impl LogWriter {
             overlap: SyncOverlap::default(),
             last_start_time: Instant::now(),
             mean_sync_time: options.fsync_delay,
+            longest_sync: LongestSync::default(),
             statistics: LogWriterStatistics::default(),
         };
         let shared = Arc::new(Shared {
@@ -244,7 +250,9 @@ impl LogWriter {
 
     /// Returns the current counters.
     pub fn get_statistics(&self) -> LogWriterStatistics {
-        self.shared.queue.lock().statistics.clone()
+        let queue = self.shared.queue.lock();
+        let max_sync_time = queue.longest_sync.get_duration(Instant::now());
+        LogWriterStatistics { max_sync_time, ..queue.statistics }
     }
 }
 
@@ -373,6 +381,7 @@ impl Shared {
         let mut queue = self.queue.lock();
         queue.running_sync_count -= 1;
         queue.overlap.record_sync(sync_time);
+        queue.longest_sync.record_sync(Instant::now(), sync_time);
         // One stall must not widen the interval between syncs for long.
         let sample = sync_time.min(queue.mean_sync_time * 2 + MIN_SYNC_INTERVAL);
         queue.mean_sync_time = (queue.mean_sync_time * 7 + sample) / 8;
