@@ -7,7 +7,6 @@
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::task::{Poll, ready};
 use std::time::Duration;
 
 use futures::stream;
@@ -34,8 +33,6 @@ const MAX_FRAME_BYTES: u32 = 256 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A stream that lasted this long resets the backoff between connection attempts.
 const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
-/// The pause of a busy stream. The timer rounds it up, by half a millisecond on average.
-const STREAM_PAUSE: Duration = Duration::from_millis(1);
 
 /// The generated client of one gateway.
 pub(crate) type GatewayStub = KuroshioClient<InterceptedService<GatewayChannel, TokenInterceptor>>;
@@ -257,20 +254,9 @@ impl Connection {
         let (shared, index) = (&self.shared, self.gateway_index);
         let stream_number = shared.dispatcher.lock().get_stream_number(index);
         let sender_state = shared.clone();
-        let (mut pause, mut is_paused) = (Box::pin(sleep(Duration::ZERO)), false);
         let requests = stream::poll_fn(move |context| {
-            if is_paused {
-                ready!(pause.as_mut().poll(context));
-                is_paused = false;
-            }
             let now_ms = sender_state.read_clock_ms();
-            let mut dispatcher = sender_state.dispatcher.lock();
-            let batch = ready!(dispatcher.poll_batch(now_ms, index, stream_number, context.waker()));
-            is_paused = dispatcher.should_pause_stream(index);
-            if is_paused {
-                pause.as_mut().reset(Instant::now() + STREAM_PAUSE);
-            }
-            Poll::Ready(batch)
+            sender_state.dispatcher.lock().poll_batch(now_ms, index, stream_number, context.waker())
         });
         let start_ms = shared.read_clock_ms();
         let mut stub = self.stub_sender.borrow().clone();

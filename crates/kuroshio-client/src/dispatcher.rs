@@ -40,10 +40,6 @@ const MAX_BATCH_BYTES: usize = 256 * 1024;
 const MAX_BATCH_REQUEST_COUNT: usize = 1024;
 /// New calls go to one gateway until its queue is sent or has this length, which keeps batches large.
 const ROTATION_QUEUE_LENGTH: usize = 256;
-/// The unanswered requests from which a gateway's stream pauses between batches.
-const MIN_PACED_REQUEST_COUNT: usize = 16;
-/// With fewer gateways, the calls of a busy client share packets without a pause.
-const MIN_PACED_GATEWAY_COUNT: usize = 4;
 /// The interval of the test for silent gateways, and the shortest backoff.
 const MAX_TIMER_DELAY_MS: u64 = 10;
 /// The throttles that one run of the timers visits, so that its cost does not grow with the number of databases.
@@ -517,16 +513,6 @@ impl Dispatcher {
             self.next_gateway = index + 1;
         }
         Poll::Ready(Some(RequestBatch { requests, timeout_ms: u32::try_from(deadline_ms - now_ms).ok() }))
-    }
-
-    /// Returns whether the stream of gateway `index` should pause after the batch that it has just taken. Preferences
-    /// spread the calls of a busy client over all gateways, so that each call would otherwise have its own packet.
-    pub(crate) fn should_pause_stream(&self, index: usize) -> bool {
-        let Gateway { queue, unanswered_count, .. } = &self.gateways[index];
-        self.gateways.len() >= MIN_PACED_GATEWAY_COUNT
-            && self.affinity.has_preferences()
-            && queue.is_empty()
-            && *unanswered_count >= MIN_PACED_REQUEST_COUNT
     }
 
     /// Records that the stream of gateway `index` opened after `opening_ms`, which bounds its round-trip time.
