@@ -81,7 +81,7 @@ pub struct ReplicaConfig {
     /// The parameters of the leader's pipeline.
     pub pipeline: PipelineConfig,
     /// The time for which committed entries accumulate before they are applied in one write. A busy shard waits
-    /// five times as long.
+    /// four times as long.
     pub apply_interval_us: u64,
     /// The size of committed entries that starts an apply before that time has elapsed.
     pub apply_threshold_bytes: u64,
@@ -124,7 +124,7 @@ impl ReplicaConfig {
             seed,
             timing: Timing::for_round_trip(Duration::ZERO),
             pipeline: PipelineConfig::default(),
-            apply_interval_us: 100_000,
+            apply_interval_us: 250_000,
             apply_threshold_bytes: 4 << 20,
             max_apply_extension_bytes: 0,
             max_apply_lag_bytes: 16 << 20,

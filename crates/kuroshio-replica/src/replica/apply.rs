@@ -17,7 +17,7 @@ const LARGE_APPLY_INTERVAL_US: u64 = 30_000_000;
 /// A backlog of this size accumulates for several apply intervals. The store's cost follows the number of
 /// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
 const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
-const BUSY_INTERVAL_COUNT: u64 = 5;
+const BUSY_INTERVAL_COUNT: u64 = 4;
 /// A run is extended only as far as the store, at the speed of the previous run, applies it in this time.
 const MAX_EXTENDED_RUN_US: u64 = 150_000;
 
