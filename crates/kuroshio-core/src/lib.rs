@@ -16,6 +16,7 @@ mod database_samples;
 mod node_clock;
 mod node_core;
 mod output;
+mod read_replicas;
 mod replica_memory;
 mod routers;
 mod shard_handle;

@@ -13,6 +13,7 @@ use kuroshio_proto::{
     IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply,
 };
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
+use kuroshio_read_replica::ReadReplicas;
 use kuroshio_routing::{
     Delivery, Detour, Message, OutgoingMessage, ResultSink, Router, RouterMetrics, RouterOutput, ServiceId,
     Subject, Submission, decode_message, encode_replica_message, encode_service_message, take_reply_message,
@@ -51,7 +52,8 @@ pub struct NodeCore {
     pub(crate) node_speed: Arc<SharedNodeSpeed>,
     /// The messages and requests since the last round of `speed_monitor`.
     pub(crate) input_count: AtomicU64,
-    routers: Routers,
+    pub(crate) routers: Routers,
+    pub(crate) read_replicas: ReadReplicas,
     malformed_message_count: AtomicU64,
 }
 
@@ -66,6 +68,7 @@ impl NodeCore {
         Self {
             routers: Routers::new(&config),
             replica_memory: config.replica_memory_bytes.map(ReplicaMemory::new),
+            read_replicas: ReadReplicas::new(budget.clone()),
             view: Mutex::default(),
             shards: ArcSwap::default(),
             has_verified_shards: AtomicBool::new(false),
@@ -286,7 +289,7 @@ impl NodeCore {
         self.routers.iter_indexes().for_each(|index| self.update_router(now, index, outputs, &mut update));
     }
 
-    fn update_router(
+    pub(crate) fn update_router(
         &self,
         now: Now,
         index: usize,
@@ -305,7 +308,12 @@ impl NodeCore {
                         ShardId::eq,
                     );
                 }
-                RouterOutput::KeepReadReplica(_) => {}
+                RouterOutput::KeepReadReplica(route) => outputs
+                    .actions
+                    .extend(self.read_replicas.keep_replica(route).map(NodeOutput::RunReadReplica)),
+                RouterOutput::ReadReplicaRequest(address, request) => {
+                    self.submit_replica_read(now, address, request, outputs)
+                }
                 RouterOutput::LeaderQuery(shard) => {
                     self.send_shard_input(
                         shard,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_proto::{LivenessProbe, MoveAssignment, NodeId, RegionId};
+use kuroshio_read_replica::ReadReplicaTask;
 use kuroshio_replica::{Job, MessagePriority};
 use kuroshio_routing::{Delivery, MessageId, ResultSink, ServiceId};
 use kuroshio_storage::LogRecord;
@@ -46,6 +47,8 @@ pub enum NodeOutput {
     ProbeLiveness(Arc<ShardHandle>, LivenessProbe),
     /// Start a task that drives the move.
     DriveMove(MoveAssignment),
+    /// Start a task that runs the read replica.
+    RunReadReplica(ReadReplicaTask),
 }
 
 /// How a tenant's commit ended.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::ClusterSpec;
 use kuroshio_gateway::KvWritePolicy;
 use kuroshio_placement::PlacementConfig;
-use kuroshio_routing::RouterConfig;
+use kuroshio_routing::{ReadOffloadConfig, RouterConfig};
 use kuroshio_transport::{Emulation, RedundancyConfig};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,9 @@ pub struct NodeConfig {
     /// The choice of ingresses.
     #[serde(default)]
     pub routing: RouterConfig,
+    /// The thresholds of followers' reads and read replicas.
+    #[serde(default)]
+    pub read_offload: ReadOffloadConfig,
     /// The redundancy of datagrams between regions.
     #[serde(default)]
     pub redundancy: RedundancyConfig,

@@ -136,6 +136,14 @@ impl Node {
                     node.send_shard_input(&handle, ShardInput::ProbeFinished(probe, result));
                 });
             }
+            NodeOutput::RunReadReplica(task) => {
+                let node = self.share_node();
+                tokio::spawn(task.run_replica(node.clone(), self.feeds.wait().clone(), move |output| {
+                    node.update_core(|core, now, outputs| {
+                        core.handle_read_replica_output(now, output, outputs)
+                    })
+                }));
+            }
             NodeOutput::DriveMove(assignment) => {
                 let node = self.share_node();
                 tokio::spawn(async move { node.move_driver.wait().drive_move(assignment).await });

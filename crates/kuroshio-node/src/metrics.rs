@@ -179,6 +179,13 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_network_metrics(registry: &mut Registry, node: &Node) {
+    register_metrics!(registry, [(Labels::new(), node.core.get_read_replica_metrics())], |replicas| {
+        add_gauge "read_replicas" "The read replicas on this node" = replicas.replica_count;
+        add_gauge "read_replica_memory_bytes" "The memory of their rows" = replicas.memory_bytes;
+        add_counter "read_replica_reads" "Reads that they answered" = replicas.read_count;
+        add_counter "read_replica_loaded_copies" "Copies that were loaded completely" = replicas.loaded_copy_count;
+        add_counter "read_replica_discarded_copies" "Copies that were invalid or too large" = replicas.discarded_copy_count;
+    });
     register_metrics!(registry, [(Labels::new(), node.core.get_router_metrics())], |router| {
         add_counter "router_submitted_requests" "Requests of this node's clients" = router.submitted_count;
         add_counter "router_relayed_requests" "Requests handled as an ingress" = router.relayed_count;

@@ -257,6 +257,7 @@ fn build_core_config(
     let (tuning, snapshot_mib_per_s) = (config.tuning.clone(), config.placement.snapshot_mib_per_s);
     CoreConfig {
         router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
+        read_offload: config.read_offload,
         router_count: config.worker_thread_count.try_into().unwrap_or(NonZeroU8::MAX),
         replica_memory_bytes: Some(memory.replica_bytes),
         adjust_replica_config: Box::new(move |config| {

@@ -21,6 +21,7 @@ mod config;
 mod context;
 mod coverage;
 mod database;
+mod database_copy;
 mod disk_share;
 mod encoded_entries;
 mod evaluator;
@@ -62,6 +63,7 @@ mod writer;
 pub use applier::Applier;
 pub use budget::NodeBudget;
 pub use config::PipelineConfig;
+pub use database_copy::DatabaseCopy;
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{
     DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,

@@ -74,7 +74,9 @@ impl Region {
     fn perform_output(&mut self, node: NodeId, output: RouterOutput<u64>) {
         match output {
             RouterOutput::Send(peer, message) => self.deliver_message(node, peer, message.content),
-            RouterOutput::Request(address, request) if !self.stalled_nodes.contains(&node) => {
+            RouterOutput::Request(address, request) | RouterOutput::ReadReplicaRequest(address, request)
+                if !self.stalled_nodes.contains(&node) =>
+            {
                 let reply = self.answer_read(node, &request);
                 self.deliver_message(node, address.node, encode_reply(address.token, &reply));
             }

@@ -134,7 +134,9 @@ impl Network {
             for output in outputs {
                 let now = self.now;
                 match output {
-                    RouterOutput::KeepReadReplica(route) => panic!("{route:?} is not busy"),
+                    RouterOutput::KeepReadReplica(_) | RouterOutput::ReadReplicaRequest(..) => {
+                        panic!("no database is busy")
+                    }
                     RouterOutput::Send(peer, message) => self.send_message(node, peer, message.content),
                     RouterOutput::Request(address, request) => {
                         let reply = self.answer_request(node, request);

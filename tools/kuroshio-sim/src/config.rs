@@ -210,7 +210,7 @@ impl SimulationConfig {
             router_count: NonZeroU8::MIN.saturating_add(random.random_range(0..3)),
             has_ticks: random.choose_value(&[false, true]),
             read_offload: random
-                .choose_value(&[ReadOffloadConfig::default(), ReadOffloadConfig::for_any_load(0)]),
+                .choose_value(&[ReadOffloadConfig::default(), ReadOffloadConfig::for_any_load(3)]),
             max_event_count: 10_000_000,
             ..config
         }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use kuroshio_feed::FeedMetrics;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{OperationResult, Outcome, RejectionReason, RequestError, Response, UnknownReason};
+use kuroshio_read_replica::ReadReplicaMetrics;
 use kuroshio_replica::ReplicaMetrics;
 use kuroshio_routing::RouterMetrics;
 use strum::{EnumIter, IntoEnumIterator};
@@ -61,6 +62,9 @@ pub enum RarePath {
     FollowerReadAfterReadIndex,
     ReadOffloaded,
     ReadReturnedToLeader,
+    ReadReplicaLoaded,
+    ReadReplicaDiscarded,
+    ReadReplicaRead,
     RequestRelayed,
     RequestDetoured,
     RequestRetransmitted,
@@ -196,6 +200,15 @@ impl Coverage {
             (RarePath::KeyFetched, metrics.fetched_key_count),
             (RarePath::KeyExpired, metrics.expired_key_count),
             (RarePath::ParallelBatch, metrics.parallel_batch_count),
+        ]);
+    }
+
+    /// Adds the final counters of a node's read replicas.
+    pub(crate) fn record_read_replicas(&mut self, metrics: &ReadReplicaMetrics) {
+        self.add_counts([
+            (RarePath::ReadReplicaLoaded, metrics.loaded_copy_count),
+            (RarePath::ReadReplicaDiscarded, metrics.discarded_copy_count),
+            (RarePath::ReadReplicaRead, metrics.read_count),
         ]);
     }
 

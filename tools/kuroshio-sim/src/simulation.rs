@@ -10,6 +10,7 @@ use futures::FutureExt;
 use kuroshio_catalog::Catalog;
 use kuroshio_feed::FeedHub;
 use kuroshio_proto::{NodeId, RegionId, ShardId};
+use kuroshio_read_replica::ReadReplicaMetrics;
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus, Role};
 use kuroshio_routing::{Detour, RouterMetrics};
 use kuroshio_storage::StateStore;
@@ -88,6 +89,15 @@ impl Simulation {
             .process
             .as_ref()
             .map(|process| process.core.get_router_metrics())
+            .unwrap_or_default()
+    }
+
+    /// Returns the totals of the read replicas in the current process of `node`.
+    pub fn get_read_replica_metrics(&self, node: NodeId) -> ReadReplicaMetrics {
+        self.nodes[&node]
+            .process
+            .as_ref()
+            .map(|process| process.core.get_read_replica_metrics())
             .unwrap_or_default()
     }
 

@@ -51,11 +51,10 @@ impl<C> Router<C> {
             return;
         }
         let Some(Relay { hop_count, .. }) = relay else {
-            if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some())
-                || (request.allows_follower
-                    && self.paths.find_read_server(request.route, self.node).is_some())
-            {
+            if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some()) {
                 self.outputs.push(RouterOutput::Request(address, request));
+            } else if request.allows_follower && request.allows_read_server {
+                self.outputs.push(RouterOutput::ReadReplicaRequest(address, request));
             } else {
                 self.send_header(address.node, &Header::NotLeader { token: address.token, leader: None });
             }

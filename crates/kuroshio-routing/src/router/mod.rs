@@ -89,6 +89,8 @@ pub enum RouterOutput<C> {
     LeaderQuery(ShardId),
     /// Start a read replica of the database on this node, or extend its life.
     KeepReadReplica(Route),
+    /// Give the request to this node's read replica of its database, or answer `NotLeader`.
+    ReadReplicaRequest(ReplyAddress, ShardRequest),
     /// Give the encoded `OperationResult` to the caller, with its [`credit_count`](crate::Delivery::credit_count).
     Result(C, Bytes, Option<u8>),
 }

@@ -164,7 +164,12 @@ impl<C> Router<C> {
             return self.schedule_check(now_us, token);
         }
         self.outputs.push(if peer == self.node {
-            RouterOutput::Request(ReplyAddress { node: peer, token }, request.clone())
+            let build_output = if state.local_view.is_some() {
+                RouterOutput::Request
+            } else {
+                RouterOutput::ReadReplicaRequest
+            };
+            build_output(ReplyAddress { node: peer, token }, request.clone())
         } else {
             let message = encode_request(token, relay, request);
             RouterOutput::Send(peer, pending.track_request(now_us, peer, message))

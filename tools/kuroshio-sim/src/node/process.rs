@@ -18,6 +18,7 @@ use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RequestError, ShardId, UnknownReason};
+use kuroshio_read_replica::ReadReplicaOutput;
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Timing};
 use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
 use kuroshio_scheduler::RefusalQueue;
@@ -59,6 +60,7 @@ pub(crate) enum ProcessInput {
     SendControlMessage(NodeId, Bytes),
     SendFeedMessage(NodeId, MessagePriority, Bytes),
     SpawnTask(BoxFuture<'static, ()>),
+    ReadReplica(ReadReplicaOutput),
     /// Each timer carries the time for which it was set.
     RouterTimer(u64),
     ReplicaTimer(Arc<ShardHandle>, u64),
@@ -89,6 +91,7 @@ impl ProcessInput {
             Self::RunJob(..) => Some(TaskId::JobPool),
             Self::SendControlMessage(..)
             | Self::SendFeedMessage(..)
+            | Self::ReadReplica(_)
             | Self::RouterTimer(_)
             | Self::RunMaintenance
             | Self::RunSpeedRound
@@ -229,6 +232,7 @@ impl Process {
     /// Adds the counters of the process, which is about to be dropped, to the coverage.
     pub fn record_coverage(&self, environment: &mut Environment) {
         environment.coverage.record_feeds(&self.feeds.metrics);
+        environment.coverage.record_read_replicas(&self.core.get_read_replica_metrics());
         environment.coverage.record_router(&self.core.get_router_metrics());
         self.replicas.values().for_each(|host| host.record_coverage(environment));
     }
@@ -409,6 +413,7 @@ impl Process {
                 self.set_router_timer(now, environment);
             }
             ProcessInput::RouterTimer(_) => {}
+            ProcessInput::ReadReplica(output) => core.handle_read_replica_output(now, output, outputs),
             ProcessInput::ReplicaTimer(handle, timer_us) => {
                 if let Some(host) =
                     find_host(&mut self.replicas, &handle).filter(|host| host.timer_us == timer_us)
@@ -549,6 +554,15 @@ impl Process {
                 NodeOutput::RunJob(handle, job) => {
                     let delay_us = environment.random.random_range(0..=environment.config.max_job_delay_us);
                     environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(handle, job));
+                }
+                NodeOutput::RunReadReplica(task) => {
+                    let (id, handle) = (self.id, environment.handle.clone());
+                    let cluster = handle.connect_node(id.node, self.clock.clone());
+                    let send_output = move |output| handle.send_input(id, ProcessInput::ReadReplica(output));
+                    environment.executor.spawn_task(
+                        Some(id.node),
+                        task.run_replica(cluster, self.feeds.clone(), send_output).boxed_local(),
+                    );
                 }
                 NodeOutput::DriveMove(assignment) => {
                     let driver = self.move_driver.clone();

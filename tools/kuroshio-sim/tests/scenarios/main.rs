@@ -21,6 +21,7 @@ mod old_disks;
 mod overload;
 mod paths;
 mod pending_creations;
+mod read_replicas;
 mod reads;
 mod remote_watermarks;
 mod repairs;
