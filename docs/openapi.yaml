@@ -187,7 +187,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/Definition"]
                 type: object
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, incarnation, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count]
+                required: [moving_to, move_count, revision, incarnation, leader, replicas, read_replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
@@ -195,6 +195,7 @@ paths:
                   incarnation: {type: integer, description: "0 for the first database of the name, and higher for each later one."}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
+                  read_replicas: {type: array, items: {type: string}, description: The nodes whose read replicas have caught up.}
                   sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}
                   size_bytes: {type: [integer, "null"]}
                   request_bytes: {type: [integer, "null"]}

@@ -461,11 +461,16 @@ impl Catalog {
         let mut record = self.resolve_database(name).await?;
         let authorized = self.authorize_database(grant, &record)?;
         let cluster = &self.client.cluster;
-        let (database_result, mut shard_result) = future::join(
+        let (database_result, mut shard_result, read_replica_result) = future::join3(
             cluster.call_operation(authorized.route, &Operation::Describe, DESCRIBE_TIMEOUT),
             cluster.call_operation(
                 record.route,
                 &Operation::Shard(ShardOperation::Describe),
+                DESCRIBE_TIMEOUT,
+            ),
+            cluster.call_operation(
+                record.route,
+                &Operation::Shard(ShardOperation::ListReadReplicas),
                 DESCRIBE_TIMEOUT,
             ),
         )
@@ -514,6 +519,10 @@ impl Catalog {
                     .unwrap_or_default(),
             ),
         };
+        let read_replicas = match read_replica_result {
+            Ok(Response::ReadReplicas(nodes)) if record.route == authorized.route.route => nodes,
+            _ => Vec::new(),
+        };
         Ok(DatabaseDescription {
             name: record.name.clone(),
             home_region: topology.get_region_name(record.home_region),
@@ -524,6 +533,7 @@ impl Catalog {
             revision: record.revision,
             leader: leader.map(|node| topology.get_node_name(node)),
             replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
+            read_replicas: read_replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
             sequence: database.as_ref().map(|status| status.sequence),
             size_bytes: database.as_ref().map(|status| status.size_bytes),
             request_bytes: database.as_ref().map(|status| status.request_bytes),

@@ -387,6 +387,8 @@ pub struct DatabaseDescription {
     pub leader: Option<String>,
     /// The names of the voters' nodes.
     pub replicas: Vec<String>,
+    /// The names of the nodes whose read replicas have caught up.
+    pub read_replicas: Vec<String>,
     /// The latest durable sequence number, or `None` if no leader answered.
     pub sequence: Option<u64>,
     /// The size that counts toward the quota, or `None` if no leader answered.

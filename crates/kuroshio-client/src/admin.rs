@@ -51,6 +51,8 @@ pub struct DatabaseDescription {
     pub leader: Option<String>,
     /// The names of the nodes that hold a replica.
     pub replicas: Vec<String>,
+    /// The names of the nodes whose read replicas have caught up.
+    pub read_replicas: Vec<String>,
     /// The latest durable sequence number, if there is a leader.
     pub sequence: Option<u64>,
     /// The size that counts toward `max_size_bytes`, if there is a leader.
@@ -221,6 +223,7 @@ impl Client {
             definition,
             leader,
             replicas,
+            read_replicas,
             sequence,
             size_bytes,
             request_bytes,
@@ -243,6 +246,7 @@ impl Client {
             record,
             leader,
             replicas,
+            read_replicas,
             sequence,
             size_bytes,
             request_bytes,

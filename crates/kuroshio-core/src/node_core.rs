@@ -301,6 +301,8 @@ impl NodeCore {
             match output {
                 RouterOutput::Send(peer, message) => self.send_router_message(peer, message, outputs),
                 RouterOutput::Withdraw(peer, id) => outputs.actions.push(NodeOutput::Withdraw(peer, id)),
+                RouterOutput::Request(address, request)
+                    if self.try_list_read_replicas(now, address, &request, outputs) => {}
                 RouterOutput::Request(address, request) => {
                     requests.push_item(
                         request.route.shard,

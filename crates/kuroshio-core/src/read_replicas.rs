@@ -1,9 +1,14 @@
 //! Connects the node's read replicas to its routers.
 
-use kuroshio_proto::{Now, ReplyAddress, ShardRequest};
+use kuroshio_proto::{
+    Now, Operation, ReplyAddress, RequestClass, Response, ShardOperation, ShardReply, ShardRequest, codec,
+};
 use kuroshio_read_replica::{ReadReplicaMetrics, ReadReplicaOutput};
 
 use crate::{NodeCore, Outputs};
+
+/// The size of an encoded `ListReadReplicas`. No larger operation is decoded here.
+const LIST_OPERATION_BYTES: usize = 2;
 
 impl NodeCore {
     /// Handles an output of the task of a [`NodeOutput::RunReadReplica`](crate::NodeOutput::RunReadReplica).
@@ -21,6 +26,29 @@ impl NodeCore {
     /// Returns the totals of the node's read replicas.
     pub fn get_read_replica_metrics(&self) -> ReadReplicaMetrics {
         self.read_replicas.get_metrics()
+    }
+
+    /// Answers `request` if it is a `ListReadReplicas` and this node leads its shard. Returns whether it did.
+    pub(crate) fn try_list_read_replicas(
+        &self,
+        now: Now,
+        address: ReplyAddress,
+        request: &ShardRequest,
+        outputs: &mut Outputs,
+    ) -> bool {
+        let (route, mut nodes) = (request.route, None);
+        if request.class == RequestClass::Control
+            && request.operation.len() == LIST_OPERATION_BYTES
+            && codec::decode(&request.operation) == Ok(Operation::Shard(ShardOperation::ListReadReplicas))
+        {
+            self.update_router(now, self.routers.get_shard_index(route.shard), outputs, |router, now| {
+                nodes = router.list_read_replicas(now, route)
+            });
+        }
+        let Some(nodes) = nodes else { return false };
+        let reply = ShardReply::from_result(&Ok(Response::ReadReplicas(nodes)));
+        self.route_replies(now, route.shard, vec![(address, reply)], outputs);
+        true
     }
 
     pub(crate) fn submit_replica_read(

@@ -87,7 +87,9 @@ impl DatabaseCopy {
 
     /// Reserves the memory of the current rows, and returns whether the node has it.
     pub fn try_reserve_memory(&mut self) -> bool {
-        self.reservation.resize_to(self.size_bytes).is_ok()
+        let reserved_bytes = self.reservation.get_size_bytes();
+        self.reservation.release_bytes(reserved_bytes.saturating_sub(self.size_bytes));
+        self.reservation.add_bytes(self.size_bytes.saturating_sub(reserved_bytes)).is_ok()
     }
 
     /// Returns the current state. While it exists, each change of the copy duplicates a part of the index.

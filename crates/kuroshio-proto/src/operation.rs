@@ -124,6 +124,8 @@ pub enum ShardOperation {
     },
     /// Starts a transfer of the leadership to a voter.
     TransferLeadership(NodeId),
+    /// The core of the leader's node answers it with the [`Response::ReadReplicas`] of the route's database. A replica treats it as `Describe`.
+    ListReadReplicas,
 }
 
 /// The quotas and retentions of a database.
@@ -273,6 +275,8 @@ pub enum Response {
     Fences(FenceSet),
     /// Answers `ReadIndex`.
     ReadIndex(crate::ReadIndex),
+    /// The nodes whose read replicas have caught up.
+    ReadReplicas(Vec<NodeId>),
 }
 
 /// The result of an [`Operation`].

@@ -49,7 +49,7 @@ impl ReadOffloadConfig {
 impl Default for ReadOffloadConfig {
     fn default() -> Self {
         let work_us_per_s = const { NonZeroU64::new(150_000).unwrap() };
-        Self { busy_us_per_s: work_us_per_s, server_us_per_s: work_us_per_s, max_replica_count: 0 }
+        Self { busy_us_per_s: work_us_per_s, server_us_per_s: work_us_per_s, max_replica_count: 14 }
     }
 }
 

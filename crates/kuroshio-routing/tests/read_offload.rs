@@ -123,7 +123,7 @@ impl Region {
     }
 
     fn list_read_replicas(&self) -> Vec<NodeId> {
-        self.routers[&LEADER].list_read_replicas(self.now, ROUTE)
+        self.routers[&LEADER].list_read_replicas(self.now, ROUTE).unwrap()
     }
 }
 

@@ -47,6 +47,8 @@ export interface DatabaseDescription extends DatabaseRecord {
   incarnation: Integer;
   leader: string | null;
   replicas: string[];
+  /** The nodes whose read replicas have caught up. */
+  readReplicas: string[];
   sequence: bigint | null;
   sizeBytes: Integer | null;
   /** The size of the retained outcomes of UUIDv7s. */
@@ -104,6 +106,7 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   incarnation: WireInteger;
   leader: string | null;
   replicas: string[];
+  read_replicas?: string[];
   sequence: WireInteger | null;
   size_bytes: WireInteger | null;
   request_bytes: WireInteger | null;
@@ -193,6 +196,7 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     incarnation: decodeInteger(reply.incarnation),
     leader: reply.leader,
     replicas: [...reply.replicas],
+    readReplicas: [...(reply.read_replicas ?? [])],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),
     sizeBytes: reply.size_bytes === null ? null : decodeInteger(reply.size_bytes),
     requestBytes: reply.request_bytes === null ? null : decodeInteger(reply.request_bytes),

@@ -61,6 +61,7 @@ impl Call {
             | Response::Fences(_)
             | Response::ReadIndex(_)
             | Response::Incarnation(_)
+            | Response::ReadReplicas(_)
             | Response::Superseded { .. } => None,
         }
     }

@@ -34,6 +34,11 @@ impl DevCluster {
             "--set=placement = {{ interval_ms = 500, repair_delay_ms = 5000, balance_delay_ms = 1000, \
              hot_requests_per_s = {hot_requests_per_s} }}"
         ));
+        // A read counts as more than 10 microseconds, so a database is busy with reads long before it is hot.
+        command.arg(format!(
+            "--set=read_offload = {{ busy_us_per_s = {}, server_us_per_s = 1, max_replica_count = 2 }}",
+            hot_requests_per_s.max(1)
+        ));
         command.args(dev_flags);
         command.args((!has_base_port).then_some(DEFAULT_BASE_PORT_FLAG));
         // Ctrl-C must not reach the nodes, which are still needed to complete the histories.

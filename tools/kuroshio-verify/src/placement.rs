@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kuroshio_catalog::{ShardPurpose, ShardRecord, Topology};
+use rand::seq::IteratorRandom;
 
 use crate::run::Run;
 
@@ -36,15 +37,29 @@ fn count_changes(run: &Run, previous: &Topology, current: &Topology) {
     }
 }
 
-/// Counts the changes of dedicated shards and of members. It never returns.
+/// Counts the read replicas that a random database lists for the first time.
+async fn count_read_replicas(run: &Run, known_replicas: &mut BTreeSet<(String, String)>) -> Option<()> {
+    let name = run.loaded_databases.lock().keys().choose(&mut rand::rng())?.clone();
+    let description =
+        tokio::time::timeout(POLL_INTERVAL, run.clients[0].describe_database(&name)).await.ok()?.ok()?;
+    for node in description.read_replicas {
+        if known_replicas.insert((name.clone(), node)) {
+            run.count_event("read replicas");
+        }
+    }
+    Some(())
+}
+
+/// Counts the changes of dedicated shards and of members, and samples the read replicas. It never returns.
 pub(crate) async fn count_placement_changes(run: &Run) {
-    let mut previous = Topology::default();
+    let (mut previous, mut read_replicas) = (Topology::default(), BTreeSet::new());
     loop {
         // A fault may have stopped the node or the catalog.
         if let Ok(current) = run.http_client.fetch_topology().await {
             count_changes(run, &previous, &current);
             previous = current;
         }
+        count_read_replicas(run, &mut read_replicas).await;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

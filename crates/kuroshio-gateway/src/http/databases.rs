@@ -161,6 +161,7 @@ pub async fn describe_database(
         object.add_field("incarnation", &Incarnation::from_revision(database.revision).0);
         object.add_field("leader", &database.leader);
         object.add_field("replicas", &database.replicas);
+        object.add_field("read_replicas", &database.read_replicas);
         object.add_field("sequence", &database.sequence);
         object.add_field("size_bytes", &database.size_bytes);
         object.add_field("request_bytes", &database.request_bytes);

@@ -272,7 +272,9 @@ impl Model {
                     (status.revision, status.voters) = (*revision, nodes.clone());
                 }
                 ShardOperation::TransferLeadership(node) => status.leader = *node,
-                ShardOperation::Describe => panic!("a plan needs no description"),
+                ShardOperation::Describe | ShardOperation::ListReadReplicas => {
+                    panic!("a plan needs no description")
+                }
             }
         }
         for (name, source, target) in &plan.moves {

@@ -93,7 +93,9 @@ impl Leader {
         operation: ShardOperation,
     ) {
         let reply = match operation {
-            ShardOperation::Describe => Some(self.build_status_reply(context)),
+            ShardOperation::Describe | ShardOperation::ListReadReplicas => {
+                Some(self.build_status_reply(context))
+            }
             ShardOperation::SetMembers { revision, nodes } => self.request_target(address, revision, nodes),
             ShardOperation::TransferLeadership(node) => Some(self.request_transfer(context, node)),
         };

@@ -25,8 +25,10 @@ impl<C> Router<C> {
     }
 
     /// Returns the nodes whose read replicas serve the database at `route`, if this node leads it.
-    pub fn list_read_replicas(&self, now: Now, route: Route) -> Vec<NodeId> {
-        self.read_planner.list_serving_nodes(now.monotonic_us, route)
+    pub fn list_read_replicas(&self, now: Now, route: Route) -> Option<Vec<NodeId>> {
+        let view = self.shards.get(&route.shard)?.local_view.as_ref()?;
+        (view.leader == Some(self.node))
+            .then(|| self.read_planner.list_serving_nodes(now.monotonic_us, route))
     }
 
     /// Returns the work from which a database is reported. All routers together then omit at most half of `busy_us_per_s`.

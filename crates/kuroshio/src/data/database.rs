@@ -131,6 +131,7 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("incarnation", json!(description.incarnation)),
         ("leader", json!(description.leader)),
         ("replicas", json!(description.replicas)),
+        ("read_replicas", json!(description.read_replicas)),
         ("sequence", json!(description.sequence)),
         ("size_bytes", json!(description.size_bytes)),
         ("request_bytes", json!(description.request_bytes)),

@@ -15,6 +15,7 @@ mod machine_images;
 mod old_disks;
 mod outages;
 mod paths;
+mod read_replicas;
 mod restart;
 mod resumption;
 mod second_failure;

@@ -49,6 +49,16 @@ async fn hot_database_gets_a_dedicated_shard_under_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn read_replicas_break_no_promise_under_mixed_faults() {
+    let (base_port, _reservation) = reserve_base_port();
+    let port_flag = format!("--base-port={base_port}");
+    let flags = ["--duration-s=30", "--round-s=10", "--", "--regions=1", "--nodes-per-region=5", &port_flag];
+    let (exit_code, output) = run_verify(&flags).await;
+    assert_eq!(exit_code, Some(0), "{output}");
+    assert!(output.contains("read replicas"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn partial_cuts_and_slow_nodes_break_no_promise() {
     let (base_port, _reservation) = reserve_base_port();
     let port_flag = format!("--base-port={base_port}");

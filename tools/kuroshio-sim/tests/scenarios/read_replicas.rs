@@ -214,7 +214,7 @@ fn key_expires_by_the_quorum_time_and_not_by_the_clock_of_the_read_replica() {
         let mut scenario = start_scenario(|_| {});
         assert_eq!(read_replica_gold(&mut scenario), 1);
         scenario.simulation.set_clock_offset(GATEWAY, offset_ms);
-        let expiry = Some(Expiry::TtlMs(300));
+        let expiry = Some(Expiry::AfterMs(300));
         scenario.commit_mutations(vec![Mutation::Set { key: key!["gold"], value: Value::Int(5), expiry }]);
         assert_eq!(read_replica_gold(&mut scenario), 5);
         // The history checker compares each of these reads with the deadline.
