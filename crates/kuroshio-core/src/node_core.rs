@@ -12,8 +12,8 @@ use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
 use kuroshio_proto::{
     IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply,
 };
-use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
 use kuroshio_read_replica::ReadReplicas;
+use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
 use kuroshio_routing::{
     Delivery, Detour, Message, OutgoingMessage, ResultSink, Router, RouterMetrics, RouterOutput, ServiceId,
     Subject, Submission, decode_message, encode_replica_message, encode_service_message, take_reply_message,

@@ -11,6 +11,7 @@ use kuroshio_catalog::Topology;
 use kuroshio_core::{LinkState, NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput};
 use kuroshio_feed::FeedHost;
 use kuroshio_proto::{NodeId, Now};
+use kuroshio_read_replica::ReadReplicaOutput;
 use kuroshio_replica::{JobKind, MessagePriority};
 use kuroshio_routing::{ClusterClient, GatewayAffinity, ResultSink, ServiceId, Submission};
 use kuroshio_storage::DurableCallback;
@@ -139,6 +140,9 @@ impl Node {
             NodeOutput::RunReadReplica(task) => {
                 let node = self.share_node();
                 tokio::spawn(task.run_replica(node.clone(), self.feeds.wait().clone(), move |output| {
+                    if let ReadReplicaOutput::Replies(_, replies) = &output {
+                        record_requests(replies.len());
+                    }
                     node.update_core(|core, now, outputs| {
                         core.handle_read_replica_output(now, output, outputs)
                     })

@@ -6,12 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
 use kuroshio_catalog::Incarnation;
 use kuroshio_feed::{FeedHub, FeedId, FeedReader, SharedEvent};
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     Consistency, Entry, FeedPosition, FencedRoute, Key, KeyRange, Operation, OperationResult, RangeRead,
-    ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
+    RangeResult, ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
 };
 use kuroshio_routing::{CallerMemory, ClusterClient, Submission, create_oneshot_sink, decode_result};
 
@@ -20,9 +22,9 @@ use crate::history::History;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The size at which a page aims. The rows of the previous page predict the size of the next ones.
-const PAGE_BYTES: usize = 512 << 10;
+const PAGE_BYTES: usize = 2 << 20;
 const FIRST_PAGE_ROW_COUNT: usize = 2;
-const MAX_PAGE_ROW_COUNT: usize = 2048;
+const PAGE_GROWTH_FACTOR: usize = 4;
 
 /// The reason that a copy is discarded.
 #[derive(Debug, thiserror::Error)]
@@ -70,11 +72,19 @@ impl Upstream {
         Ok(())
     }
 
-    async fn repeat_operation(&self, operation: &Operation) -> Result<Response, CopyError> {
-        loop {
-            match self.call_operation(operation).await {
-                Ok(response) => return Ok(response),
-                Err(error) => self.wait_for_retry(error).await?,
+    /// Sends `operation` at once, and again after each retryable error.
+    fn repeat_operation(
+        &self,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Response, CopyError>> + use<> {
+        let (upstream, mut call) = (self.clone(), self.call_operation(&operation));
+        async move {
+            loop {
+                match call.await {
+                    Ok(response) => return Ok(response),
+                    Err(error) => upstream.wait_for_retry(error).await?,
+                }
+                call = upstream.call_operation(&operation);
             }
         }
     }
@@ -93,8 +103,10 @@ struct Source {
     feed: FeedId,
     reader: FeedReader,
     history: History,
-    unloaded_range: Option<KeyRange>,
-    page_row_count: usize,
+    /// The sequence number of the latest page.
+    page_sequence: u64,
+    /// It is in flight while the events up to `page_sequence` are applied.
+    next_page: Option<BoxFuture<'static, Result<Response, CopyError>>>,
     is_loaded: bool,
 }
 
@@ -124,74 +136,78 @@ impl Source {
         feeds: Arc<FeedHub>,
         free_bytes: usize,
     ) -> Result<(Update, Self), CopyError> {
-        if let Response::Database(status) = upstream.repeat_operation(&Operation::Describe).await?
+        if let Response::Database(status) = upstream.repeat_operation(Operation::Describe).await?
             && status.size_bytes > free_bytes as u64
         {
             return Err(CopyError::OutOfMemory);
         }
         let Response::ReadIndex(index) =
-            upstream.repeat_operation(&Operation::ReadIndex { known_fence_checksum: 0 }).await?
+            upstream.repeat_operation(Operation::ReadIndex { known_fence_checksum: 0 }).await?
         else {
             return Err(CopyError::Superseded);
         };
         upstream.route.max_revision = Some(Incarnation::from_revision(index.revision).get_max_revision());
         let feed = FeedId { route: upstream.route.route, revision: index.revision };
-        let source = Self {
+        let mut source = Self {
             upstream: upstream.clone(),
             reader: feeds.follow_feed(feed, index.position),
             feeds,
             feed,
             history: History::new(index.position),
-            unloaded_range: Some(KeyRange::from_prefix(&Key::default())),
-            page_row_count: FIRST_PAGE_ROW_COUNT,
+            page_sequence: index.position.sequence,
+            next_page: None,
             is_loaded: false,
         };
+        source.request_page(KeyRange::from_prefix(&Key::default()), FIRST_PAGE_ROW_COUNT);
         Ok((Update::Start(upstream, index), source))
     }
 
     async fn fetch_update(&mut self) -> Result<Update, CopyError> {
         if self.is_loaded || !self.history.has_reached_reports() {
             self.fetch_events().await
-        } else if let Some(range) = self.unloaded_range.take() {
-            self.fetch_page(range).await
+        } else if let Some(page) = self.next_page.take() {
+            self.accept_page(page.await?)
         } else {
             self.is_loaded = true;
             Ok(Update::Loaded)
         }
     }
 
-    async fn fetch_page(&mut self, range: KeyRange) -> Result<Update, CopyError> {
-        let min_sequence = self.history.get_position().sequence;
+    fn request_page(&mut self, range: KeyRange, row_count: usize) {
         let operation = Operation::Read(ReadRequest {
-            ranges: vec![RangeRead {
-                range,
-                limit: self.page_row_count as u32,
-                reverse: false,
-                count_only: false,
-            }],
+            ranges: vec![RangeRead { range, limit: row_count as u32, reverse: false, count_only: false }],
             consistency: Consistency::Eventual,
-            min_sequence: Some(min_sequence),
+            min_sequence: Some(self.page_sequence),
             min_revision: self.feed.revision,
             ..ReadRequest::default()
         });
-        let Response::Read(mut response) = self.upstream.repeat_operation(&operation).await? else {
-            return Err(CopyError::Superseded);
-        };
-        self.history.check_report(response.position, min_sequence)?;
-        let page = response.ranges.remove(0);
-        let size_bytes: usize =
-            page.entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum();
-        let max_row_count = MAX_PAGE_ROW_COUNT.min(2 * self.page_row_count);
-        self.page_row_count = (PAGE_BYTES * page.entries.len() / size_bytes.max(1)).clamp(1, max_row_count);
-        self.unloaded_range = page.remainder;
-        Ok(Update::Rows(page.entries))
+        self.next_page = Some(self.upstream.repeat_operation(operation).boxed());
+    }
+
+    fn accept_page(&mut self, response: Response) -> Result<Update, CopyError> {
+        let Response::Read(mut response) = response else { return Err(CopyError::Superseded) };
+        self.history.check_report(response.position, self.page_sequence)?;
+        self.page_sequence = response.sequence;
+        let RangeResult { entries, remainder, .. } = response.ranges.remove(0);
+        if let Some(range) = remainder {
+            let size_bytes: usize =
+                entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum();
+            let row_count =
+                (PAGE_BYTES * entries.len() / size_bytes.max(1)).min(PAGE_GROWTH_FACTOR * entries.len());
+            self.request_page(range, row_count.clamp(1, MAX_READ_ENTRY_COUNT as usize));
+        }
+        Ok(Update::Rows(entries))
     }
 
     async fn fetch_events(&mut self) -> Result<Update, CopyError> {
         let position = self.history.get_position();
         loop {
             match self.reader.read_events(position).await {
-                Ok(events) => {
+                Ok(mut events) => {
+                    // The next page may lack the changes of later events, and would undo them.
+                    if !self.is_loaded {
+                        events.truncate((self.page_sequence - position.sequence) as usize);
+                    }
                     events
                         .iter()
                         .try_for_each(|shared| self.history.append_event(shared.event.get_position()))?;

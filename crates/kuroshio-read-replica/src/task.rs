@@ -21,7 +21,7 @@ use crate::source::{CopyError, Update, Upstream, stream_updates};
 /// The time for which a read replica outlives the last message that named it. It covers a failover.
 const LIFETIME_US: u64 = 10_000_000;
 const SLICE_US: u64 = 1_000;
-const ROWS_PER_REMOVAL: usize = 512;
+const ROWS_PER_STEP: usize = 512;
 
 /// What a read replica passes to its node's core.
 pub enum ReadReplicaOutput {
@@ -63,9 +63,12 @@ impl ReadReplicaTask {
         };
         while replica.read_time_us() < replica.end_us {
             if let Err(error) = replica.run_turn().await {
-                tracing::info!(database = replica.task.route.database.0, %error, "discarding the copy of a read replica");
-                replica.task.metrics.lock().discarded_copy_count += 1;
-                if matches!(error, CopyError::OutOfMemory) {
+                let is_final = matches!(error, CopyError::OutOfMemory);
+                if is_final || replica.current.is_some() {
+                    tracing::info!(database = replica.task.route.database.0, %error, "discarding the copy of a read replica");
+                    replica.task.metrics.lock().discarded_copy_count += 1;
+                }
+                if is_final {
                     replica.report_state(ReadReplicaState::OutOfMemory);
                     break;
                 }
@@ -116,7 +119,7 @@ impl Slices {
     }
 
     async fn remove_range(&mut self, copy: &mut DatabaseCopy, range: &KeyRange) {
-        while copy.remove_rows(range, ROWS_PER_REMOVAL) > 0 {
+        while copy.remove_rows(range, ROWS_PER_STEP) > 0 {
             self.yield_thread().await;
         }
     }
@@ -216,7 +219,12 @@ impl ReadReplica {
         let (_, server) = self.current.as_mut().expect("the first update is Start");
         match update {
             Update::Start(..) => {}
-            Update::Rows(entries) => entries.into_iter().for_each(|entry| server.copy.insert_entry(&entry)),
+            Update::Rows(entries) => {
+                for chunk in entries.chunks(ROWS_PER_STEP) {
+                    chunk.iter().for_each(|entry| server.copy.insert_entry(entry));
+                    self.slices.yield_thread().await;
+                }
+            }
             Update::Events(events) => {
                 for shared in events {
                     for range in shared.iter_purged_ranges() {

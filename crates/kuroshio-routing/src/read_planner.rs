@@ -27,7 +27,7 @@ const FULL_NODE_DELAY_US: u64 = 300_000_000;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReadOffloadConfig {
-    /// The CPU time per second from which the reads of a database leave its leader.
+    /// The CPU time per second from which the reads of a database leave its leader. An eighth suffices if that is a hot leader.
     pub busy_us_per_s: NonZeroU64,
     /// The CPU time per second for which a busy database gets one read server.
     pub server_us_per_s: NonZeroU64,
@@ -48,8 +48,11 @@ impl ReadOffloadConfig {
 
 impl Default for ReadOffloadConfig {
     fn default() -> Self {
-        let work_us_per_s = const { NonZeroU64::new(150_000).unwrap() };
-        Self { busy_us_per_s: work_us_per_s, server_us_per_s: work_us_per_s, max_replica_count: 14 }
+        Self {
+            busy_us_per_s: const { NonZeroU64::new(100_000).unwrap() },
+            server_us_per_s: const { NonZeroU64::new(150_000).unwrap() },
+            max_replica_count: 14,
+        }
     }
 }
 
@@ -128,10 +131,10 @@ impl ReadPlan {
     }
 
     /// Adapts the number of read servers to the reports.
-    pub fn update_server_count(&mut self, now_us: u64, config: &ReadOffloadConfig) {
+    pub fn update_server_count(&mut self, now_us: u64, busy_us_per_s: u64, config: &ReadOffloadConfig) {
         self.reports.retain(|_, (report_us, _)| now_us < *report_us + REPORT_LIFETIME_US);
         let work_us_per_s = self.reports.values().fold(0_u64, |sum, &(_, work)| sum.saturating_add(work));
-        let count_servers = |work_us_per_s: u64| match work_us_per_s >= config.busy_us_per_s.get() {
+        let count_servers = |work_us_per_s: u64| match work_us_per_s >= busy_us_per_s {
             true => work_us_per_s.div_ceil(config.server_us_per_s.get()) as usize,
             false => 0,
         };

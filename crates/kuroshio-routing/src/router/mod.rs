@@ -251,7 +251,7 @@ impl<C> Router<C> {
             outputs: Vec::new(),
             metrics: RouterMetrics::default(),
         };
-        router.read_meter.set_resolution(router.get_min_reported_work());
+        router.configure_read_offload(ReadOffloadConfig::default(), Vec::new());
         router
     }
 

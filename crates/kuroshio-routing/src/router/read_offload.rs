@@ -11,11 +11,14 @@ use crate::attempts::Hop;
 use crate::message::Header;
 use crate::read_planner::{PlannedReplica, ReadCapacity, ReadOffloadConfig, ReadReplicaState, ReadReport};
 
+/// Only answered reads are measured, and a saturated leader answers few. So its threshold is lower by this factor.
+const HOT_LEADER_DIVISOR: u64 = 8;
+
 impl<C> Router<C> {
-    /// Sets the `config`, and the `nodes` of this region that may hold read replicas.
+    /// Sets the `config`, and the `nodes` of this region that may hold read replicas: the active ones except hot leaders.
     pub fn configure_read_offload(&mut self, config: ReadOffloadConfig, nodes: Vec<NodeId>) {
         (self.read_offload, self.read_replica_candidates) = (config, nodes);
-        self.read_meter.set_resolution(self.get_min_reported_work());
+        self.read_meter.set_resolution(self.get_report_threshold(config.busy_us_per_s.get()));
     }
 
     /// Tells the leader's router the `state` of this node's read replica. The host calls it once per
@@ -31,9 +34,16 @@ impl<C> Router<C> {
             .then(|| self.read_planner.list_serving_nodes(now.monotonic_us, route))
     }
 
+    /// Returns the work from which the database at `route` is busy.
+    fn get_busy_threshold(&self, route: Route) -> u64 {
+        let leader = self.shards.get(&route.shard).and_then(|state| state.leader);
+        let is_hot = leader.is_some_and(|leader| !self.read_replica_candidates.contains(&leader));
+        self.read_offload.busy_us_per_s.get().div_ceil(if is_hot { HOT_LEADER_DIVISOR } else { 1 })
+    }
+
     /// Returns the work from which a database is reported. All routers together then omit at most half of `busy_us_per_s`.
-    pub(super) fn get_min_reported_work(&self) -> u64 {
-        self.read_offload.busy_us_per_s.get() / (2 * self.read_replica_candidates.len().max(1) as u64)
+    fn get_report_threshold(&self, busy_us_per_s: u64) -> u64 {
+        busy_us_per_s / (2 * self.read_replica_candidates.len().max(1) as u64)
     }
 
     /// Handles the `result` with which `sender` has answered the pending read `token`.
@@ -55,7 +65,9 @@ impl<C> Router<C> {
             self.paths.remove_expired_read_servers(now_us);
         }
         for (route, work_us_per_s) in loads {
-            if work_us_per_s >= self.get_min_reported_work() || self.paths.has_read_servers(route) {
+            if work_us_per_s >= self.get_report_threshold(self.get_busy_threshold(route))
+                || self.paths.has_read_servers(route)
+            {
                 self.send_read_report(now_us, route, ReadReport::Work(work_us_per_s));
             }
         }
@@ -113,9 +125,10 @@ impl<C> Router<C> {
     ) {
         let view = self.shards.get(&route.shard).and_then(|state| state.local_view.as_ref());
         let Some(view) = view.filter(|view| view.leader == Some(self.node)) else { return };
+        let busy_us_per_s = self.get_busy_threshold(route);
         let plan = self.read_planner.open_plan(now_us, route);
         plan.record_report(now_us, sender, report);
-        plan.update_server_count(now_us, &self.read_offload);
+        plan.update_server_count(now_us, busy_us_per_s, &self.read_offload);
         let region = self.node.get_region();
         // The routers of another region do not find the leader themselves.
         let has_replicas = plan.is_busy() && route.shard.get_region() == region;

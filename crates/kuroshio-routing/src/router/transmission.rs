@@ -126,12 +126,15 @@ impl<C> Router<C> {
         pending.read_server = read_timeout_us.map(|_| hop.get_node());
         let is_follower_poll = pending.request.class == RequestClass::Feed
             && matches!(hop, Hop::Replica(peer) if state.leader != Some(peer));
+        let is_replica_page = read_timeout_us.is_some() && pending.request.class == RequestClass::Control;
         let follower_request = (is_follower_poll || read_timeout_us.is_some())
             .then(|| ShardRequest { allows_follower: true, ..pending.request.clone() });
         let request = follower_request.as_ref().unwrap_or(&pending.request);
         let wait_us = u64::from(request.wait_ms) * 1000;
         let (peer, relay, base_timeout_us, hold_us) = match hop {
-            Hop::Replica(peer) if is_follower_poll => (peer, None, DIRECT_RESEND_US / 2, 0),
+            Hop::Replica(peer) if is_follower_poll || is_replica_page => {
+                (peer, None, DIRECT_RESEND_US / 2, 0)
+            }
             Hop::Replica(peer) if request.allows_follower => {
                 (peer, None, read_timeout_us.unwrap_or(RELAY_MARGIN_US), 0)
             }

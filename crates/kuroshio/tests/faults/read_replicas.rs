@@ -42,7 +42,7 @@ async fn read_replicas_appear_are_replaced_survive_a_failover_and_end_with_the_r
     assert!(replicas.iter().all(|name| !description["replicas"].to_string().contains(name)), "{description}");
     let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
     let output =
-        String::from_utf8(run_program(&["database", "show", DATABASE_NAME, &cluster_flag]).stdout).unwrap();
+        String::from_utf8(run_program(&["db", "show", DATABASE_NAME, &cluster_flag]).stdout).unwrap();
     assert!(replicas.iter().all(|name| output.contains(name)), "{output}");
 
     for paused_name in [replicas[0].clone(), cluster.find_leader(DATABASE_NAME).await] {
