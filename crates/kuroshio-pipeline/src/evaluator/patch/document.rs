@@ -17,9 +17,28 @@ pub(super) enum Node<'a> {
 
 #[derive(Clone)]
 pub(super) struct Field<'a> {
-    name: Cow<'a, str>,
-    quoted_name: Cow<'a, str>,
-    value: Node<'a>,
+    /// The quoted name and the colon, followed by the value unless that is in `value`. Most fields stay one slice.
+    text: Cow<'a, str>,
+    value: Option<Box<Node<'a>>>,
+}
+
+impl<'a> Field<'a> {
+    fn decode_name(&self) -> Option<Cow<'_, str>> {
+        let quoted_name = self.text.get(..measure_string(self.text.as_bytes()))?;
+        let content = quoted_name.strip_prefix('"')?.strip_suffix('"')?;
+        match content.bytes().any(|byte| byte == b'\\') {
+            true => serde_json::from_str(quoted_name).ok().map(Cow::Owned),
+            false => Some(Cow::Borrowed(content)),
+        }
+    }
+
+    fn parse_value(&mut self) -> Option<&mut Node<'a>> {
+        if let (&Cow::Borrowed(text), None) = (&self.text, &self.value) {
+            let (label, value) = text.split_at_checked(measure_string(text.as_bytes()) + 1)?;
+            *self = Self { text: label.into(), value: Some(Box::new(Node::Text(value))) };
+        }
+        self.value.as_deref_mut()
+    }
 }
 
 impl<'a> Node<'a> {
@@ -27,7 +46,7 @@ impl<'a> Node<'a> {
         pointer.split('/').skip(1).try_fold(self, |node, token| match node.parse_members()? {
             Self::Array(elements) => elements.get_mut(parse_index(token)?),
             Self::Object(fields) => {
-                search_field(fields, &decode_token(token)).ok().map(|index| &mut fields[index].value)
+                search_field(fields, &decode_token(token)).ok().and_then(|index| fields[index].parse_value())
             }
             Self::Text(_) | Self::Number(_) => None,
         })
@@ -47,10 +66,10 @@ impl<'a> Node<'a> {
             Self::Object(fields) => {
                 let name = decode_token(token);
                 match search_field(fields, &name) {
-                    Ok(index) => fields[index].value = value,
+                    Ok(index) => *fields[index].parse_value()? = value,
                     Err(index) => {
-                        let quoted_name = serde_json::to_string(&name).ok()?.into();
-                        fields.insert(index, Field { name, quoted_name, value });
+                        let text = (serde_json::to_string(&name).ok()? + ":").into();
+                        fields.insert(index, Field { text, value: Some(Box::new(value)) });
                     }
                 }
             }
@@ -67,7 +86,8 @@ impl<'a> Node<'a> {
                 parse_index(token).filter(|&index| index < elements.len()).map(|index| elements.remove(index))
             }
             Self::Object(fields) => {
-                search_field(fields, &decode_token(token)).ok().map(|index| fields.remove(index).value)
+                let index = search_field(fields, &decode_token(token)).ok()?;
+                fields.remove(index).parse_value().map(|value| std::mem::replace(value, Self::Text("")))
             }
             Self::Text(_) | Self::Number(_) => None,
         }
@@ -101,9 +121,10 @@ impl<'a> Node<'a> {
                     if index > 0 {
                         visitor(",");
                     }
-                    visitor(&field.quoted_name);
-                    visitor(":");
-                    field.value.visit_text(visitor);
+                    visitor(&field.text);
+                    if let Some(value) = &field.value {
+                        value.visit_text(visitor);
+                    }
                 }
                 visitor("}");
             }
@@ -114,28 +135,17 @@ impl<'a> Node<'a> {
     fn parse_members(&mut self) -> Option<&mut Self> {
         let Self::Text(text) = *self else { return Some(self) };
         if let Some(content) = text.strip_prefix('[') {
-            *self = Self::Array(split_members(content.strip_suffix(']')?).map(Self::Text).collect());
+            *self = Self::Array(split_members(content.strip_suffix(']')?, Self::Text));
         } else if let Some(content) = text.strip_prefix('{') {
-            *self = Self::Object(
-                split_members(content.strip_suffix('}')?).map(parse_field).collect::<Option<_>>()?,
-            );
+            let build_field = |text| Field { text: Cow::Borrowed(text), value: None };
+            *self = Self::Object(split_members(content.strip_suffix('}')?, build_field));
         }
         Some(self)
     }
 }
 
-fn parse_field(text: &str) -> Option<Field<'_>> {
-    let (quoted_name, value) = text.split_at_checked(measure_string(text.as_bytes()))?;
-    let content = quoted_name.strip_prefix('"')?.strip_suffix('"')?;
-    let name = match content.bytes().any(|byte| byte == b'\\') {
-        true => Cow::Owned(serde_json::from_str(quoted_name).ok()?),
-        false => Cow::Borrowed(content),
-    };
-    Some(Field { name, quoted_name: quoted_name.into(), value: Node::Text(value.strip_prefix(':')?) })
-}
-
 fn search_field(fields: &[Field<'_>], name: &str) -> Result<usize, usize> {
-    fields.binary_search_by(|field| (*field.name).cmp(name))
+    fields.binary_search_by(|field| field.decode_name().as_deref().cmp(&Some(name)))
 }
 
 fn decode_token(token: &str) -> Cow<'_, str> {
@@ -147,10 +157,29 @@ fn parse_index(token: &str) -> Option<usize> {
     token.parse().ok().filter(|_| token == "0" || !token.starts_with(['+', '0']))
 }
 
+/// Most strings are short, and end sooner than a call of `memchr2` would, so their words are tested first.
+#[inline]
+fn find_quote_or_backslash(text: &[u8]) -> Option<usize> {
+    const LOW_BITS: u64 = u64::MAX / 0xff;
+    // The lowest byte that equals `byte` is the lowest one with its high bit set.
+    let match_byte = |word: u64, byte: u8| {
+        let difference = word ^ (LOW_BITS * u64::from(byte));
+        difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7)
+    };
+    for (index, word) in text.as_chunks().0.iter().take(4).map(|word| u64::from_le_bytes(*word)).enumerate() {
+        let matches = match_byte(word, b'"') | match_byte(word, b'\\');
+        if matches != 0 {
+            return Some(8 * index + matches.trailing_zeros() as usize / 8);
+        }
+    }
+    memchr::memchr2(b'"', b'\\', text)
+}
+
 /// Returns the length, with both quotes, of the string at the start of `text`.
+#[inline]
 fn measure_string(text: &[u8]) -> usize {
     let mut index = 1;
-    while let Some(offset) = text.get(index..).and_then(|remainder| memchr::memchr2(b'"', b'\\', remainder)) {
+    while let Some(offset) = text.get(index..).and_then(find_quote_or_backslash) {
         if text[index + offset] == b'"' {
             return index + offset + 1;
         }
@@ -180,12 +209,15 @@ pub(super) fn measure_depth(text: &str) -> usize {
 }
 
 /// Splits the `content` of an array or object at its own commas.
-fn split_members(mut content: &str) -> impl Iterator<Item = &str> {
-    std::iter::from_fn(move || {
-        let bytes = content.as_bytes();
-        let comma = iter_depths(bytes).find(|&(index, depth)| depth == 0 && bytes[index] == b',');
-        let member = &content[..comma.map_or(bytes.len(), |(index, _)| index)];
-        content = content.get(member.len() + 1..).unwrap_or_default();
-        (!member.is_empty()).then_some(member)
-    })
+fn split_members<'a, T>(content: &'a str, build_member: impl Fn(&'a str) -> T) -> Vec<T> {
+    const TYPICAL_MEMBER_BYTES: usize = 20;
+    let (mut members, mut start) = (Vec::with_capacity((content.len() / TYPICAL_MEMBER_BYTES).min(64)), 0);
+    for (index, depth) in iter_depths(content.as_bytes()) {
+        if depth == 0 && content.as_bytes()[index] == b',' {
+            members.push(build_member(&content[start..index]));
+            start = index + 1;
+        }
+    }
+    members.extend((start < content.len()).then(|| build_member(&content[start..])));
+    members
 }
