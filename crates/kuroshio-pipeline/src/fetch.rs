@@ -21,6 +21,8 @@ use crate::overlay::{Overlay, SLOT_OVERHEAD_BYTES};
 const READ_AHEAD_ROW_COUNT: usize = 64;
 /// The factor by which the fetches of a batch with many keys exceed the configured size, to save hand-offs.
 const MAX_FETCH_GROWTH: usize = 4;
+/// A needed value of this size is never omitted, because its slot takes about as much. It covers the leaves of ranked sets.
+const MAX_UNLIMITED_VALUE_BYTES: usize = 2 * SLOT_OVERHEAD_BYTES;
 /// The scanned rows that cost as much as one point read.
 pub(crate) const ROWS_PER_READ: usize = 8;
 
@@ -123,7 +125,10 @@ impl Fetch {
         for (key, needs_value) in &self.keys[self.key_rows.len()..] {
             let mut row = Row::load_record(view, key)?;
             if let Some(row) = &mut row {
-                if *needs_value && (is_required || self.key_value_bytes + row.get_value_bytes() <= max_bytes)
+                if *needs_value
+                    && (is_required
+                        || row.get_value_bytes() <= MAX_UNLIMITED_VALUE_BYTES
+                        || self.key_value_bytes + row.get_value_bytes() <= max_bytes)
                 {
                     self.key_value_bytes += row.get_value_bytes();
                 } else {

@@ -124,15 +124,11 @@ impl Overlay {
     /// Keeps `key` in memory until `sequence` is applied, and returns whether the caller must fetch it.
     /// It returns `false` if an earlier batch is already fetching the key.
     pub fn pin_key(&mut self, key: &[u8], needs_value: bool, sequence: u64) -> bool {
-        let (slot, is_new) = self.slots.get_or_insert_default(key);
-        slot.pinned_sequence = slot.pinned_sequence.max(sequence);
+        let (slot, is_new) = pin_slot(&mut self.slots, &mut self.slot_bytes, &self.coverage, key, sequence);
         slot.is_value_read |= needs_value;
         if is_new {
-            self.slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
-            slot.version = self.coverage.proves_absence(key).then(Version::default);
             return slot.version.is_none();
         }
-        slot.is_referenced = true;
         let is_omitted = |version: &Version| {
             version.sequence <= self.evictable_sequence && version.row.as_ref().is_some_and(Row::is_omitted)
         };
@@ -142,10 +138,17 @@ impl Overlay {
     /// Like [`Self::pin_key`], and returns the row with its value. After `None` the caller must fetch it, because only a later
     /// batch may be doing so.
     pub fn pin_row(&mut self, key: &[u8], sequence: u64) -> Option<Option<&Row>> {
-        if self.pin_key(key, true, sequence) {
-            return None;
+        let slot = pin_slot(&mut self.slots, &mut self.slot_bytes, &self.coverage, key, sequence).0;
+        slot.is_value_read = true;
+        let version = slot.version.as_ref()?;
+        match &version.row {
+            Some(row) if row.is_omitted() => (version.sequence > self.evictable_sequence).then(|| {
+                self.undo_log[(version.undo_position - self.first_undo_position) as usize]
+                    .written_row
+                    .as_ref()
+            }),
+            row => Some(row.as_ref()),
         }
-        self.get_row(key).filter(|row| !row.is_some_and(Row::is_omitted))
     }
 
     /// Loads the slots of `keys` into the CPU cache.
@@ -482,6 +485,25 @@ impl Overlay {
         keys.expect("the written keys are indexed")
             .range::<Key, _>((Included(&range.start), Excluded(&range.end)))
     }
+}
+
+/// Also returns whether the slot is new.
+#[inline]
+fn pin_slot<'a>(
+    slots: &'a mut KeyMap<Slot>,
+    slot_bytes: &mut usize,
+    coverage: &Coverage,
+    key: &[u8],
+    sequence: u64,
+) -> (&'a mut Slot, bool) {
+    let (slot, is_new) = slots.get_or_insert_default(key);
+    slot.pinned_sequence = slot.pinned_sequence.max(sequence);
+    slot.is_referenced = !is_new;
+    if is_new {
+        *slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
+        slot.version = coverage.proves_absence(key).then(Version::default);
+    }
+    (slot, is_new)
 }
 
 fn get_or_insert_slot<'a>(

@@ -101,7 +101,7 @@ impl<'a, E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankT
         }
     }
 
-    /// Requests the rows that a member needs to take or leave `position`. Only an error for a node ends the descent.
+    /// Requests the rows that a member needs to take or leave `position`. Only an error for a branch ends the descent.
     pub fn visit_path(&mut self, position: Position) -> Result<(), E> {
         let (mut row, mut node) = (ROOT_ROW, self.load_root()?);
         if node::get_height(&node) > 0 {
@@ -110,9 +110,11 @@ impl<'a, E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankT
         for height in (0..node::get_height(&node)).rev() {
             let branch = Branch::new(&node)?;
             row = branch.get_child_row(branch.find_child(position));
-            if height > 0 {
-                let _ = self.load_row(row + 1);
+            if height == 0 {
+                let _ = self.load_row(row);
+                break;
             }
+            let _ = self.load_row(row + 1);
             node = node::require_height(self.load_row(row)?, height)?;
         }
         Ok(())

@@ -4,7 +4,7 @@
 //! as they are in memory. It sees the evaluated state: earlier batches may still change a path, but they leave what they write in memory.
 
 use indexmap::IndexMap;
-use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree, estimate_entry_bytes};
+use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree, build_member_key, estimate_entry_bytes};
 use kuroshio_proto::{Key, Mutation, Value};
 
 use crate::evaluator::{Work, compute_score};
@@ -26,7 +26,7 @@ impl From<DamagedSet> for UnknownRow {
 
 #[derive(Default)]
 pub(super) struct ScorePrefetch {
-    /// The bundles that may lack rows.
+    /// The bundles of which some keys are still unknown.
     bundle_indexes: Vec<usize>,
     round_count: usize,
     /// The size of the submitted members of each set.
@@ -54,6 +54,16 @@ impl ScorePrefetch {
         overlay: &mut Overlay,
         operation_count: &mut usize,
     ) -> Vec<(Key, bool)> {
+        if self.round_count == 0 {
+            let mut member_keys = Vec::new();
+            for mutation in self.bundle_indexes.iter().flat_map(|&index| get_mutations(&bundles[index])) {
+                if let Mutation::SetScore { prefix, member, .. } = mutation {
+                    *self.inserted_bytes.entry(prefix.clone()).or_default() += estimate_entry_bytes(member);
+                    member_keys.push(build_member_key(prefix, member));
+                }
+            }
+            overlay.prefetch_slots(member_keys.iter());
+        }
         let mut keys = Vec::new();
         let mut pin_row = |key: &[u8], keys: &mut Vec<_>| {
             *operation_count += 1;
@@ -63,18 +73,9 @@ impl ScorePrefetch {
             };
             Ok(row.and_then(Row::get_value).cloned())
         };
-        if self.round_count == 0 {
-            for mutation in self.bundle_indexes.iter().flat_map(|&index| get_mutations(&bundles[index])) {
-                if let Mutation::SetScore { prefix, member, .. } = mutation {
-                    *self.inserted_bytes.entry(prefix.clone()).or_default() += estimate_entry_bytes(member);
-                }
-            }
-        }
         self.round_count += 1;
         self.bundle_indexes.retain(|&index| {
-            let key_count = keys.len();
-            visit_paths(&bundles[index], |key| pin_row(key, &mut keys));
-            keys.len() > key_count && self.round_count < MAX_ROUND_COUNT
+            !visit_paths(&bundles[index], |key| pin_row(key, &mut keys)) && self.round_count < MAX_ROUND_COUNT
         });
         // The first round may lack the row of the next id.
         for (prefix, size_bytes) in self.inserted_bytes.iter().filter(|_| self.round_count <= 2) {
@@ -92,7 +93,12 @@ fn get_mutations(bundle: &StampedWork) -> &[Mutation] {
     if let Work::Bundle(bundle) = &bundle.work { &bundle.mutations } else { &[] }
 }
 
-fn visit_paths(bundle: &StampedWork, mut get_value: impl FnMut(&[u8]) -> Result<Option<Value>, UnknownRow>) {
+/// Returns whether it has reached all leaves.
+fn visit_paths(
+    bundle: &StampedWork,
+    mut get_value: impl FnMut(&[u8]) -> Result<Option<Value>, UnknownRow>,
+) -> bool {
+    let mut is_complete = true;
     for (index, mutation) in get_mutations(bundle).iter().enumerate() {
         let (prefix, member, submission) = match mutation {
             Mutation::SetScore { prefix, member, score, mode } => (prefix, member, Some((*score, *mode))),
@@ -100,13 +106,17 @@ fn visit_paths(bundle: &StampedWork, mut get_value: impl FnMut(&[u8]) -> Result<
             _ => continue,
         };
         let mut tree = RankTree::new(prefix, &mut get_value);
-        let Ok(old) = tree.get_position(member) else { continue };
+        let Ok(old) = tree.get_position(member) else {
+            is_complete = false;
+            continue;
+        };
         let score = submission.and_then(|(operand, mode)| compute_score(old, operand, mode).ok());
         if score != old.map(|position| position.score) {
             let new = score.map(|score| Position::new(score, bundle.versionstamp.sequence, index));
             for position in old.into_iter().chain(new) {
-                let _ = tree.visit_path(position);
+                is_complete &= tree.visit_path(position).is_ok();
             }
         }
     }
+    is_complete
 }
