@@ -163,16 +163,33 @@ impl TenantPlan {
     pub fn list_preload_scores(&self, bundle_index: u32) -> impl Iterator<Item = (u32, i64)> {
         let mut random =
             derive_random(self.seed, RandomStream::Transactions, TransactionId::new_preload(bundle_index).0);
-        let counters = self
-            .list_preload_writes(0, bundle_index)
-            .filter(|(key, _)| key.get_space() == KeySpace::Counters);
+        let counters =
+            self.list_preload_keys(0, bundle_index).filter(|(key, _)| key.get_space() == KeySpace::Counters);
         counters.map_while(move |(key, _)| {
             Some((key.get_index(), random.random_range(self.preload_scores.clone()?)))
         })
     }
 
-    /// Returns the keys and values that preload bundle `bundle_index` of `database` sets.
+    /// Returns the keys and values that preload bundle `bundle_index` of `database` sets. A tenant that uses only its
+    /// ranked set has none.
     pub fn list_preload_writes(
+        &self,
+        database: DatabaseIndex,
+        bundle_index: u32,
+    ) -> impl Iterator<Item = (KeyCode, ValueId)> {
+        let uses_only_board = self.preload_scores.is_some()
+            && self.programs.iter().all(|program| {
+                program.checks.is_empty()
+                    && program
+                        .reads
+                        .iter()
+                        .all(|step| matches!(step, ReadStep::Rank { .. } | ReadStep::Top { .. }))
+                    && program.mutations.iter().all(|step| matches!(step, MutationStep::Score { .. }))
+            });
+        self.list_preload_keys(database, bundle_index).take_while(move |_| !uses_only_board)
+    }
+
+    fn list_preload_keys(
         &self,
         database: DatabaseIndex,
         bundle_index: u32,
