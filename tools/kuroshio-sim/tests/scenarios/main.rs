@@ -8,6 +8,7 @@ mod disks;
 mod domain_loss;
 mod feed;
 mod feed_relays;
+mod follower_reads;
 mod graceful_stops;
 mod limited_links;
 mod log_relocation;
