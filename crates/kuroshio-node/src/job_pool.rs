@@ -24,7 +24,7 @@ use crate::watchdog::monitor_job;
 /// Scans wait for the disk, so there are more threads than cores.
 const NORMAL_THREAD_COUNT: usize = 40;
 const DEMOTED_THREAD_COUNT: usize = 16;
-/// The threads of one priority that the eventual reads of one database may occupy on a follower.
+/// The threads of one priority that the reads of one database may occupy on a follower.
 const MAX_FLOW_THREAD_COUNT: usize = 8;
 /// Each priority has a thread for rounds per event loop, within these bounds.
 const ROUND_THREAD_COUNTS: (usize, usize) = (4, 8);

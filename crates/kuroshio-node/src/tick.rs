@@ -197,7 +197,7 @@ impl Ticker {
 
     /// Returns whether the end of the job must be reported to [`Self::handle_job_end`].
     pub fn handle_job_start(&self, kind: JobKind) -> bool {
-        let is_counted = self.loop_count == 1 && kind == JobKind::Evaluate;
+        let is_counted = self.loop_count == 1 && matches!(kind, JobKind::Evaluate | JobKind::Read);
         if is_counted {
             self.running_job_count.fetch_add(1, Ordering::Relaxed);
         }

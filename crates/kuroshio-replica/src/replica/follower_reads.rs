@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use kuroshio_pipeline::{CommittedView, ReadProgress, ResultLimit, SnapshotRead};
 use kuroshio_proto::{
-    Authentication, DatabaseId, Flow, Operation, ReplyAddress, Route, ShardReply, ShardRequest,
+    Authentication, DatabaseId, Flow, Operation, ReplyAddress, RequestClass, Route, ShardReply, ShardRequest,
 };
 use kuroshio_storage::StorageError;
 
@@ -34,7 +34,7 @@ const POLL_TIMEOUT_US: u64 = 20_000;
 
 pub(super) struct QueuedRead {
     address: ReplyAddress,
-    flow: Flow,
+    database: DatabaseId,
     authentication: Option<Authentication>,
     read: SnapshotRead,
     limit: ResultLimit,
@@ -75,7 +75,7 @@ impl FollowerReads {
     }
 
     fn push_ready_read(&mut self, read: QueuedRead) {
-        self.ready.entry(read.flow.database).or_default().push(read);
+        self.ready.entry(read.database).or_default().push(read);
     }
 
     /// Returns whether the indexed state may have a fence for the token of `read`. The gateway's token lease covers a read
@@ -102,7 +102,7 @@ impl Replica {
             let arrival_us = self.context.clock.now.monotonic_us;
             let queued = QueuedRead {
                 address,
-                flow: request.get_flow(),
+                database: request.route.database,
                 authentication: request.authentication,
                 read,
                 limit: self.context.budget.build_result_limit(address.node, max_result_bytes),
@@ -239,8 +239,9 @@ impl Replica {
         while !reads.is_empty() {
             let reads = reads.split_off(reads.len().saturating_sub(job_read_count));
             let (first, mut prefetched) = (&reads[0].0, reads[0].1.clone());
-            let flow =
-                Some(first.flow).filter(|flow| !flow.database.is_system() && !first.read.is_feed_request());
+            // The host limits the threads of this class, whatever the consistency of the reads.
+            let flow = (!first.database.is_system() && !first.read.is_feed_request())
+                .then_some(Flow { database: first.database, class: RequestClass::EventualRead });
             let prefetch =
                 flow.and_then(|_| prefetched.attach_prefetch(reads.iter().map(|(queued, _)| &queued.read)));
             let prefetched = prefetch.is_some().then_some(prefetched);
@@ -293,7 +294,7 @@ impl Replica {
     }
 
     fn admit_long_read(&mut self, read: &mut QueuedRead) -> bool {
-        let read_count = self.follower_reads.long_read_counts.entry(read.flow.database).or_default();
+        let read_count = self.follower_reads.long_read_counts.entry(read.database).or_default();
         if !read.is_long && *read_count < MAX_LONG_READ_COUNT {
             *read_count += 1;
             read.is_long = true;
@@ -306,7 +307,7 @@ impl Replica {
         let FollowerReads { unanswered_count, long_read_counts, .. } = &mut self.follower_reads;
         *unanswered_count = unanswered_count.checked_sub(1).expect("each read is answered once");
         if read.is_long {
-            long_read_counts.entry(read.flow.database).and_modify(|read_count| *read_count -= 1);
+            long_read_counts.entry(read.database).and_modify(|read_count| *read_count -= 1);
             long_read_counts.retain(|_, read_count| *read_count > 0);
         }
         let metrics = &mut self.context.metrics;
