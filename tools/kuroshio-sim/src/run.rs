@@ -202,5 +202,6 @@ fn draw_load_options(operations_per_s: u64, random: &mut Random) -> LoadOptions 
         operations_per_s,
         max_burst_count: random.choose_value(&[1, 8, 32]),
         first_timeout: Duration::from_millis(random.choose_value(&[10, 200, 1_000])),
+        has_read_probes: true,
     }
 }

@@ -4,8 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future;
 use kuroshio_checker::{Generator, GeneratorOptions, Summary};
-use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, Operation, RequestError, Response};
+use kuroshio_proto::{
+    ChangesRequest, FeedFilter, FeedPosition, KeyRange, NodeId, Operation, OperationResult, RangeRead,
+    ReadRequest, RequestError, Response, key,
+};
 use rand::Rng;
 
 use crate::random::{Draw, Random};
@@ -13,6 +17,7 @@ use crate::{ClusterHandle, DatabaseClient, Simulation, Subscriber};
 
 /// Above this number of unfinished operations, a new one is attempted only once.
 const MAX_RETRYING_COUNT: usize = 32;
+const PROBE_READ_COUNT: u64 = 16;
 const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The shape of a [`Load`].
@@ -26,6 +31,8 @@ pub struct LoadOptions {
     pub max_burst_count: u64,
     /// The timeout of an operation's first attempt. One below the round trip causes a retry storm.
     pub first_timeout: Duration,
+    /// Whether dense strong reads accompany some commits.
+    pub has_read_probes: bool,
 }
 
 impl Default for LoadOptions {
@@ -35,6 +42,7 @@ impl Default for LoadOptions {
             operations_per_s: 200,
             max_burst_count: 4,
             first_timeout: Duration::from_millis(500),
+            has_read_probes: false,
         }
     }
 }
@@ -115,11 +123,18 @@ impl LoadState {
             let is_write = matches!(operation, Operation::Commit { .. } | Operation::Cancel(_));
             let is_retried =
                 is_write && self.running_count.get() < MAX_RETRYING_COUNT && random.random_ratio(9, 10);
+            let is_probe = self.options.has_read_probes && is_write && random.random_ratio(1, 24);
+            let probe = is_probe.then(|| {
+                (random.choose_value(&simulation.list_nodes()), random.draw_logarithmic(200..=4_000))
+            });
             let (state, client) = (self.clone(), self.client.clone());
             self.spawn_task(simulation, async move {
-                let result = match is_retried {
-                    true => client.retry_operation(operation, state.options.first_timeout).await,
-                    false => client.attempt_operation(operation, 8 * state.options.first_timeout).await,
+                let result = match probe {
+                    Some((gateway, gap_us)) => state.probe_reads(gateway, operation, gap_us).await,
+                    None if is_retried => {
+                        client.retry_operation(operation, state.options.first_timeout).await
+                    }
+                    None => client.attempt_operation(operation, 8 * state.options.first_timeout).await,
                 };
                 state.generator.borrow_mut().observe_result(&result);
             });
@@ -127,6 +142,35 @@ impl LoadState {
         let gap_us = random.random_range(0..=2_000_000 * burst_count / self.options.operations_per_s);
         simulation
             .schedule_action(Duration::from_micros(gap_us), |simulation| self.send_burst(simulation, random));
+    }
+
+    /// Attempts `write`, with a strong read every `gap_us` meanwhile and one at its reply. That last one arrives while the
+    /// read indexes of the others, which may precede `write`, are in flight.
+    async fn probe_reads(&self, gateway: NodeId, write: Operation, gap_us: u64) -> OperationResult {
+        let call = |operation| {
+            self.client.clone().call_operation(gateway, operation, 8 * self.options.first_timeout)
+        };
+        let range = RangeRead {
+            range: KeyRange::from_prefix(&key!["value"]),
+            limit: 4,
+            reverse: false,
+            count_only: false,
+        };
+        let read = Operation::Read(ReadRequest { ranges: vec![range], ..ReadRequest::default() });
+        let is_answered = Cell::new(false);
+        let read_early = async |index| {
+            self.handle.sleep_for(Duration::from_micros(index * gap_us)).await;
+            if !is_answered.get() {
+                let _ = call(read.clone()).await;
+            }
+        };
+        let write_and_read = async {
+            let result = call(write).await;
+            is_answered.set(true);
+            let _ = call(read.clone()).await;
+            result
+        };
+        future::join(write_and_read, future::join_all((0..PROBE_READ_COUNT).map(&read_early))).await.0
     }
 
     /// Starts a subscriber on a random node in place of an earlier one, at that one's position or at a recent one.
