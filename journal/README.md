@@ -27,6 +27,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Passing expired rows and tombstones once](decisions/expired-rows.md)
 - [Failure domains](decisions/failure-domains.md)
 - [Feed pages on followers](decisions/feed-fan-out.md)
+- [Strong reads on followers](decisions/follower-reads.md)
 - [One round trip per game action](decisions/game-operations.md)
 - [The batching stream and the SDK's retries](decisions/grpc-batching-stream.md)
 - [History segments](decisions/history-segments.md)
