@@ -154,8 +154,10 @@ fn start_stream(
     (request, responder): AcceptedStream,
 ) -> bool {
     let (mut head, stream) = request.into_parts();
-    // gRPC libraries disable Nagle's algorithm.
-    needs_quick_ack.store(!matches!(Protocol::from_head(&head), Protocol::Grpc), Ordering::Relaxed);
+    // gRPC libraries disable Nagle's algorithm. The Rust SDK probes on the connection of its permanent stream.
+    if !matches!(head.uri.path(), "/healthz" | "/readyz") {
+        needs_quick_ack.store(!matches!(Protocol::from_head(&head), Protocol::Grpc), Ordering::Relaxed);
+    }
     let admission = handler.admit_request(&head, table.count_open_streams() == 0).and_then(|reservation| {
         Ok((table.add_stream(&reservation, is_permanent_stream(&head))?, reservation))
     });
