@@ -25,3 +25,28 @@ was the partitioned Bloom filters of about 21 table files. A compaction cut the 
 | **Load the pages of recently read rows when a new file is closed** | Chosen. It costs a hash per row, and 2 MiB |
 
 Blob files are not loaded.
+
+## No lookup before a blind `set`
+
+The commit "Try a blind set without a lookup" takes the key of an unchecked `set` for absent, in a database without deadlines. **The next commit removes it.**
+Each overwrite then adds a key and its whole size to the database's totals, without any bound. A correction needs the old row, and so the same lookup later,
+which saves no CPU. Compactions meet old rows without a lookup, but at a different and unbounded time on each replica.
+
+## Measurements
+
+Model-run on an otherwise idle 32-core AMD EPYC VM, without link-time optimization, with at most 1 s of steal time. Two clusters ran side by side, each with 3 regions
+of 3 one-core nodes, 1% loss and an 8 ms fsync. Followers served reads. **Each variant ran once**, and none had a violation.
+
+`rewards.toml` with 2 million players, for 8 s at each rate. Cells are the median of the per-second commit p99, in ms above the RTT.
+
+| Pair | Variant | 10,000/s | 15,000/s | 20,000/s | Without an answer |
+|---|---|---|---|---|---|
+| 1 | Partitioned filters | 70 | Refusals | Refusals | 57,387 |
+| 1 | **Whole filters** | 32 | 71 | Refusals | 9,475 |
+| 2 | Whole filters, blind `set` | 34 | 72 | 103 | 6,086, mostly reads |
+| 2 | Whole filters, apply at nice +10 | 25 | 35 | 51 | 0 |
+
+The target of 20,000/s at 40 ms is missed. In a profile on a busy host, filters were now a tenth of a lookup. Half was the data block, mostly its copy from the page cache.
+
+`title.toml` at 12,000/s for 40 s, with a level-0 trigger of 2, in one pair. Without the loading of hot rows, requests were refused for 5 s in the middle of the run.
+With it, the highest per-second p99 was 67 ms. Both refused requests in their first 2 s. The times of the compactions were not recorded.

@@ -229,10 +229,7 @@ impl Database {
                     if self.overlay.pin_key(key, needs_value, header.sequence) {
                         self.cached_bundle_count = 0;
                         let Descriptor { contents, header: evaluated, .. } = &self.evaluated;
-                        let is_blind_set = matches!(&bundle.work, Work::Bundle(bundle) if bundle.checks.is_empty()) && !needs_value && contents.earliest_deadline_ms.is_none() && !self.id.is_system()
- && matches!(&bundle.work, Work::Bundle(bundle) if bundle.mutations.iter().any(|mutation| {
- matches!(mutation, kuroshio_proto::Mutation::Set { key: set_key, .. } if set_key == key) }));
- if is_blind_set || contents.preset_sequences.proves_absence(key, evaluated.sequence) {
+                        if contents.preset_sequences.proves_absence(key, evaluated.sequence) {
                             self.overlay.insert_fetched_row(key, None, header.sequence);
                         } else {
                             keys.push((key.clone(), needs_value));
