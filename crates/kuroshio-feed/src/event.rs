@@ -28,8 +28,16 @@ pub struct SharedEvent {
 }
 
 impl SharedEvent {
-    /// Shares `event`.
-    pub fn new(mut event: FeedEvent) -> Arc<Self> {
+    /// Shares `event`, and hides its purges from subscribers.
+    pub fn new(event: FeedEvent) -> Arc<Self> {
+        let mut shared = Self::from_visible_changes(event);
+        shared.purges =
+            shared.event.changes.extract_if(.., |change| parse_purge_key(&change.key).is_some()).collect();
+        Arc::new(shared)
+    }
+
+    /// Wraps an event that the shard has selected for one client. A backup needs its purges.
+    pub fn from_visible_changes(event: FeedEvent) -> Self {
         let change_bytes = event.changes.iter().map(|change| {
             let measure_value =
                 |value: &Value| value.get_size_bytes() + count_escape_bytes(get_escaped_text(value));
@@ -39,8 +47,7 @@ impl SharedEvent {
                 + change.value.as_ref().map_or(0, measure_value)
         });
         let size_bytes = size_of::<Self>() + change_bytes.sum::<usize>();
-        let purges = event.changes.extract_if(.., |change| parse_purge_key(&change.key).is_some()).collect();
-        Arc::new(Self { event, purges, size_bytes, encodings: Default::default() })
+        Self { event, purges: Box::default(), size_bytes, encodings: Default::default() }
     }
 
     /// Iterates over the ranges that the event has purged before its changes.

@@ -150,8 +150,11 @@ impl Service {
         let mut reservation = self.create_reservation(session);
         let ChangesResponse { events, position, .. } =
             self.fetch_changes(database, request, &mut reservation).await?;
-        let mut page =
-            FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), position, reservation };
+        let mut page = FeedPage {
+            events: events.into_iter().map(SharedEvent::from_visible_changes).map(Arc::new).collect(),
+            position,
+            reservation,
+        };
         page.reservation.resize_to(page.get_size_bytes())?;
         Ok(page)
     }

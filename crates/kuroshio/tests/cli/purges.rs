@@ -45,7 +45,7 @@ async fn purge_of_300_000_keys_spares_later_writes_through_a_failover_a_move_and
         // This range has the counter of a restore.
         {"op": "purge_range", "range": {"start": [""], "end": ["a"]}},
     ]});
-    assert_eq!(run_json_command(&cluster, &format!("commit game {bundle}")).await["status"], "committed");
+    let sequence = run_json_command(&cluster, &format!("commit game {bundle}")).await["sequence"].take();
     assert_ne!(client.describe_database("game").await.unwrap().purge_count, Some(0));
     assert_new_season(&game).await;
     for location in [&late_location, &early_location] {
@@ -54,7 +54,9 @@ async fn purge_of_300_000_keys_spares_later_writes_through_a_failover_a_move_and
     cluster.kill_node(&cluster.find_leader("game").await).await;
     assert_new_season(&game).await;
     run_json_command(&cluster, "db move game --home-region us-west").await;
-    for (name, location) in [("early", early_location), ("late", late_location)] {
+    for (name, location) in
+        [("early", format!("{early_location} --sequence {sequence}")), ("late", late_location)]
+    {
         run_json_command(&cluster, &format!("restore {name} --from {location}")).await;
         assert_new_season(&client.get_database(name)).await;
     }
