@@ -11,7 +11,7 @@ use crate::ReplicaOutput;
 use crate::context::Context;
 use crate::failure_detector::DecayingMaximum;
 
-/// The silence of a stream of messages that starts a probe, and the interval between probes.
+/// The shortest silence that starts a probe, and the interval between probes.
 pub(crate) const PROBE_INTERVAL_US: u64 = 25_000;
 /// A container's CPU quota pauses a process for less than this.
 const MIN_PROBE_TIMEOUT_US: u64 = 100_000;

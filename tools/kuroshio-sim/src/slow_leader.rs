@@ -107,6 +107,13 @@ pub(crate) fn simulate_slow_leader(run_number: u64, random: &mut Random) -> (Sim
 
     simulation.end_faults();
     load.wait_until_finished(&mut simulation);
+    let statistics = load.compute_statistics(0..u64::MAX);
+    if condition == SlowLeader(slowdown) && slowdown != ContendedCpu {
+        assert!(
+            statistics.error_count + statistics.refusal_count == 0,
+            "leadership: {condition:?} caused {statistics:?}"
+        );
+    }
     let history = client.check_history(&mut simulation);
     simulation.wait_until_settled();
     (simulation, history)

@@ -14,8 +14,8 @@ use crate::liveness::PROBE_INTERVAL_US;
 use crate::membership::Address;
 use crate::{Replica, Slowness};
 
-/// After this many messages in short succession, a follower expects the next one just as soon.
-const STREAM_MESSAGE_COUNT: u32 = 8;
+/// A follower probes its leader after a silence of this many mean intervals between its messages.
+const PROBED_INTERVAL_COUNT: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -24,8 +24,8 @@ pub(super) struct Election {
     /// The latest leader, which is current only while `raft.leader_id` names it.
     pub last_leader: Option<Address>,
     pub leader_contact_us: u64,
-    /// The latest consecutive messages of the leader that were at most half of `PROBE_INTERVAL_US` apart.
-    stream_message_count: u32,
+    /// The moving average of the time between the leader's messages.
+    message_interval_us: u64,
     /// The pre-vote rounds and the vote rounds since the last contact with a leader.
     pub pre_vote_count: u32,
     pub candidacy_count: u32,
@@ -47,10 +47,9 @@ impl Replica {
         if self.get_leaderless_us() >= 2 * self.context.detector.timeout_us {
             self.context.store.catch_up_index = None;
         }
-        let is_stream = self.get_leaderless_us() <= PROBE_INTERVAL_US / 2;
+        let interval_us = self.get_leaderless_us();
         let election = &mut self.election;
-        election.stream_message_count =
-            if is_stream { election.stream_message_count.saturating_add(1) } else { 0 };
+        election.message_interval_us = (7 * election.message_interval_us + interval_us) / 8;
         (election.last_leader, election.leader_contact_us) = (Some(leader), self.context.clock.time_us);
         (election.pre_vote_count, election.candidacy_count) = (0, 0);
         self.reset_election_timer();
@@ -94,10 +93,8 @@ impl Replica {
     /// Returns the leader that this voter follows, and the time at which its silence starts a probe.
     fn plan_leader_probe(&self) -> Option<(NodeId, u64)> {
         let leader = self.get_leader().filter(|_| !self.role.is_leader() && self.context.is_voter())?;
-        let max_silence_us = match self.election.stream_message_count >= STREAM_MESSAGE_COUNT {
-            true => PROBE_INTERVAL_US,
-            false => self.context.config.timing.heartbeat_interval_us * 4 / 3,
-        };
+        let max_silence_us = (PROBED_INTERVAL_COUNT * self.election.message_interval_us)
+            .clamp(PROBE_INTERVAL_US, self.context.config.timing.heartbeat_interval_us * 4 / 3);
         Some((
             leader,
             self.context.get_next_probe_us(leader)?.max(self.election.leader_contact_us + max_silence_us),
