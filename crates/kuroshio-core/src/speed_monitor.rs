@@ -28,7 +28,8 @@ const MAX_SAMPLE_WEIGHT_US: u64 = 150_000;
 const RECOVERY_DIVISOR: u64 = 5;
 /// The node is slow from this lateness until it has returned to 0.
 const SLOW_LATENESS_US: u64 = 400_000;
-/// The time for which a node reports a late sample to its peers.
+/// From this lateness, a node tells its peers for that duration that it is late. Any node has single late samples.
+const REPORTED_LATENESS_US: u64 = 70_000;
 const LATE_REPORT_DURATION_US: u64 = 1_000_000;
 /// A common cause of late samples has reached the other nodes after this time.
 const COMMON_CAUSE_DELAY_US: u64 = 200_000;
@@ -58,20 +59,17 @@ pub struct HostUsage {
 
 #[derive(Serialize, Deserialize)]
 enum SpeedMessage {
-    Query {
-        round_us: u64,
-    },
-    /// `timely_age_us` is the age of the sender's last sample, unless a recent one was late.
-    Answer {
-        round_us: u64,
-        timely_age_us: Option<u64>,
-    },
+    /// With `needs_comparison`, the recipient takes frequent samples too.
+    Query { round_us: u64, needs_comparison: bool },
+    /// `timely_age_us` is the age of the sender's last sample, unless it is late.
+    Answer { round_us: u64, timely_age_us: Option<u64> },
 }
 
 #[derive(Default)]
 pub(crate) struct SpeedMonitor {
     /// The other live nodes of the region. The first ones get the next queries.
     peers: Vec<NodeId>,
+    round_count: u64,
     last_round_us: u64,
     next_round_us: Option<u64>,
     /// The moving average of the time by which rounds start late.
@@ -79,7 +77,11 @@ pub(crate) struct SpeedMonitor {
     /// The planned start of the round of the last sample, and the time of its answer.
     sampled_round_us: u64,
     sample_us: u64,
+    is_sample_late: bool,
     late_report_end_us: u64,
+    comparison_end_us: u64,
+    /// Like `lateness_us`, whatever the cause of the late samples.
+    total_lateness_us: u64,
     lateness_us: u64,
     /// One bit for each of the latest answers, which is set if that peer was late.
     late_answer_bits: u8,
@@ -132,12 +134,14 @@ impl SpeedMonitor {
         let elapsed_us = now_us - std::mem::replace(&mut self.last_round_us, now_us);
         let is_doubtful =
             (self.lateness_us > 0 || now_us - round_us >= LATE_SAMPLE_US) && !self.are_peers_late();
-        let interval_us = match is_doubtful && !self.peers.is_empty() {
+        let interval_us = match (is_doubtful || now_us < self.comparison_end_us) && !self.peers.is_empty() {
             true => DOUBTFUL_ROUND_INTERVAL_US,
             false => (elapsed_us * INPUTS_PER_ROUND / input_count.max(1))
                 .clamp(MIN_ROUND_INTERVAL_US, MAX_ROUND_INTERVAL_US),
         };
-        self.next_round_us = Some(now_us + interval_us);
+        // Equal intervals could all end between the pauses of a periodic fault.
+        self.round_count += 1;
+        self.next_round_us = Some(now_us + interval_us * (75 + self.round_count * 31 % 51) / 100);
         let peers = Vec::from_iter(self.peers.iter().copied().take(QUERIED_PEER_COUNT));
         self.peers.rotate_left(peers.len());
         (round_us, peers)
@@ -161,16 +165,19 @@ impl SpeedMonitor {
         }
         let (delay_us, interval_us) = (now_us - round_us, now_us.saturating_sub(self.sample_us));
         (self.sampled_round_us, self.sample_us) = (round_us, now_us);
-        if delay_us >= LATE_SAMPLE_US {
+        let add_sample = |lateness_us: u64, is_late| match is_late {
+            true => SLOW_LATENESS_US.min(lateness_us + delay_us.min(interval_us).min(MAX_SAMPLE_WEIGHT_US)),
+            false => lateness_us.saturating_sub(interval_us / RECOVERY_DIVISOR),
+        };
+        self.is_sample_late = delay_us >= LATE_SAMPLE_US;
+        self.total_lateness_us = add_sample(self.total_lateness_us, self.is_sample_late);
+        if self.is_sample_late && self.total_lateness_us >= REPORTED_LATENESS_US {
             self.late_report_end_us = now_us + LATE_REPORT_DURATION_US;
         }
         let own_delay_us = if self.is_saturated { PASSES_PER_SAMPLE * self.timer_delay_us } else { 0 };
         self.lateness_us = match delay_us >= LATE_SAMPLE_US + own_delay_us {
             true if self.are_peers_late() && !self.is_slow => self.lateness_us / 2,
-            true => {
-                SLOW_LATENESS_US.min(self.lateness_us + delay_us.min(interval_us).min(MAX_SAMPLE_WEIGHT_US))
-            }
-            false => self.lateness_us.saturating_sub(interval_us / RECOVERY_DIVISOR),
+            is_late => add_sample(self.lateness_us, is_late),
         };
         if self.lateness_us == SLOW_LATENESS_US
             && !self.is_slow
@@ -212,9 +219,10 @@ impl NodeCore {
         let (mut monitor, now_us) = (self.speed_monitor.lock(), now.monotonic_us);
         monitor.record_usage(now_us, usage);
         let (round_us, peers) = monitor.start_round(now_us, self.input_count.swap(0, Ordering::Relaxed));
-        peers
-            .into_iter()
-            .for_each(|peer| send_speed_message(peer, &SpeedMessage::Query { round_us }, outputs));
+        let needs_comparison = !monitor.is_slow && monitor.lateness_us >= REPORTED_LATENESS_US;
+        peers.into_iter().for_each(|peer| {
+            send_speed_message(peer, &SpeedMessage::Query { round_us, needs_comparison }, outputs)
+        });
         self.publish_speed(monitor.get_speed(now_us), outputs);
         monitor.next_round_us.expect("start_round has planned a round")
     }
@@ -228,8 +236,11 @@ impl NodeCore {
     ) {
         let (mut monitor, now_us) = (self.speed_monitor.lock(), now.monotonic_us);
         match codec::decode(message) {
-            Ok(SpeedMessage::Query { round_us }) => {
-                let timely_age_us = (now_us >= monitor.late_report_end_us)
+            Ok(SpeedMessage::Query { round_us, needs_comparison }) => {
+                if needs_comparison {
+                    monitor.comparison_end_us = now_us + MAX_ROUND_INTERVAL_US;
+                }
+                let timely_age_us = (!monitor.is_sample_late && now_us >= monitor.late_report_end_us)
                     .then(|| now_us.saturating_sub(monitor.sampled_round_us));
                 send_speed_message(sender, &SpeedMessage::Answer { round_us, timely_age_us }, outputs);
             }

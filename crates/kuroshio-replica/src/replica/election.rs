@@ -55,15 +55,17 @@ impl Replica {
         self.reset_election_timer();
     }
 
-    /// Returns the number of voters that campaign before this one. The previous leader is not among them, and on a slow
-    /// node all others are.
+    /// Returns the number of voters that campaign before this one. The previous leader is not among them, and a slow
+    /// node counts all others once more.
     pub(super) fn get_election_rank(&self) -> u64 {
         let (membership, election, config) = (&self.context.membership, &self.election, &self.context.config);
         let get_order =
             |node| (membership.target.iter().position(|&other| other == node).unwrap_or(usize::MAX), node);
         let candidates = membership.voters.iter().filter(|&&voter| Some(voter) != election.last_leader);
-        let is_slow = config.node_speed.get_speed().slowness != Slowness::Absent;
-        candidates.filter(|voter| is_slow || get_order(voter.node) < get_order(config.node)).count() as u64
+        let is_slow = config.node_speed.get_speed().slowness == Slowness::Current;
+        let delay_count = if is_slow { candidates.clone().count() } else { 0 };
+        (delay_count + candidates.filter(|voter| get_order(voter.node) < get_order(config.node)).count())
+            as u64
     }
 
     /// Restarts the timeout. It doubles with each failed candidacy, so that slow disks still elect a leader.
