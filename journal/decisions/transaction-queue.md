@@ -21,6 +21,8 @@ The alternatives were rejected by reasoning.
   caches the batch's counters, and every run that would fail on them gets its own bundle.
 - **An overwritten set is dropped.** Otherwise 200 updates of a 60 KB document would fill 12 bundles.
 - The first test of an invalid value ended with `TooManyConflicts`: its validation met the next batch. A run that gets its own bundle now reads its keys first.
+- **The wrong guess was that calls without writes need no turn.** Beside 8 writers, one that read a hot key and then a dependent one failed after 12 s.
+  Such a call now claims its reads after two failed validations.
 
 ## The cache
 

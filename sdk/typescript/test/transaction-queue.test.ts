@@ -172,6 +172,20 @@ test("a list sees the insertions and pushes of earlier calls", async () => {
   }
 });
 
+test("a call with dependent reads and no writes ends beside writers", async () => {
+  const { database } = await createRemoteDatabase({ maxTransactionRunCount: 5 });
+  let isWriting = true;
+  const writers = createRange(8).map(async () => {
+    while (isWriting) await database.transact((transaction) => incrementKey(transaction));
+  });
+  const reader = database.transact(async (transaction) => {
+    const counter = ((await transaction.getValue(KEY)) ?? 0n) as bigint;
+    return [await transaction.getValue(["item", counter]), await transaction.getValue(["price", counter])];
+  });
+  const [output] = await Promise.all([reader.finally(() => (isWriting = false)), ...writers]);
+  assert.deepEqual(output, { value: [null, null], commit: null });
+});
+
 test("overlapping calls of two clients that lose replies have a serial order", async () => {
   const { database } = await cluster.createDatabase();
   const databases = createRange(2).map(() => cluster.connectLossy(database.name));

@@ -29,7 +29,7 @@ use cache::canonicalize_value;
 pub(crate) use cache::{CacheUpdate, ValueCache};
 use footprint::Footprint;
 pub(crate) use queue::TransactionQueues;
-use queue::{Ticket, Turn, Verdict, submit_run};
+use queue::{Ticket, Turn, Verdict, request_turn, submit_run};
 use read_set::ReadSet;
 use write_set::WriteSet;
 
@@ -272,7 +272,7 @@ impl Database {
             abort_handle: AbortHandle::new_pair().0,
         };
         let (mut ticket, mut next_turn) = (Ticket::new(), None::<oneshot::Receiver<Turn>>);
-        let (mut conflict_count, mut has_conflicted) = (0, false);
+        let (mut conflict_count, mut has_conflicted, mut invalidated_checks) = (0, false, None);
         loop {
             if has_conflicted {
                 conflict_count += 1;
@@ -287,7 +287,11 @@ impl Database {
                 }
             }
             has_conflicted = true;
-            let turn = OptionFuture::from(next_turn.take()).await.and_then(Result::ok);
+            if let Some(checks) = invalidated_checks.take() {
+                let footprint = Footprint::from_bundle(&Bundle { checks, mutations: Vec::new() });
+                next_turn = Some(request_turn(self, ticket, footprint));
+            }
+            let mut turn = OptionFuture::from(next_turn.take()).await.and_then(Result::ok);
             if let Some(turn) = &turn {
                 transaction.reads.start_turn(turn);
                 // A later validation of a rejected run would conflict with the next batch.
@@ -317,14 +321,15 @@ impl Database {
             }
             if let Some(run) = run {
                 let is_outdated = transaction.reads.is_outdated();
-                let (outcome, indexes) = match submit_run(self, &mut ticket, turn, run, is_outdated).await {
-                    Verdict::Finished(outcome, indexes) => (outcome, indexes),
-                    Verdict::Repeat { rejection, is_conflict, turn } => {
-                        rejection.inspect(|rejection| transaction.reads.apply_rejection(rejection));
-                        (has_conflicted, next_turn) = (is_conflict, Some(turn));
-                        continue;
-                    }
-                };
+                let (outcome, indexes) =
+                    match submit_run(self, &mut ticket, turn.take(), run, is_outdated).await {
+                        Verdict::Finished(outcome, indexes) => (outcome, indexes),
+                        Verdict::Repeat { rejection, is_conflict, turn } => {
+                            rejection.inspect(|rejection| transaction.reads.apply_rejection(rejection));
+                            (has_conflicted, next_turn) = (is_conflict, Some(turn));
+                            continue;
+                        }
+                    };
                 let Some(outcome) = transaction.reads.resolve_outcome(outcome).await else { continue };
                 match indexes.select_results(&outcome) {
                     CommitOutcome::Committed(commit) => {
@@ -339,10 +344,14 @@ impl Database {
                     ) => return Err(TransactionError::NotCommitted(cause)),
                     CommitOutcome::NotCommitted(cause) => result = Err(TransactionError::NotCommitted(cause)),
                 }
-            } else if let Some(turn) = turn {
-                turn.share_reads(transaction.reads.list_checked_reads());
+            } else if let Some(turn) = turn.take_if(|turn| !turn.is_separate) {
+                turn.share_reads(&mut ticket, transaction.reads.list_checked_reads());
             }
-            if transaction.reads.validate_reads().await.map_err(TransactionError::Read)? {
+            // A stale cache explains the first failed validation, whose result the next run uses.
+            invalidated_checks = (conflict_count > 0).then(|| transaction.reads.build_checks());
+            let is_valid = transaction.reads.validate_reads().await.map_err(TransactionError::Read)?;
+            turn.into_iter().for_each(|turn| turn.share_reads(&mut ticket, Vec::new()));
+            if is_valid {
                 return result.map(|value| TransactionOutput { value, commit: None });
             }
         }

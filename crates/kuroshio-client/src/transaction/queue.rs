@@ -60,9 +60,11 @@ enum TurnResult {
 
 impl Turn {
     /// Ends the turn without a run. `reads` save the next call the same requests.
-    pub(super) fn share_reads(self, mut reads: Vec<CheckedRead>) {
+    pub(super) fn share_reads(self, ticket: &mut Ticket, mut reads: Vec<CheckedRead>) {
         reads.truncate(MAX_CHECK_COUNT);
-        let _ = self.sender.send(TurnResult::Reads(reads));
+        if self.sender.send(TurnResult::Reads(reads)).is_err() {
+            ticket.turn_timeout *= 2;
+        }
     }
 }
 
@@ -99,7 +101,7 @@ struct Waiter {
     ticket: Ticket,
     /// That of its latest run with writes, which predicts the next.
     footprint: Footprint,
-    /// Whether its next run gets a bundle of its own, because it may be rejected. Such calls do not block each other.
+    /// Whether its next run gets a bundle of its own, because it may be rejected or only reads. Such calls do not block each other.
     is_separate: bool,
     stale_ranges: Vec<KeyRange>,
     sender: oneshot::Sender<Turn>,
@@ -138,7 +140,8 @@ impl Queue {
         self.awaited = Footprint::default();
         waiters.retain(|waiter| !waiter.sender.is_closed());
         waiters.sort_by_key(|waiter| waiter.ticket.start_time);
-        for is_separate in [true, false] {
+        let is_oldest_separate = waiters.first().is_some_and(|waiter| waiter.is_separate);
+        for is_separate in [is_oldest_separate, !is_oldest_separate] {
             let mut unblocked = VecDeque::new();
             for waiter in waiters.extract_if(.., |waiter| waiter.is_separate == is_separate) {
                 match self.is_blocked(&waiter.footprint) {
@@ -182,6 +185,26 @@ fn update_queue<T>(database: &Database, update: impl FnOnce(&mut Queue) -> T) ->
         queues.remove(&key);
     }
     result
+}
+
+/// Returns a turn during which the client's other calls write nothing that `footprint` reads.
+pub(super) fn request_turn(
+    database: &Database,
+    ticket: Ticket,
+    footprint: Footprint,
+) -> oneshot::Receiver<Turn> {
+    let (sender, turn) = oneshot::channel();
+    update_queue(database, |queue| {
+        queue.append_waiter(Waiter {
+            ticket,
+            footprint,
+            is_separate: true,
+            stale_ranges: Vec::new(),
+            sender,
+        });
+        queue.start_waiters(database);
+    });
+    turn
 }
 
 /// Commits `run`, alone or in the batch of its `turn`. `is_outdated` tells that the cache contradicts its reads. A run without

@@ -265,6 +265,30 @@ async fn lists_see_the_insertions_and_pushes_of_earlier_calls() {
     }
 }
 
+#[tokio::test]
+async fn call_with_dependent_reads_and_no_writes_ends_beside_writers() {
+    let fixture = Fixture::start(4, |_, _| {}).await;
+    let writers = join_all((0..8).map(async |_| {
+        loop {
+            let call = fixture
+                .database
+                .transact(async |transaction| Ok::<_, ()>(increment_counter(transaction).await));
+            call.await.unwrap();
+        }
+    }));
+    let reader = fixture.database.transact(async |transaction| {
+        let counter = get_counter(transaction.get_value(key!["counter", 0]).await?);
+        for index in 0..10 {
+            transaction.get_value(key!["item", counter as u32, index]).await?;
+        }
+        Ok::<_, RequestError>(())
+    });
+    tokio::select! {
+        _ = writers => unreachable!("the writers never end"),
+        result = reader => assert_eq!(result, Ok(TransactionOutput { value: (), commit: None })),
+    }
+}
+
 /// Each call increments two of 12 counters. In a serial order, the values that the calls return for a counter count up from 1.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn overlapping_calls_of_two_clients_have_a_serial_order() {

@@ -62,7 +62,7 @@ interface Waiter {
   ticket: Ticket;
   /** That of its latest run with writes, which predicts the next. */
   footprint: Footprint;
-  /** Whether its next run gets a bundle of its own, because it may be rejected. Such calls do not block each other. */
+  /** Whether its next run gets a bundle of its own, because it may be rejected or only reads. Such calls do not block each other. */
   isSeparate: boolean;
   staleRanges: KeySet;
   grantTurn: (turn: Turn) => void;
@@ -118,8 +118,9 @@ class Queue {
 
   submitRun(database: Database, run: Run, member: Member, mustRepeat: boolean, isConflict: boolean): void {
     const isBlocked = this.#isBlocked(run.footprint);
-    if (isBlocked || mustRepeat) {
-      for (const waiter of requestRepetition(member, { isConflict })) this.#appendWaiter(waiter);
+    const isSeparate = run.mutations.length === 0;
+    if (isBlocked || mustRepeat || isSeparate) {
+      for (const waiter of requestRepetition(member, { isConflict, isSeparate })) this.#appendWaiter(waiter);
       if (!isBlocked) this.#startWaiters(database, []);
       if (this.#groupCount === 0) this.removeQueue();
     } else {
@@ -149,7 +150,8 @@ class Queue {
   #startWaiters(database: Database, newWaiters: Waiter[]): void {
     const waiters = [...this.#waiters, ...newWaiters].sort((left, right) => left.ticket.index - right.ticket.index);
     [this.#waiters, this.#awaited] = [[], new Footprint()];
-    for (const isSeparate of [true, false]) {
+    const isOldestSeparate = waiters[0]?.isSeparate ?? false;
+    for (const isSeparate of [isOldestSeparate, !isOldestSeparate]) {
       const unblocked = [];
       for (const waiter of waiters.filter((waiter) => waiter.isSeparate === isSeparate)) {
         if (this.#isBlocked(waiter.footprint)) this.#appendWaiter(waiter);
@@ -268,7 +270,8 @@ export class TransactionQueues {
 
   /**
    * Commits a run, alone or in the batch of its turn. A run without mutations is repeated after the batch that it has
-   * read from. `databaseKey` tells the name of `database` and the incarnation to which it is bound.
+   * read from, or else in a turn of its own.
+   * `databaseKey` tells the name of `database` and the incarnation to which it is bound.
    */
   submitRun(database: Database, databaseKey: string, submission: Submission): Promise<Verdict> {
     const { ticket, repeatsAtOnce, run, turn, isOutdated } = submission;

@@ -12,7 +12,7 @@ import type { Database } from "../database.js";
 import type { ErrorReason } from "../errors.js";
 import { CommitError, type CommitOutcome, type Committed, type Unknown } from "../outcome.js";
 import { drawBackoffMs, sleepFor } from "../retry.js";
-import { MAX_CHECK_COUNT } from "./batch.js";
+import { MAX_CHECK_COUNT, type Run } from "./batch.js";
 import type { ValueCache } from "./cache.js";
 import { getFailedMutationIndex, Ticket, type Submission, type Turn, type Verdict } from "./queue.js";
 import { ReadSet } from "./read-set.js";
@@ -69,11 +69,23 @@ export async function runTransaction<T>(
   const reads = new ReadSet(database, cache);
   const ticket = new Ticket();
   let nextTurn: Promise<Turn> | undefined;
+  let invalidatedRun: Run | undefined;
   for (let conflictCount = 0; conflictCount < maxRunCount; conflictCount++) {
     if (!nextTurn && conflictCount >= UNDELAYED_RUN_COUNT) {
       await sleepFor(drawBackoffMs(conflictCount - UNDELAYED_RUN_COUNT));
       // What the last rejection carried is stale after the delay.
       await reads.refreshReads();
+    }
+    if (invalidatedRun) {
+      // The turn keeps the client's other calls from writing what this one reads.
+      const verdict = await submitRun({
+        ticket,
+        repeatsAtOnce: true,
+        run: invalidatedRun,
+        turn: undefined,
+        isOutdated: true,
+      });
+      [nextTurn, invalidatedRun] = ["turn" in verdict ? verdict.turn : undefined, undefined];
     }
     const turn = nextTurn && (await nextTurn);
     nextTurn = undefined;
@@ -94,7 +106,9 @@ export async function runTransaction<T>(
     const shouldCommit = "value" in result && run.hasMutations();
     // No read can validate a result that follows from the uncommitted writes of other calls.
     const shouldSubmit = shouldCommit || turn?.writes.isEmpty() === false;
-    if (run.isDiscarded || hasFailed || !shouldSubmit) turn?.endTurn({ reads: reads.listCheckedReads() });
+    const holdsTurn = turn?.isSeparate && !shouldSubmit;
+    if (run.isDiscarded || hasFailed || !(shouldSubmit || holdsTurn))
+      turn?.endTurn({ reads: reads.listCheckedReads() });
     if (run.isDiscarded) continue;
     if (hasFailed) throw run.readError!;
     if (shouldSubmit) {
@@ -126,7 +140,12 @@ export async function runTransaction<T>(
       }
       result = { error: new CommitError(outcome) };
     }
-    if (await reads.validateReads()) {
+    // A stale cache explains the first failed validation, whose result the next run uses.
+    if (!shouldSubmit && conflictCount > 0) invalidatedRun = run.buildRun(false);
+    const endHeldTurn = () => {
+      if (holdsTurn && !turn.endTurn({ reads: [] })) ticket.turnTimeoutMs *= 2;
+    };
+    if (await reads.validateReads().finally(endHeldTurn)) {
       if ("error" in result) throw result.error;
       return { value: result.value, commit: null };
     }
