@@ -104,7 +104,7 @@ async fn invalid_bundle_from_a_stale_value_runs_again() {
         transaction.set_value(key!["padding"], vec![0; length as usize]);
         Ok(length)
     };
-    fixture.set_value(key!["gold"], 100_000);
+    fixture.set_value(key!["gold"], limits::MAX_VALUE_BYTES as i64 + 1);
     let (result, _) = fixture.count_trips(write_padding).await;
     assert!(matches!(result, Err(TransactionError::NotCommitted(NotCommitted::Invalid(_)))), "{result:?}");
     fixture.set_value(key!["gold"], 10);
