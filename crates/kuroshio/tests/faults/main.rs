@@ -8,6 +8,7 @@ mod common;
 mod corrected_clocks;
 mod failover;
 mod feed_relays;
+mod follower_reads;
 mod full_disks;
 mod hot_leaders;
 mod ledger;
