@@ -57,6 +57,8 @@ pub(crate) struct RelayReport {
     pub leader: Option<NodeId>,
     /// The time for which the relay held the request. The rest of the latency is that of the path to the relay.
     pub hold_us: u64,
+    /// Whether this is a read of a database that has read servers.
+    pub has_read_servers: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

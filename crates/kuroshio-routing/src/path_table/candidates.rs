@@ -134,6 +134,12 @@ impl PathTable {
     ) -> Candidates {
         let home = request.request.route.shard.get_region();
         let mut candidates = self.list_region_paths(now_us, home, request.scope);
+        if let Some(server) = self.list_read_servers(now_us, shard, request).first()
+            && let Some(index) =
+                candidates.iter().position(|relay| relay.hop.get_node() == server.hop.get_node())
+        {
+            candidates[..=index].rotate_right(1);
+        }
         let ingresses = self.get_relays(home);
         // An outage of the shard stalls every hop, and must not connect every gateway to the members.
         if have_all_failed(&candidates[..ingresses.len()]) || ingresses.len() == 1 {

@@ -2,6 +2,9 @@
 //!
 //! Its *read servers* are the followers in this region and its read replicas. The router's own node is preferred, because a result
 //! of another one passes through it anyway. The others are ranked by their latency and their unanswered reads.
+//!
+//! For a router of another region, its ingresses take that role. The results then leave the home region through many nodes, and
+//! an ingress with a copy needs no further hop.
 
 use std::hash::BuildHasher;
 
@@ -11,6 +14,7 @@ use kuroshio_proto::{NodeId, Route};
 use super::PathTable;
 use super::candidates::PathRequest;
 use super::ranking::{Candidate, Candidates};
+use crate::READ_REPORT_INTERVAL_US;
 use crate::attempts::Hop;
 use crate::leader_table::ShardState;
 use crate::read_planner::PlannedReplica;
@@ -85,10 +89,25 @@ impl PathTable {
         members: &[NodeId],
         replicas: &[PlannedReplica],
     ) {
+        let region = self.node.get_region();
+        let members = members.iter().copied().filter(|node| node.get_region() == region);
+        let replicas = replicas.iter().filter(|replica| replica.is_serving).map(|replica| replica.node);
+        self.renew_servers(now_us, route, members.chain(replicas));
+    }
+
+    /// Records that an ingress has read servers for the database at `route`, which is in another region.
+    pub fn spread_remote_reads(&mut self, now_us: u64, route: Route) {
+        let is_recent =
+            |database: &BusyDatabase| now_us + HINT_LIFETIME_US < database.end_us + READ_REPORT_INTERVAL_US;
+        if !self.busy_databases.get(&route).is_some_and(is_recent) {
+            self.remove_expired_read_servers(now_us);
+            let relays = self.get_relays(route.shard.get_region()).to_vec();
+            self.renew_servers(now_us, route, relays.into_iter().take(self.ingress_count));
+        }
+    }
+
+    fn renew_servers(&mut self, now_us: u64, route: Route, nodes: impl Iterator<Item = NodeId>) {
         let database = self.busy_databases.entry(route).or_default();
-        let members = members.iter().copied().filter(|node| node.get_region() == self.node.get_region());
-        let nodes =
-            members.chain(replicas.iter().filter(|replica| replica.is_serving).map(|replica| replica.node));
         let renew_server = |node| {
             let known = database.servers.iter().find(|&&(other, _)| other == node);
             let server = known.map(|&(_, server)| server).unwrap_or_default();
@@ -130,7 +149,7 @@ impl PathTable {
         let (mut local, mut best) = (None, None);
         let get_cost = |(node, server): &(NodeId, ReadServer)| {
             let tiebreaker = FixedState::default().hash_one((request.token, node));
-            ((server.latency_us / LATENCY_STEP_US + 1) * (server.unanswered_count + 1), tiebreaker)
+            ((server.latency_us / LATENCY_STEP_US + 1).pow(2) * (server.unanswered_count + 1), tiebreaker)
         };
         for entry @ &(node, _) in
             servers.iter().filter(|(node, server)| shard.leader != Some(*node) && server.accepts_read(now_us))

@@ -202,7 +202,10 @@ impl<C> Router<C> {
         self.finish_deferral(now_us, &pending);
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
-        let report = RelayReport { leader, hold_us: now_us.saturating_sub(pending.arrival_us) };
+        let has_read_servers =
+            pending.request.allows_read_server && self.paths.has_read_servers(pending.request.route);
+        let report =
+            RelayReport { leader, has_read_servers, hold_us: now_us.saturating_sub(pending.arrival_us) };
         self.deliver_result(
             now_us,
             pending.origin,

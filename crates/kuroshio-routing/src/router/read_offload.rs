@@ -48,19 +48,18 @@ impl<C> Router<C> {
 
     /// Handles the `result` with which `sender` has answered the pending read `token`.
     pub(super) fn record_read_result(&mut self, now_us: u64, sender: NodeId, token: u64, result: &[u8]) {
-        let Pending { ref request, target: Target::Sent(Hop::Replica(target)), .. } = self.pending[&token]
-        else {
+        let Pending { ref request, target: Target::Sent(hop), .. } = self.pending[&token] else {
             return;
         };
         if let Some(server) = self.paths.find_read_server(request.route, sender) {
             server.record_answer(now_us);
         }
         // The pages that a read replica loads must not call for further read replicas.
-        let loads = match request.class {
-            RequestClass::Control => Vec::new(),
+        let loads = match (request.class, hop) {
+            (RequestClass::Control, _) | (_, Hop::Relay(_)) => Vec::new(),
             _ => self.read_meter.record_read(now_us, request, result),
         };
-        self.release_read_server(now_us, token, sender == target);
+        self.release_read_server(now_us, token, sender == hop.get_node());
         if !loads.is_empty() {
             self.paths.remove_expired_read_servers(now_us);
         }
@@ -77,17 +76,27 @@ impl<C> Router<C> {
     pub(super) fn release_read_server(&mut self, now_us: u64, token: u64, is_answered: bool) {
         let pending = self.pending.get_mut(&token).expect("the request is pending");
         let Some(node) = pending.read_server.take() else { return };
-        self.metrics.offloaded_read_count += u64::from(is_answered);
-        self.metrics.returned_read_count += u64::from(!is_answered);
+        if pending.target == Target::from_replica(node) {
+            self.metrics.offloaded_read_count += u64::from(is_answered);
+            self.metrics.returned_read_count += u64::from(!is_answered);
+        }
+        let expected_us =
+            pending.attempts.get_latest_start_us().unwrap_or(now_us) + self.paths.get_rtt_us(node);
         if let Some(server) = self.paths.find_read_server(pending.request.route, node) {
-            server
-                .finish_read(now_us - pending.attempts.get_latest_start_us().unwrap_or(now_us), is_answered);
+            server.finish_read(now_us.saturating_sub(expected_us), is_answered);
         }
     }
 
     /// Returns whether the overdue request `token` waits for a read server that answers nothing.
     pub(super) fn is_read_server_silent(&mut self, now_us: u64, token: u64) -> bool {
-        let Pending { ref request, ref attempts, read_server: Some(node), .. } = self.pending[&token] else {
+        let Pending {
+            ref request,
+            ref attempts,
+            read_server: Some(node),
+            target: Target::Sent(Hop::Replica(_)),
+            ..
+        } = self.pending[&token]
+        else {
             return false;
         };
         let sent_us = attempts.get_latest_start_us().unwrap_or(now_us);

@@ -111,7 +111,7 @@ impl<C> Router<C> {
         if request.wait_ms == 0 {
             peer.record_answer(now_us);
         }
-        let Some(RelayReport { leader, hold_us }) = report else { return };
+        let Some(RelayReport { leader, hold_us, has_read_servers }) = report else { return };
         if let Some(start_us) = attempts.get_sole_start_us(Hop::Relay(sender))
             && request.operation.len().max(result.len()) < MIN_TRACKED_BYTES
             && !peer.has_bottleneck()
@@ -120,6 +120,10 @@ impl<C> Router<C> {
             self.paths.record_latency(now_us, sender, latency_us);
         }
         let shard = request.route.shard;
+        if has_read_servers && self.shards.get(&shard).is_some_and(|state| !state.is_direct(self.node, shard))
+        {
+            self.paths.spread_remote_reads(now_us, request.route);
+        }
         if let Some(leader) = leader.filter(|&leader| leader != sender)
             && (![shard.get_region(), leader.get_region()].contains(&sender.get_region())
                 || shard.get_region() == self.node.get_region())

@@ -112,18 +112,15 @@ impl<C> Router<C> {
         let rtt_us = self.get_path_rtt_us(shard, hop);
         let state = self.shards.entry(shard).or_default();
         let replaces_leader = matches!(hop, Hop::Relay(_)) && state.is_direct(self.node, shard);
-        let read_server = match hop {
-            Hop::Replica(peer) if is_new_read && state.leader != Some(peer) => {
-                self.paths.find_read_server(route, peer)
-            }
-            _ => None,
-        };
+        let is_offloaded = is_new_read && state.leader != Some(hop.get_node());
+        let read_server = is_offloaded.then(|| self.paths.find_read_server(route, hop.get_node())).flatten();
         let read_timeout_us = read_server
             .map(|server| server.start_read())
             .map(|timeout_us| timeout_us + self.get_barrier_rtt_us(route));
         let state = &self.shards[&shard];
         let pending = self.pending.get_mut(&token).expect("found above");
         pending.read_server = read_timeout_us.map(|_| hop.get_node());
+        let read_timeout_us = read_timeout_us.filter(|_| matches!(hop, Hop::Replica(_)));
         let is_follower_poll = pending.request.class == RequestClass::Feed
             && matches!(hop, Hop::Replica(peer) if state.leader != Some(peer));
         let is_replica_page = read_timeout_us.is_some() && pending.request.class == RequestClass::Control;
