@@ -14,9 +14,9 @@ use crate::format::descriptor::Header;
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::{
-    Authentication, ChangesRequest, DatabaseId, FencedRoute, Forwarding, NodeId, OperationResult,
-    OrderedSlab, ReadRequest, ReplyAddress, RequestId, ShardId, ShardReply, Shortage, StateEvidence, Unknown,
-    UnknownReason, codec,
+    Authentication, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
+    OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, ShardId, ShardReply, Shortage,
+    StateEvidence, Unknown, UnknownReason, codec,
 };
 
 /// The right to send one reply.
@@ -50,6 +50,9 @@ pub(crate) enum QueryKind {
         clock_round: Option<u64>,
     },
     ReadIndex {
+        /// The revision and the position before the barrier. They include every earlier acknowledgment, and the feed carries that
+        /// position to a read replica during the barrier.
+        start: Option<(u64, FeedPosition)>,
         known_fence_checksum: u64,
         clock_round: Option<u64>,
     },

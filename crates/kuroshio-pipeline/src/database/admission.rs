@@ -55,7 +55,7 @@ impl Database {
                 QueryKind::Read { request: Arc::new(request), start_time_ms: None, clock_round: None }
             }
             Operation::ReadIndex { known_fence_checksum } => {
-                QueryKind::ReadIndex { known_fence_checksum, clock_round: None }
+                QueryKind::ReadIndex { start: None, known_fence_checksum, clock_round: None }
             }
             Operation::Changes(request) => {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;

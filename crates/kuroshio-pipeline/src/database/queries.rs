@@ -185,6 +185,10 @@ impl Database {
                 *start_time_ms = context.quorum_time.estimate_ms;
                 Bytes::new()
             }
+            QueryKind::ReadIndex { start, .. } if !query.is_confirmed && is_active => {
+                *start = Some((header.revision, header.get_position()));
+                Bytes::new()
+            }
             _ if !query.is_confirmed => Bytes::new(),
             // The record of a UUIDv7 outlasts the deletion, but its outcome does not.
             QueryKind::Decided(reply) if header.state != DatabaseState::Deleted => reply.clone(),
@@ -193,13 +197,15 @@ impl Database {
                 let (id, reservation) = (id.clone(), reservation.take());
                 return self.find_outcome(query, id, reservation, context);
             }
-            QueryKind::ReadIndex { known_fence_checksum, clock_round } if is_active => {
+            QueryKind::ReadIndex { start, known_fence_checksum, clock_round } if is_active => {
                 if self.awaits_clock_round(clock_round, context) {
                     context.gate.hold_query(self.id, query);
                     return Ok(());
                 }
                 encode_result(&Ok(Response::ReadIndex(ReadIndex {
-                    position: header.get_position(),
+                    position: start
+                        .filter(|&(revision, _)| revision == header.revision)
+                        .map_or(header.get_position(), |(_, position)| position),
                     revision: header.revision,
                     current_time_ms: context.quorum_time.estimate_ms,
                     fences: context
