@@ -1,13 +1,14 @@
 //! A run with one fault that outlasts many truncations of the log. The databases that keep a healthy majority must keep
-//! committing, and no log may grow with the duration of the fault.
+//! committing and answering reads, and no log may grow with the duration of the fault.
 
 use std::time::Duration;
 
 use kuroshio_checker::Summary;
 use kuroshio_proto::{
-    Bundle, DatabaseId, DatabaseSettings, Mutation, NodeId, Operation, Outcome, RequestId, Response, Route,
-    ShardId, Value, key,
+    Bundle, DatabaseId, DatabaseSettings, Mutation, NodeId, Operation, Outcome, ReadRequest, RequestId,
+    Response, Route, ShardId, Value, key,
 };
+use kuroshio_routing::ReadOffloadConfig;
 use kuroshio_storage::{FileSystem, LogOptions};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -23,6 +24,8 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(70);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The busy database commits this many times per commit of the quiet one.
 const QUIET_COMMIT_INTERVAL: u32 = 20;
+/// The reads before the fault, which start the read replicas of the busy database.
+const WARMUP_READ_COUNT: u32 = 30;
 
 /// Runs a busy and a quiet shard on five nodes. Either the disk of a member of both hangs, or a partition separates their
 /// only common node from the rest of the quiet shard.
@@ -38,6 +41,20 @@ pub(crate) fn simulate_lasting_fault(random: &mut Random) -> (Simulation, Summar
     });
     let mut simulation = Simulation::new(config, random.random());
     let [busy_client, quiet_client] = create_databases(&mut simulation, shards);
+    let read_document = |simulation: &mut Simulation, gateway: NodeId| {
+        let operation =
+            Operation::Read(ReadRequest { keys: vec![key!["document"]], ..ReadRequest::default() });
+        let result =
+            simulation.block_on(busy_client.clone().call_operation(gateway, operation, COMMIT_TIMEOUT));
+        assert!(
+            result.is_ok(),
+            "fault isolation: a read through node {gateway} during {kind:?} returned {result:?}"
+        );
+    };
+    for _ in 0..WARMUP_READ_COUNT {
+        read_document(&mut simulation, random.choose_value(&busy_nodes));
+        simulation.run_for(COMMIT_INTERVAL);
+    }
 
     simulation.environment.coverage.record_fault(kind);
     match kind {
@@ -64,6 +81,7 @@ pub(crate) fn simulate_lasting_fault(random: &mut Random) -> (Simulation, Summar
                 "fault isolation: commit {commit_index} during {kind:?} returned {result:?}"
             );
         }
+        read_document(&mut simulation, gateway);
         simulation.run_for(COMMIT_INTERVAL);
         for node in simulation.list_nodes() {
             let log_bytes = simulation.measure_log_bytes(node);

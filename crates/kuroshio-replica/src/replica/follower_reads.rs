@@ -35,6 +35,9 @@ const POLL_TIMEOUT_US: u64 = 20_000;
 pub(super) struct QueuedRead {
     address: ReplyAddress,
     database: DatabaseId,
+    /// The class of its jobs. The host limits and demotes those of clients, whatever their consistency, but not the pages of a
+    /// read replica, which will end the overload.
+    job_class: RequestClass,
     authentication: Option<Authentication>,
     read: SnapshotRead,
     limit: ResultLimit,
@@ -103,6 +106,11 @@ impl Replica {
             let queued = QueuedRead {
                 address,
                 database: request.route.database,
+                job_class: if request.class == RequestClass::Control {
+                    request.class
+                } else {
+                    RequestClass::EventualRead
+                },
                 authentication: request.authentication,
                 read,
                 limit: self.context.budget.build_result_limit(address.node, max_result_bytes),
@@ -202,6 +210,9 @@ impl Replica {
                 }
                 match progress {
                     ReadProgress::Suspended if is_page => pages.push((queued, view.clone())),
+                    ReadProgress::Suspended if queued.job_class == RequestClass::Control => {
+                        self.start_read_jobs(vec![(queued, view.clone())], 1)
+                    }
                     ReadProgress::Suspended => {
                         allowed_failure_count = allowed_failure_count.saturating_sub(1);
                         if queued.read.is_scan() { &mut scans } else { &mut lookups }
@@ -239,9 +250,8 @@ impl Replica {
         while !reads.is_empty() {
             let reads = reads.split_off(reads.len().saturating_sub(job_read_count));
             let (first, mut prefetched) = (&reads[0].0, reads[0].1.clone());
-            // The host limits the threads of this class, whatever the consistency of the reads.
             let flow = (!first.database.is_system() && !first.read.is_feed_request())
-                .then_some(Flow { database: first.database, class: RequestClass::EventualRead });
+                .then_some(Flow { database: first.database, class: first.job_class });
             let prefetch =
                 flow.and_then(|_| prefetched.attach_prefetch(reads.iter().map(|(queued, _)| &queued.read)));
             let prefetched = prefetch.is_some().then_some(prefetched);

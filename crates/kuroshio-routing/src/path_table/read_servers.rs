@@ -30,6 +30,9 @@ const SMOOTHING_FACTOR: u64 = 16;
 /// The resolution in which latencies are compared, so that the unanswered reads decide among fast servers.
 const LATENCY_STEP_US: u64 = 2_000;
 
+/// The factor by which a read replica is preferred to a follower, whose reads cost more and delay commits.
+const FOLLOWER_COST_FACTOR: u64 = 8;
+
 /// What this router has measured about the reads of one database on one node.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadServer {
@@ -147,14 +150,22 @@ impl PathTable {
         };
         let mut failed_nodes = Vec::new();
         let (mut local, mut best) = (None, None);
+        let has_replica = servers.last().is_some_and(|(node, _)| !shard.members.contains(node));
+        let get_factor =
+            |node| if has_replica && shard.members.contains(&node) { FOLLOWER_COST_FACTOR } else { 1 };
         let get_cost = |(node, server): &(NodeId, ReadServer)| {
             let tiebreaker = FixedState::default().hash_one((request.token, node));
-            ((server.latency_us / LATENCY_STEP_US + 1).pow(2) * (server.unanswered_count + 1), tiebreaker)
+            (
+                (server.latency_us / LATENCY_STEP_US + 1).pow(2)
+                    * (server.unanswered_count + 1)
+                    * get_factor(*node),
+                tiebreaker,
+            )
         };
         for entry @ &(node, _) in
             servers.iter().filter(|(node, server)| shard.leader != Some(*node) && server.accepts_read(now_us))
         {
-            if node == self.node {
+            if node == self.node && get_factor(node) == 1 {
                 local = Some(entry);
             } else if self.has_failed(node) {
                 failed_nodes.push(node);
