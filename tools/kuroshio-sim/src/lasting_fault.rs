@@ -115,6 +115,7 @@ pub(crate) fn create_databases(simulation: &mut Simulation, shards: [ShardId; 2]
 
 fn build_config() -> SimulationConfig {
     let mut config = SimulationConfig::new(&[5], 0.0);
+    config.read_offload = ReadOffloadConfig::for_any_load(2);
     config.log = LogOptions { segment_bytes: 4 << 10, max_spare_segment_count: 2, ..config.log };
     for size_bytes in [
         &mut config.log.target_size_bytes,
