@@ -21,7 +21,7 @@ use crate::read_planner::PlannedReplica;
 
 /// The time for which the leader's router is believed that a database is busy.
 const HINT_LIFETIME_US: u64 = 3_000_000;
-/// The time beyond a server's usual latency after which the leader gets the read.
+/// The time beyond twice a server's usual latency after which the leader gets the read.
 const LATE_READ_US: u64 = 50_000;
 /// A server that has answered nothing while a read became late gets none for as long as it has been silent, up to this time.
 const MAX_SUSPENSION_US: u64 = 1_000_000;
@@ -53,13 +53,13 @@ impl ReadServer {
     /// Records a transmission, and returns its timeout without the round trip of a read barrier.
     pub fn start_read(&mut self) -> u64 {
         self.unanswered_count += 1;
-        LATE_READ_US + self.latency_us.min(LATE_READ_US)
+        LATE_READ_US + 2 * self.latency_us
     }
 
     /// Records that a read no longer waits for this server. A refusal counts as a late answer.
     pub fn finish_read(&mut self, latency_us: u64, is_answered: bool) {
         self.unanswered_count = self.unanswered_count.saturating_sub(1);
-        let latency_us = if is_answered { latency_us } else { latency_us.max(LATE_READ_US) };
+        let latency_us = if is_answered { latency_us } else { self.latency_us.max(LATE_READ_US) };
         self.latency_us = (self.latency_us * (SMOOTHING_FACTOR - 1) + latency_us) / SMOOTHING_FACTOR;
         self.has_new_sample = true;
     }
@@ -125,6 +125,13 @@ impl PathTable {
     /// Forgets the databases that are no longer busy.
     pub fn remove_expired_read_servers(&mut self, now_us: u64) {
         self.busy_databases.retain(|_, database| now_us < database.end_us);
+    }
+
+    /// Ends the suspensions of the read servers of `route`.
+    pub fn resume_read_servers(&mut self, route: Route) {
+        let servers =
+            self.busy_databases.get_mut(&route).into_iter().flat_map(|database| &mut database.servers);
+        servers.for_each(|(_, server)| server.suspension_end_us = None);
     }
 
     pub fn has_read_servers(&self, route: Route) -> bool {

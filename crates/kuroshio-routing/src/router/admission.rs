@@ -144,6 +144,7 @@ impl<C> Router<C> {
             target: Target::Queued,
             attempts: Attempts::default(),
             read_server: None,
+            was_offloaded_again: false,
             deferral: None,
             resend_at_us: 0,
             check_at_us: u64::MAX,

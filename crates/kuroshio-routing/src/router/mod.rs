@@ -176,6 +176,8 @@ struct Pending<C> {
     attempts: Attempts,
     /// The node of `target`, while the request counts among the unanswered reads of that read server.
     read_server: Option<NodeId>,
+    /// Whether this read has gone back to the read servers, because the leader refused it.
+    was_offloaded_again: bool,
     deferral: Option<Deferral>,
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.

@@ -85,6 +85,9 @@ impl<C> Router<C> {
         if decode_refusal(&result).is_some() {
             let pending = self.pending.get_mut(&token).expect("found above");
             pending.attempts.settle_transmission(sender);
+            if self.offload_refused_read(now_us, token) {
+                return;
+            }
         }
         if !self.requeue_refused_request(now_us, token, &result) {
             self.finish_request(now_us, token, known_leader, result);
