@@ -28,7 +28,7 @@ pub(super) enum Condition {
     LeaderSurplus(NodeId),
     /// The shard is hot for the cores of its leader, and is not recorded as such.
     HotShard(ShardId),
-    /// The shard is recorded as hot, and is far below the threshold.
+    /// The shard is recorded as hot, and is far below the threshold or below the shards that could replace it.
     ColdShard(ShardId),
     /// The database is hot or large, and shares its shard or could have larger nodes.
     DominantDatabase(DatabaseId),

@@ -5,9 +5,9 @@
 //! evidence is enough.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_catalog::{Record, ShardRecord};
+use kuroshio_catalog::{Record, ShardRecord, get_control_shard};
 use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
 use super::Planner;
@@ -28,6 +28,15 @@ fn has_hot_database(report: &ShardReport) -> bool {
     report.databases.iter().any(|load| load.cost >= smoothing_ratio)
 }
 
+/// Returns the first `max_count` of `candidates` that have different leaders.
+fn select_distinct_leaders(
+    candidates: impl Iterator<Item = (ShardId, NodeId)>,
+    max_count: usize,
+) -> BTreeMap<ShardId, NodeId> {
+    let mut nodes = BTreeSet::new();
+    candidates.filter(|&(_, leader)| nodes.insert(leader)).take(max_count).collect()
+}
+
 impl Planner<'_> {
     fn get_latest_cost(&self, shard: ShardId) -> f64 {
         self.observation.get_shard_report(shard).map_or(0.0, |report| report.latest_cost)
@@ -41,7 +50,7 @@ impl Planner<'_> {
         let shards: Vec<_> = self.topology.iter_region_shards(self.region).map(|shard| shard.id).collect();
         let total_cost: f64 = shards.iter().map(|&shard| self.get_latest_cost(shard)).sum();
 
-        let mut candidates = Vec::new();
+        let (mut candidates, mut retained_leaders) = (Vec::new(), Vec::new());
         for shard in shards {
             let recorded_leader = self.topology.hot_leaders.get(&shard).copied();
             let leader =
@@ -51,31 +60,28 @@ impl Planner<'_> {
             let threshold = (MIN_COST_RATIO * (total_cost - cost) / core_count as f64).max(1.0);
             let factor = if recorded_leader.is_some() { RETENTION_FACTOR } else { 1.0 };
             let priority = factor * self.divide_by_cores(leader, cost);
-            let is_hot = match (recorded_leader.is_some(), priority >= threshold) {
-                (false, false) => false,
-                (false, true) => {
-                    self.observation.get_shard_report(shard).is_some_and(has_hot_database)
+            let is_hot = priority >= threshold
+                && (recorded_leader.is_some()
+                    || (self.observation.get_shard_report(shard).is_some_and(has_hot_database)
                         && self
                             .hysteresis
-                            .confirm_condition(Condition::HotShard(shard), self.config.interval_ms)
-                }
-                (true, false) => !self
-                    .hysteresis
-                    .confirm_condition(Condition::ColdShard(shard), self.config.leader_delay_ms),
-                (true, true) => true,
-            };
+                            .confirm_condition(Condition::HotShard(shard), self.config.interval_ms)));
             candidates.extend(is_hot.then_some((priority, shard, leader)));
+            retained_leaders.extend(recorded_leader.map(|_| (shard, leader)));
         }
 
         candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let mut leaders = BTreeMap::new();
-        for (_, shard, leader) in candidates {
-            if leaders.len() < nodes.len() / NODES_PER_HOT_LEADER
-                && leaders.values().all(|&other| other != leader)
-            {
-                leaders.insert(shard, leader);
-            }
-        }
+        let max_count = nodes.len() / NODES_PER_HOT_LEADER;
+        let candidates = candidates.into_iter().map(|(_, shard, leader)| (shard, leader));
+        let best_leaders = select_distinct_leaders(candidates.clone(), max_count);
+        // The first report of a new leader covers only a part of its interval, so one low cost proves nothing.
+        retained_leaders.retain(|&(shard, _)| {
+            let is_hot = candidates.clone().any(|(other, _)| other == shard);
+            let delay_ms = if is_hot { self.config.balance_delay_ms } else { self.config.leader_delay_ms };
+            best_leaders.contains_key(&shard)
+                || !self.hysteresis.confirm_condition(Condition::ColdShard(shard), delay_ms)
+        });
+        let leaders = select_distinct_leaders(retained_leaders.into_iter().chain(candidates), max_count);
         let recorded =
             self.topology.hot_leaders.iter().filter(|(shard, _)| shard.get_region() == self.region);
         if !recorded.eq(&leaders) {
@@ -88,10 +94,12 @@ impl Planner<'_> {
         self.topology.hot_leaders.iter().any(|(&other, &leader)| leader == node && other != shard)
     }
 
-    /// Changes the preferred leaders of the hot shards, and of the other shards of their nodes.
+    /// Changes the preferred leaders of the hot shards, and of the other shards of their nodes. The control shard keeps its
+    /// leader, because a new controller starts all delays and backoffs again, also those of repairs.
     pub(super) fn separate_hot_leaders(&mut self) {
         for (shard, status) in self.list_changeable_shards() {
             if Self::is_fully_healthy(shard, status)
+                && shard.id != get_control_shard(self.region)
                 && let Some(leader) = self.choose_separate_leader(shard, status)
                 && leader != shard.members[0]
             {

@@ -23,7 +23,9 @@ fn list_core_counts(model: &Model, shard: &ShardRecord) -> Vec<usize> {
 fn hot_leader_gives_up_its_other_leaderships_within_seconds_and_is_released() {
     let mut model = build_hot_model();
     let leader = model.statuses[&HOT_SHARD].leader;
-    for shard in model.topology.shards.values_mut().filter(|shard| shard.members.contains(&leader)) {
+    let is_movable =
+        |shard: &&mut ShardRecord| shard.members.contains(&leader) && shard.id != get_control_shard(HOME);
+    for shard in model.topology.shards.values_mut().filter(is_movable) {
         shard.members.sort_by_key(|&node| node != leader);
         model.statuses.get_mut(&shard.id).unwrap().leader = leader;
     }
@@ -75,6 +77,34 @@ fn successor_of_a_failed_hot_leader_keeps_the_leadership() {
     model.stopped_nodes.clear();
     model.run_until_stable();
     assert_eq!((model.statuses[&HOT_SHARD].leader, model.count_leaders(successor)), (successor, 1));
+}
+
+#[test]
+fn hotter_shard_replaces_a_recorded_one_only_after_the_balance_delay() {
+    let mut model = Model { request_cpu_us: REQUEST_CPU_US, ..Model::new(&[5]) };
+    model.add_database(2, 1.1 * HOT_RATE, 0);
+    model.add_database(3, HOT_RATE, 0);
+    let mut run_at_rate = |requests_per_s, duration_ms| {
+        model.databases[0].1 = requests_per_s;
+        model.run_for(duration_ms);
+        Vec::from_iter(model.topology.hot_leaders.keys().map(|shard| shard.get_index()))
+    };
+    assert_eq!(run_at_rate(1.1 * HOT_RATE, 20_000), [2]);
+    assert_eq!(run_at_rate(0.0, 8_000), [2]);
+    assert_eq!(run_at_rate(0.6 * HOT_RATE, 20_000), [2]);
+    assert_eq!(run_at_rate(0.4 * HOT_RATE, 60_000), [2]);
+    assert_eq!(run_at_rate(0.4 * HOT_RATE, ROUND_MS), [3]);
+}
+
+#[test]
+fn controller_stays_on_a_hot_leader() {
+    let mut model = build_hot_model();
+    let controller = model.statuses[&get_control_shard(HOME)].leader;
+    model.topology.nodes.get_mut(&controller).unwrap().spec.core_count = 2;
+    model.databases.truncate(1);
+    model.run_for(50_000);
+    assert_eq!(model.topology.hot_leaders, [(HOT_SHARD, controller)].into());
+    assert_eq!(model.statuses[&get_control_shard(HOME)].leader, controller);
 }
 
 #[test]
