@@ -51,6 +51,8 @@ async function timeRequests(): Promise<void> {
     for await (const entry of database.listEntries({ prefix: ["list"] })) entries.push(entry);
     assert.equal(entries.length, 1000);
   });
+  await printLatency("write 1 x 256 KB", 1, () => writeKeys("document", 1, 256_000));
+  await printLatency("read 1 x 256 KB", 1, async () => assert.ok(await database.getEntry(["document", 0])));
   await printLatency("write 16 x 64 KB", 1, () => writeKeys("large", 16, 64_000));
 }
 
