@@ -195,7 +195,7 @@ fn invalid_requests_name_their_cause() {
             "at most 16384",
         ),
         (build_commit(build_set(raw_key, Value::Int(1))), "mutations[0].key"),
-        (build_commit(build_set(key!["a"], vec![0; 65537].into())), "has 65537 bytes"),
+        (build_commit(build_set(key!["a"], vec![0; 262145].into())), "has 262145 bytes"),
     ] {
         let message = send_commit(request).unwrap_err().message;
         assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");

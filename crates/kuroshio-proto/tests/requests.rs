@@ -17,7 +17,7 @@ fn limits_are_inclusive_and_errors_name_the_field() {
     assert_eq!(build_bundle(1, MAX_MUTATION_COUNT).validate_limits(), Ok(()));
     assert_eq!(
         get_message(build_bundle(MAX_VALUE_BYTES + 1, 1)),
-        "mutations[0].value has 65537 bytes, expected at most 65536"
+        "mutations[0].value has 262145 bytes, expected at most 262144"
     );
     assert_eq!(get_message(build_bundle(1, 1001)), "mutations has 1001 elements, expected at most 1000");
     assert_eq!(

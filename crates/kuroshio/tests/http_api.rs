@@ -372,7 +372,7 @@ async fn check_feed(client: &ValidatingClient) {
 }
 
 async fn check_errors(client: &ValidatingClient) {
-    let oversized_set = json!({"op": "set", "key": ["a"], "value": {"string": "x".repeat(65_537)}});
+    let oversized_set = json!({"op": "set", "key": ["a"], "value": {"string": "x".repeat(262_145)}});
     for (request_line, body, status_code, status, expected_text) in [
         ("POST game/commit", json!({}), 400, "not_committed", "`request_id`"),
         ("POST game/commit", json!({"request_id": "a", "check": []}), 400, "not_committed", "`check`"),
@@ -381,7 +381,7 @@ async fn check_errors(client: &ValidatingClient) {
             json!({"request_id": "a", "mutations": [oversized_set]}),
             413,
             "not_committed",
-            "65537",
+            "262145",
         ),
         ("POST game/cancel", json!({"request_id": "a", "force": true}), 400, "unknown", "`force`"),
         ("POST b/commit", json!({"request_id": "a"}), 404, "unknown", "database_not_found"),

@@ -18,7 +18,7 @@ test("every type of value is read as it was written, with all 64 bits", async ()
     list: [-(2n ** 63n), 1.5, 1e300, null],
     text: '\\",12345678901234567890]',
   };
-  const bytes = Uint8Array.from(createRange(65_536));
+  const bytes = Uint8Array.from(createRange(262_144));
   const values: Value[] = [2n ** 63n - 1n, -(2n ** 63n), 0n, "", "é😀\0".repeat(9000), bytes, { v8: bytes }];
   values.push({ json: document }, { json: null }, { json: 2n ** 64n - 1n });
   const bundle = new BundleBuilder<MutationResult[]>();
@@ -144,7 +144,7 @@ test("lookup and cancel return the recorded outcome, and only an invalid commit 
     await database.cancel(cancelledId),
     await database.commit(bundle, cancelledId),
     await database.commit(new BundleBuilder(), requestId),
-    await database.commit(new BundleBuilder().setValue(["large"], "x".repeat(70_000))),
+    await database.commit(new BundleBuilder().setValue(["large"], "x".repeat(270_000))),
     await database.cancel("x".repeat(200)),
     await cluster.connectClient({ token: "wrong" }).getDatabase(database.name).commit(bundle),
     await cluster.connectClient().getDatabase("missing").commit(bundle),

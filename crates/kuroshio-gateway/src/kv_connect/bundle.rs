@@ -54,12 +54,7 @@ impl TryFrom<AtomicWrite> for KvWrite {
             bundle.checks.push(Check::Versionstamp { key: Key(check.key.into()), expected });
         }
         for (index, mutation) in write.mutations.into_iter().enumerate() {
-            let value_bytes = mutation.value.as_ref().map_or(0, |value| value.data.len());
-            if value_bytes > MAX_KV_CONNECT_VALUE_BYTES {
-                return Err(InvalidRequest::new_too_large(format!(
-                    "mutations[{index}].value has {value_bytes} bytes, expected at most {MAX_KV_CONNECT_VALUE_BYTES}"
-                )));
-            }
+            validate_value_size(index, mutation.value.as_ref().map_or(0, |value| value.data.len()))?;
             let (mutation, sum) = convert_mutation(mutation)
                 .map_err(|error| error.prepend_path(format_args!("mutations[{index}]")))?;
             bundle.mutations.push(mutation);
@@ -102,6 +97,16 @@ pub fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidReq
             "expected one check with the key [\"{REQUEST_ID_KEY_PART}\", STRING] and the versionstamp null"
         ))),
     }
+}
+
+/// Applies the limit of Deno KV to the value that the mutation at `index` writes.
+pub(super) fn validate_value_size(index: usize, value_bytes: usize) -> Result<(), InvalidRequest> {
+    if value_bytes > MAX_KV_CONNECT_VALUE_BYTES {
+        return Err(InvalidRequest::new_too_large(format!(
+            "mutations[{index}].value has {value_bytes} bytes, expected at most {MAX_KV_CONNECT_VALUE_BYTES}"
+        )));
+    }
+    Ok(())
 }
 
 fn convert_mutation(mutation: datapath::Mutation) -> Result<(Mutation, Option<V8Sum>), InvalidRequest> {

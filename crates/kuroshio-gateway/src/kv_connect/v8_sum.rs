@@ -161,7 +161,9 @@ impl V8Sums {
                 _ => None,
             };
             // An operand of a few bytes can have a result of 64 KiB, so the limit must also bound the evaluation.
-            value_bytes += stored.as_ref().map_or(0, Value::get_size_bytes);
+            let sum_bytes = stored.as_ref().map_or(0, Value::get_size_bytes);
+            super::bundle::validate_value_size(index, sum_bytes)?;
+            value_bytes += sum_bytes;
             if value_bytes > MAX_BUNDLE_BYTES {
                 return Err(InvalidRequest::new_too_large(format!(
                     "the summed values up to mutations[{index}] have {value_bytes} bytes, expected at most \

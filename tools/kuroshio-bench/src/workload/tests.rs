@@ -48,7 +48,7 @@ fn errors_name_the_field() {
         ("key_count = 40", "key_count = -1", "key_count = -1"),
         ("key_count = 40", "key_count = 0", "tenant[0] (\"mixed\"): key_count is 0"),
         ("remote_fraction = 0.5", "remote_fraction = 50", "remote_fraction is 50, expected 0..=1"),
-        ("[1, 300]", "[300, 1]", "value_bytes[1] is 1, expected 300..=65536"),
+        ("[1, 300]", "[300, 1]", "value_bytes[1] is 1, expected 300..=262144"),
         ("[1, 300]", "[1, 2, 3]", "value_bytes = [1, 2, 3]"),
         ("name = \"one key\"", "name = \"mixed\"", "tenant[1].name \"mixed\" is used twice"),
         ("{ \"one key\" = 0 }", "{ other = 1 }", "phase[0]: weights names \"other\""),
