@@ -40,10 +40,12 @@ pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infall
         .max_blocking_threads(MAX_JOB_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_node(config, ticker, release_freed_memory));
-    // A task may be waiting for a transport that failed to start.
-    runtime.shutdown_background();
-    result?;
+    if let Err(error) = runtime.block_on(serve_node(config, ticker, release_freed_memory)) {
+        // A task may be waiting for a transport that failed to start.
+        runtime.shutdown_background();
+        return Err(error);
+    }
+    // A shard's loop on a dedicated thread would panic at its next timer if the runtime were shut down first.
     exit_process(0)
 }
 
