@@ -21,8 +21,8 @@ fn limits_are_inclusive_and_errors_name_the_field() {
     );
     assert_eq!(get_message(build_bundle(1, 1001)), "mutations has 1001 elements, expected at most 1000");
     assert_eq!(
-        get_message(build_bundle(MAX_VALUE_BYTES, 16)),
-        "bundle has 1048624 bytes, expected at most 1048576"
+        get_message(build_bundle(MAX_VALUE_BYTES, 4)),
+        "bundle has 1048588 bytes, expected at most 1048576"
     );
     let pop = Mutation::Pop { prefix: key!["q"], count: 2, min_count: 3, into: None };
     assert_eq!(
