@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a workload on a new cluster whose nodes have one core each, and prints what a transaction costs.
+"""Runs a workload on a new cluster whose nodes have cores of their own, and prints what a transaction costs.
 
 The defaults are Pinned-18: 3 regions of 6 nodes, 1% loss and an 8 ms fsync. The load runs on the remaining cores.
 Everything runs in a new network namespace, so the counters hold the packets of the nodes and the clients, and no others.
@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=int, default=20, help="the measured time")
     parser.add_argument("--regions", type=int, default=3, help="the number of regions")
     parser.add_argument("--nodes-per-region", type=int, default=6, help="the number of nodes in each region")
+    parser.add_argument("--cores-per-node", type=int, default=1, help="the cores to which each node is pinned")
     parser.add_argument("--fsync-delay-ms", type=float, default=8, help="the time added to every log fsync")
     parser.add_argument("--rtt-matrix", type=Path, help="round-trip times in place of 150 ms, such as regions.toml")
     parser.add_argument("--set", action="append", default=[], metavar="TOML", help="a line for every node.toml")
@@ -42,15 +43,18 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--report", type=Path, help="receives the JSON report of the benchmark")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
-    node_count, core_count = arguments.regions * arguments.nodes_per_region, len(get_available_cpus())
+    node_core_count = arguments.regions * arguments.nodes_per_region * arguments.cores_per_node
+    core_count = len(get_available_cpus())
     if not shutil.which(arguments.program):
         parser.error(f"program is {arguments.program!r}, expected an executable file")
     if not arguments.workload.is_file():
         parser.error(f"--workload is '{arguments.workload}', expected a file")
     if arguments.duration_s < 2:
         parser.error(f"--duration-s is {arguments.duration_s}, expected at least 2")
-    if not arguments.no_pinning and core_count <= node_count:
-        parser.error(f"{core_count} cores are available, expected more than the {node_count} nodes")
+    if arguments.cores_per_node < 1:
+        parser.error(f"--cores-per-node is {arguments.cores_per_node}, expected at least 1")
+    if not arguments.no_pinning and core_count <= node_core_count:
+        parser.error(f"{core_count} cores are available, expected more than the {node_core_count} nodes")
     return arguments
 
 
@@ -87,7 +91,8 @@ def print_summary(report: Json, before: dict[str, float], after: dict[str, float
     )
     print(
         f"commit {format_latency(report['remote_commit_excess_ms'])}, "
-        f"read {format_latency(report['remote_read_excess_ms'])}, local {format_latency(report['local_commit_ms'])}"
+        f"read {format_latency(report['remote_read_excess_ms'])}, local {format_latency(report['local_commit_ms'])}, "
+        f"local read {format_latency(report['local_read_ms'])}"
     )
     if "remote_feed_excess_ms" in report:
         print(f"feed {format_latency(report['remote_feed_excess_ms'])}, {report['lagging_subscriber_count']} lagging")
@@ -110,7 +115,7 @@ def measure_cluster(arguments: argparse.Namespace) -> int:
     flags += forward_flags("regions", "nodes-per-region", "fsync-delay-ms", "rtt-matrix")
     with run_dev_cluster(arguments.program, *flags) as cluster:
         if not arguments.no_pinning:
-            cluster.pin_nodes(cores_per_node=1)
+            cluster.pin_nodes(cores_per_node=arguments.cores_per_node)
             os.sched_setaffinity(0, cluster.load_cpus)
         with cluster.run_bench("bench", *forward_flags("workload", "rate", "warmup-s", "duration-s")) as bench:
             bench.wait_for_warmup()
