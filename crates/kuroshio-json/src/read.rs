@@ -89,7 +89,7 @@ impl FromJson for ReadRequest {
             ranges: ranges.collect(),
             ranks: parse_list(object.find_non_null("ranks"), MAX_READ_RANK_COUNT)?,
             consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
-            min_sequence: object.parse_nullable("min_sequence")?,
+            min_sequence: object.parse_optional("min_sequence")?,
             is_unpaged: false,
             min_revision: 0,
             max_result_bytes: None,

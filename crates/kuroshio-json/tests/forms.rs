@@ -336,3 +336,14 @@ fn number_key_part_never_rounds_an_integer() {
         assert_eq!(parse_number(text), Ok(key![(1u64 << 60) as f64]));
     }
 }
+
+#[test]
+fn min_sequence_is_an_unsigned_integer_and_never_null() {
+    let parse_min_sequence = |text: &str| {
+        let read =
+            kuroshio_json::parse_json::<ReadRequest>(format!(r#"{{"min_sequence": {text}}}"#).as_bytes());
+        read.ok().map(|read| read.min_sequence)
+    };
+    assert_eq!(["7", r#""7""#].map(parse_min_sequence), [Some(Some(7)); 2]);
+    assert_eq!(["null", "-1", "1.5"].map(parse_min_sequence), [None; 3]);
+}

@@ -37,10 +37,14 @@ pub(crate) fn format_commit(
 pub(crate) fn format_read(request: &ReadRequest) -> Option<Json> {
     let keys = convert_to_json(&request.keys);
     let ranks = Json::from_iter(request.ranks.iter().map(format_rank_read));
-    let ReadRequest { ranges, consistency, min_sequence, .. } = request;
-    ranges.is_empty().then(
-        || json!({"keys": keys, "ranks": ranks, "consistency": consistency, "min_sequence": min_sequence}),
-    )
+    request.ranges.is_empty().then(|| {
+        build_object([
+            ("keys", Some(keys)),
+            ("ranks", Some(ranks)),
+            ("consistency", Some(json!(request.consistency))),
+            ("min_sequence", request.min_sequence.map(Json::from)),
+        ])
+    })
 }
 
 fn format_rank_read(RankRead { prefix, selector }: &RankRead) -> Json {
