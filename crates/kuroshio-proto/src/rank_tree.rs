@@ -101,21 +101,17 @@ impl<'a, E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankT
         }
     }
 
-    /// Requests the rows that a member needs to take or leave `position`. Only an error for a branch ends the descent.
-    pub fn visit_path(&mut self, position: Position) -> Result<(), E> {
+    /// Reads the branches above `position`, and adds the other keys that a member needs to take or leave it to `keys`.
+    pub fn collect_path_keys(&mut self, position: Position, keys: &mut Vec<Key>) -> Result<(), E> {
         let (mut row, mut node) = (ROOT_ROW, self.load_root()?);
-        if node::get_height(&node) > 0 {
-            let _ = self.load_row(row + 1);
-        }
         for height in (0..node::get_height(&node)).rev() {
+            keys.push(Key::copy_from_slice(self.build_row_key(row + 1)));
             let branch = Branch::new(&node)?;
             row = branch.get_child_row(branch.find_child(position));
-            if height == 0 {
-                let _ = self.load_row(row);
-                break;
+            match height {
+                0 => keys.push(Key::copy_from_slice(self.build_row_key(row))),
+                _ => node = node::require_height(self.load_row(row)?, height)?,
             }
-            let _ = self.load_row(row + 1);
-            node = node::require_height(self.load_row(row)?, height)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use indexmap::IndexMap;
 use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree, build_member_key, estimate_entry_bytes};
-use kuroshio_proto::{Key, Mutation, Value};
+use kuroshio_proto::{Key, Member, Mutation, ScoreMode, Value};
 
 use crate::evaluator::{Work, compute_score};
 use crate::format::row::Row;
@@ -14,6 +14,8 @@ use crate::sequencer::StampedWork;
 
 /// With the branches in memory, a batch fetches in 2 rounds.
 const MAX_ROUND_COUNT: usize = 12;
+/// The scores whose slots are loaded into the CPU cache together.
+const GROUP_SCORE_COUNT: usize = 8;
 
 /// A row is not in memory or is damaged, so the keys that follow from it are unknown.
 struct UnknownRow;
@@ -55,68 +57,96 @@ impl ScorePrefetch {
         operation_count: &mut usize,
     ) -> Vec<(Key, bool)> {
         if self.round_count == 0 {
-            let mut member_keys = Vec::new();
-            for mutation in self.bundle_indexes.iter().flat_map(|&index| get_mutations(&bundles[index])) {
-                if let Mutation::SetScore { prefix, member, .. } = mutation {
-                    *self.inserted_bytes.entry(prefix.clone()).or_default() += estimate_entry_bytes(member);
-                    member_keys.push(build_member_key(prefix, member));
+            for score in self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, index)) {
+                *self.inserted_bytes.entry(score.prefix.clone()).or_default() +=
+                    estimate_entry_bytes(score.member);
+            }
+        }
+        self.round_count += 1;
+        let mut round = Round { overlay, sequence, missing_keys: Vec::new(), operation_count };
+        let indexes = std::mem::take(&mut self.bundle_indexes);
+        let scores = Vec::from_iter(indexes.into_iter().flat_map(|index| iter_scores(bundles, index)));
+        for group in scores.chunks(GROUP_SCORE_COUNT) {
+            let mut keys =
+                Vec::from_iter(group.iter().map(|score| build_member_key(score.prefix, score.member)));
+            round.overlay.prefetch_slots(keys.iter());
+            keys.clear();
+            for score in group {
+                if round.collect_keys(score, &mut keys).is_err() && self.round_count < MAX_ROUND_COUNT {
+                    self.add_bundle(score.bundle_index);
                 }
             }
-            overlay.prefetch_slots(member_keys.iter());
+            round.overlay.prefetch_slots(keys.iter());
+            keys.iter().for_each(|key| drop(round.pin_row(key)));
         }
-        let mut keys = Vec::new();
-        let mut pin_row = |key: &[u8], keys: &mut Vec<_>| {
-            *operation_count += 1;
-            let Some(row) = overlay.pin_row(key, sequence) else {
-                keys.push((Key::copy_from_slice(key), true));
-                return Err(UnknownRow);
-            };
-            Ok(row.and_then(Row::get_value).cloned())
-        };
-        self.round_count += 1;
-        self.bundle_indexes.retain(|&index| {
-            !visit_paths(&bundles[index], |key| pin_row(key, &mut keys)) && self.round_count < MAX_ROUND_COUNT
-        });
         // The first round may lack the row of the next id.
         for (prefix, size_bytes) in self.inserted_bytes.iter().filter(|_| self.round_count <= 2) {
             let start: usize = earlier.clone().filter_map(|batch| batch.inserted_bytes.get(prefix)).sum();
-            let _ = RankTree::new(prefix, |key| pin_row(key, &mut keys))
-                .visit_new_nodes(start..start + size_bytes);
+            let _ =
+                RankTree::new(prefix, |key| round.pin_value(key)).visit_new_nodes(start..start + size_bytes);
         }
-        keys.sort_unstable();
-        keys.dedup();
-        keys
+        round.missing_keys.sort_unstable();
+        round.missing_keys.dedup();
+        round.missing_keys
     }
 }
 
-fn get_mutations(bundle: &StampedWork) -> &[Mutation] {
-    if let Work::Bundle(bundle) = &bundle.work { &bundle.mutations } else { &[] }
+/// A `SetScore` or a `RemoveScore`.
+struct Score<'a> {
+    bundle_index: usize,
+    prefix: &'a Key,
+    member: &'a Member,
+    /// The position of the operand, and its combination with the member's score.
+    submission: Option<(Position, ScoreMode)>,
 }
 
-/// Returns whether it has reached all leaves.
-fn visit_paths(
-    bundle: &StampedWork,
-    mut get_value: impl FnMut(&[u8]) -> Result<Option<Value>, UnknownRow>,
-) -> bool {
-    let mut is_complete = true;
-    for (index, mutation) in get_mutations(bundle).iter().enumerate() {
-        let (prefix, member, submission) = match mutation {
-            Mutation::SetScore { prefix, member, score, mode } => (prefix, member, Some((*score, *mode))),
-            Mutation::RemoveScore { prefix, member } => (prefix, member, None),
-            _ => continue,
-        };
-        let mut tree = RankTree::new(prefix, &mut get_value);
-        let Ok(old) = tree.get_position(member) else {
-            is_complete = false;
-            continue;
-        };
-        let score = submission.and_then(|(operand, mode)| compute_score(old, operand, mode).ok());
-        if score != old.map(|position| position.score) {
-            let new = score.map(|score| Position::new(score, bundle.versionstamp.sequence, index));
-            for position in old.into_iter().chain(new) {
-                is_complete &= tree.visit_path(position).is_ok();
-            }
+fn iter_scores(bundles: &[StampedWork], bundle_index: usize) -> impl Iterator<Item = Score<'_>> {
+    let StampedWork { work, versionstamp, .. } = &bundles[bundle_index];
+    let mutations = if let Work::Bundle(bundle) = work { &bundle.mutations[..] } else { &[] };
+    mutations.iter().enumerate().filter_map(move |(index, mutation)| match mutation {
+        Mutation::SetScore { prefix, member, score, mode } => {
+            let submission = Some((Position::new(*score, versionstamp.sequence, index), *mode));
+            Some(Score { bundle_index, prefix, member, submission })
         }
+        Mutation::RemoveScore { prefix, member } => {
+            Some(Score { bundle_index, prefix, member, submission: None })
+        }
+        _ => None,
+    })
+}
+
+struct Round<'a> {
+    overlay: &'a mut Overlay,
+    sequence: u64,
+    missing_keys: Vec<(Key, bool)>,
+    operation_count: &'a mut usize,
+}
+
+impl Round<'_> {
+    fn pin_row(&mut self, key: &[u8]) -> Result<Option<&Row>, UnknownRow> {
+        *self.operation_count += 1;
+        self.overlay.pin_row(key, self.sequence).ok_or_else(|| {
+            self.missing_keys.push((Key::copy_from_slice(key), true));
+            UnknownRow
+        })
     }
-    is_complete
+
+    fn pin_value(&mut self, key: &[u8]) -> Result<Option<Value>, UnknownRow> {
+        Ok(self.pin_row(key)?.and_then(Row::get_value).cloned())
+    }
+
+    /// Pins the member and the branches of `score`, and adds the keys of its counts and leaves to `keys`.
+    fn collect_keys(&mut self, score: &Score<'_>, keys: &mut Vec<Key>) -> Result<(), UnknownRow> {
+        let mut tree = RankTree::new(score.prefix, |key| self.pin_value(key));
+        let old = tree.get_position(score.member)?;
+        let new = score.submission.and_then(|(operand, mode)| {
+            Some(Position { score: compute_score(old, operand.score, mode).ok()?, ..operand })
+        });
+        if old.map(|position| position.score) == new.map(|position| position.score) {
+            return Ok(());
+        }
+        let results = [old, new]
+            .map(|position| position.map_or(Ok(()), |position| tree.collect_path_keys(position, keys)));
+        results.into_iter().collect()
+    }
 }
