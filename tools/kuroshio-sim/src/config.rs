@@ -44,6 +44,8 @@ pub struct SimulationConfig {
     pub feeds: FeedConfig,
     /// The memory of a node's feed windows.
     pub feed_window_bytes: usize,
+    /// The probability that a message between feed relays is lost, besides the losses of the network.
+    pub feed_loss_probability: f64,
     /// The sizes of every log.
     pub log: LogOptions,
     /// The fixed reserve of every disk.
@@ -117,6 +119,7 @@ impl SimulationConfig {
             moves: MoveConfig::default(),
             feeds: FeedConfig::default(),
             feed_window_bytes: 16 << 20,
+            feed_loss_probability: 0.0,
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             disk_reserve_bytes: 256 << 20,
             max_in_flight_bytes: 256 << 20,
@@ -177,6 +180,7 @@ impl SimulationConfig {
                 poll_wait: Duration::from_millis(random.choose_value(&[300, 2_000])),
                 request_timeout: Duration::from_secs(2),
             },
+            feed_loss_probability: random.choose_value(&[0.0, 0.1]),
             feed_window_bytes: random.choose_value(&[16 << 10, 16 << 20]),
             moves: MoveConfig {
                 max_snapshot_bytes_per_s: random.choose_value(&[32 << 10, 48 << 20]),

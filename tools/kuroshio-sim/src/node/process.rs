@@ -397,7 +397,9 @@ impl Process {
             }
             ProcessInput::SendFeedMessage(peer, priority, message) => {
                 self.meter.record_item(Work::Message, message.len());
-                environment.send_message(self.id.node, peer, priority, message)
+                if !environment.random.random_bool(environment.config.feed_loss_probability) {
+                    environment.send_message(self.id.node, peer, priority, message);
+                }
             }
             ProcessInput::SpawnTask(task) => environment.executor.spawn_task(Some(self.id.node), task),
             ProcessInput::Submit(Submissions { submissions, timeout, sink }) => {

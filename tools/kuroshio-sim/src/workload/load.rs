@@ -197,8 +197,13 @@ impl LoadState {
     async fn follow_feed(self: Rc<Self>) {
         let (mut after, mut random) = (0.into(), self.handle.fork_random());
         while !self.is_stopped.get() {
-            let request =
-                ChangesRequest { limit: 64, wait_ms: 500, ..ChangesRequest::default() }.with_position(after);
+            let request = ChangesRequest {
+                limit: 64,
+                wait_ms: 500,
+                prefers_follower: random.random(),
+                ..ChangesRequest::default()
+            }
+            .with_position(after);
             match self.client.clone().attempt_operation(Operation::Changes(request), SUBSCRIBER_TIMEOUT).await
             {
                 Ok(Response::Changes(page)) => after = page.position,
