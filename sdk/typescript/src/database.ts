@@ -6,7 +6,7 @@ import type { CallRequest } from "./call.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
 import type { FeedGroups } from "./feed-groups.js";
-import { iterateChanges, parseFeedPosition, parseSignal, type WatchOptions } from "./feed.js";
+import { checkSelection, iterateChanges, parseFeedPosition, parseSignal, type WatchOptions } from "./feed.js";
 import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
@@ -319,6 +319,7 @@ export class Database {
 
   async #requestChanges(options: ChangesOptions, extendsDeadline: boolean): Promise<FeedPage> {
     const fields = parseFields("options", options, { after: parseFeedPosition }, CHANGES_FIELDS);
+    checkSelection(fields);
     const { after, prefix, limit, signal } = fields;
     const waitMs = Number(fields.waitMs ?? 0);
     const [keys, prefixes] = [fields.keys, fields.prefixes].map((list) =>

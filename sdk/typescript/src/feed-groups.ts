@@ -143,10 +143,9 @@ class Group {
   /** Retries through any outage. */
   async fetchPage(database: FeedSource, signal: AbortSignal): Promise<FeedPage> {
     const filters = [...this.members].map((member) => member.filter);
-    const keyFilters = filters.some(selectsAllKeys) ? [] : filters;
+    const lists = { keys: filters.flatMap(({ keys }) => keys), prefixes: filters.flatMap(({ prefixes }) => prefixes) };
     const filter = {
-      keys: keyFilters.flatMap(({ keys }) => keys),
-      prefixes: keyFilters.flatMap(({ prefixes }) => prefixes),
+      ...(!filters.some(selectsAllKeys) && lists),
       omitEmpty: filters.every(({ omitEmpty }) => omitEmpty),
     };
     for (;;) {

@@ -37,6 +37,17 @@ export const parseSignal = allowUndefined((parameter, signal) => {
   return signal;
 });
 
+/** An empty list, such as that of a player without friends, must not select the whole database. */
+export function checkSelection({
+  prefix,
+  prefixes,
+  keys,
+}: Partial<Record<"prefix" | "prefixes" | "keys", readonly unknown[]>>): void {
+  if ((keys || prefixes) && !prefix && !keys?.length && !prefixes?.length) {
+    throw new TypeError("options.keys and options.prefixes have 0 elements, expected at least 1, or neither option");
+  }
+}
+
 const WATCH_FIELDS = {
   prefix: copyKey,
   prefixes: createArrayParser(copyKey),
@@ -51,6 +62,7 @@ export async function* iterateChanges(
   options: WatchOptions,
 ): AsyncGenerator<FeedEvent, void> {
   const fields = parseFields("options", options, { after: parseFeedPosition }, WATCH_FIELDS);
+  checkSelection(fields);
   const { after, prefix, prefixes = [], keys = [], omitEmpty = false, signal } = fields;
   const member = new Member({ keys, prefixes: prefix ? [prefix, ...prefixes] : prefixes, omitEmpty }, after);
   const leaveGroup = () => member.leaveGroup();

@@ -284,6 +284,8 @@ test("a request never ignores a field", async () => {
     ["getChanges", [{ after: 0, waitMs: "5" }], /options.waitMs is "5"/],
     ["watchChanges", [{ prefix: KEY }], /options.after is undefined/],
     ["watchChanges", [{ after: 0, prefix: undefined }], /options.prefix is undefined/],
+    ["watchChanges", [{ after: 0, keys: [] }], /have 0 elements/],
+    ["getChanges", [{ after: 0, prefixes: [] }], /have 0 elements/],
     ["watchChanges", [{ after: 0, limit: 1 }], /unknown field limit/],
   ]);
   await expectRefusals(callTransaction, [

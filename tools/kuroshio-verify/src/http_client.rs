@@ -157,12 +157,14 @@ impl HttpClient {
     }
 }
 
-fn format_filter(filter: &FeedFilter) -> [(&'static str, String); 3] {
-    let format_keys = |keys: &[Key]| Json::from_iter(keys.iter().map(convert_to_json)).to_string();
+fn format_filter(filter: &FeedFilter) -> [(&'static str, Option<String>); 3] {
+    let format_keys = |keys: &[Key]| {
+        (!keys.is_empty()).then(|| Json::from_iter(keys.iter().map(convert_to_json)).to_string())
+    };
     [
         ("keys", format_keys(filter.get_keys())),
         ("prefixes", format_keys(filter.get_prefixes())),
-        ("omit_empty", filter.omits_empty_events().to_string()),
+        ("omit_empty", Some(filter.omits_empty_events().to_string())),
     ]
 }
 

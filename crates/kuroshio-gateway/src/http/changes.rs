@@ -61,6 +61,7 @@ pub async fn get_changes(
         Some(id) => parse_position("Last-Event-ID", id)?,
         None => parse_position("after", parameters.after.as_deref().unwrap_or("missing"))?,
     };
+    let has_list = parameters.keys.is_some() || parameters.prefixes.is_some();
     let prefix = parse_keys("prefix", "a key", parameters.prefix)?;
     let parse_list = |field, text| {
         parse_keys(field, "an array of keys", text)
@@ -69,6 +70,11 @@ pub async fn get_changes(
     let (keys, prefixes) =
         (parse_list("keys", parameters.keys)?, parse_list("prefixes", parameters.prefixes)?);
     let filter = FeedFilter::new(keys, prefixes, parameters.omit_empty.unwrap_or(false));
+    if has_list && prefix.is_none() && filter.selects_all_keys() {
+        let message =
+            "keys and prefixes have 0 elements, expected at least 1; omit both to select every change";
+        return Err(InvalidRequest::new(message).into());
+    }
     let request = ChangesRequest { prefix, filter, ..ChangesRequest::default() };
     let request = after.into_iter().fold(request, ChangesRequest::with_position);
     if is_stream {

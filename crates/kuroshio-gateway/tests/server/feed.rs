@@ -422,7 +422,7 @@ async fn filtered_subscribers_receive_only_their_events_and_advance_past_the_oth
 async fn malformed_or_oversized_filter_is_refused_with_its_name() {
     let gateway = TestGateway::start().await;
     let many_keys = format!("keys={}", json!(Vec::from_iter((0..1001).map(|index| [index]))));
-    for query in [r#"keys=["player",1]"#, "prefixes={}", "omit_empty=maybe", &many_keys] {
+    for query in [r#"keys=["player",1]"#, "prefixes={}", "keys=[]", "omit_empty=maybe", &many_keys] {
         let (status, reply) = fetch_json(request_changes(&gateway, &format!("after=0&{query}"))).await;
         let (parameter, _) = query.split_once('=').unwrap();
         assert!(
