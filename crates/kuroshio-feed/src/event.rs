@@ -81,6 +81,13 @@ impl SharedEvent {
         self.size_bytes
     }
 
+    /// Returns about the memory of the event together with both encodings.
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        const FRAMING_BYTES: usize = 64;
+        let content_bytes = self.size_bytes - size_of::<Self>() - size_of_val(&self.event.changes[..]);
+        self.size_bytes + self.encodings.len() * (FRAMING_BYTES + content_bytes)
+    }
+
     /// Returns the event as `filter` shows it. It is copied only if it loses a change.
     pub fn apply_filter(self: Arc<Self>, filter: &FeedFilter) -> Option<Arc<Self>> {
         filter.selects_event(&self.event).then(|| {

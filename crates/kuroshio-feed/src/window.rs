@@ -10,10 +10,11 @@ use kuroshio_proto::{FeedFilter, FeedPosition, RequestError, SubscriberIndex, Un
 use crate::SharedEvent;
 use crate::event::confirms_position;
 
-/// The time for which a window keeps an event, if it has the memory.
-const RETENTION_US: u64 = 5_000_000;
-/// An event also keeps its two encodings.
-const COPY_COUNT: usize = 3;
+/// The time for which a window keeps an event while the budget is empty. It shrinks with the free part of the budget, so all
+/// busy windows span the same time. Equal sizes would leave the busiest feed less than a round trip.
+const MAX_RETENTION_US: u64 = 5_000_000;
+/// A window up to this size keeps the full retention, so that a busy feed does not empty the windows of quiet ones.
+const SMALL_WINDOW_BYTES: usize = 64 << 10;
 
 struct Waiter {
     filter: FeedFilter,
@@ -89,21 +90,21 @@ impl EventWindow {
         })
     }
 
-    /// Appends the `events` that follow the end, and drops earlier ones as far as the budget requires. A window takes at most
-    /// as much as it leaves free. Fails if `events` alone exceed the budget.
+    /// Appends the `events` that follow the end, and drops earlier ones as far as the budget requires.
+    /// Fails if `events` alone exceed the budget.
     pub fn append_events(
         &mut self,
         now_us: u64,
         events: Vec<Arc<SharedEvent>>,
         wakeups: &mut Wakeups,
     ) -> Result<(), Unknown> {
-        let page_bytes: usize = events.iter().map(|event| event.get_size_bytes()).sum();
+        let page_bytes: usize = events.iter().map(|event| event.get_memory_bytes()).sum();
         let max_bytes =
-            (self.reservation.get_size_bytes() + self.reservation.get_budget().get_free_bytes(None)) / 2;
-        while COPY_COUNT * (self.size_bytes + page_bytes) > max_bytes && !self.events.is_empty() {
+            (self.reservation.get_size_bytes() + self.reservation.get_budget().get_free_bytes(None)) / 8 * 7;
+        while self.size_bytes + page_bytes > max_bytes && !self.events.is_empty() {
             self.drop_oldest_event();
         }
-        self.reservation.resize_to(COPY_COUNT * (self.size_bytes + page_bytes))?;
+        self.reservation.resize_to(self.size_bytes + page_bytes)?;
         self.size_bytes += page_bytes;
         for event in events {
             if !self.waiters.is_empty() {
@@ -117,19 +118,25 @@ impl EventWindow {
     }
 
     pub fn drop_expired_events(&mut self, now_us: u64) {
-        while self.events.front().is_some_and(|&(arrival_us, _)| arrival_us + RETENTION_US <= now_us) {
+        let budget = self.reservation.get_budget();
+        let short_retention_us =
+            MAX_RETENTION_US * budget.get_free_bytes(None) as u64 / budget.get_max_bytes() as u64;
+        while let Some(&(arrival_us, _)) = self.events.front()
+            && let retention_us =
+                if self.size_bytes > SMALL_WINDOW_BYTES { short_retention_us } else { MAX_RETENTION_US }
+            && arrival_us + retention_us <= now_us
+        {
             self.drop_oldest_event();
         }
         if self.events.len() < self.events.capacity() / 4 {
             self.events.shrink_to(2 * self.events.len());
         }
-        self.reservation
-            .release_bytes(self.reservation.get_size_bytes().saturating_sub(COPY_COUNT * self.size_bytes));
+        self.reservation.release_bytes(self.reservation.get_size_bytes().saturating_sub(self.size_bytes));
     }
 
     fn drop_oldest_event(&mut self) {
         let (_, oldest) = self.events.pop_front().expect("events is not empty");
-        self.size_bytes -= oldest.get_size_bytes();
+        self.size_bytes -= oldest.get_memory_bytes();
         self.start = oldest.event.get_position();
     }
 
