@@ -46,6 +46,9 @@ of 3 one-core nodes, 1% loss and an 8 ms fsync. Followers served reads. **Each v
 | 2 | Whole filters, blind `set` | 34 | 72 | 103 | 6,086, mostly reads |
 | 2 | Whole filters, apply at nice +10 | 25 | 35 | 51 | 0 |
 
+The last row shows that apply runs set the p99 of a busy core. Its priority was not adopted, because a saturated node could starve the apply until its leader steps down.
+These runs applied once per second, so a backlog of 1 MiB now waits only 500 ms again. That, and shorter runs, were not measured.
+
 The target of 20,000/s at 40 ms is missed. In a profile on a busy host, filters were now a tenth of a lookup. Half was the data block, mostly its copy from the page cache.
 
 `title.toml` at 12,000/s for 40 s, with a level-0 trigger of 2, in one pair. Without the loading of hot rows, requests were refused for 5 s in the middle of the run.

@@ -1,6 +1,6 @@
 # The fixed cost of a small node, and its tail
 
-The goal for `arcade.toml` on Pinned-18 was 140 µs per transaction, with a commit p50 of 13 ms and a p99 of 20 ms above the RTT. **The latency is reachable only
+The goal for `arcade.toml` on Pinned-18 was 140 µs per transaction, with a commit p50 of 13 ms and a p99 of 20 ms above the RTT. **The latency was reached only
 at 520 µs, and nothing came near the CPU goal.**
 
 ## Method

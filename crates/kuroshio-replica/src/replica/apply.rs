@@ -18,6 +18,9 @@ const LARGE_APPLY_INTERVAL_US: u64 = 30_000_000;
 /// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
 const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
 const BUSY_INTERVAL_COUNT: u64 = 4;
+/// A run of this size competes with the event loop for about 10 ms, so a longer one would raise the p99 on one core.
+const LARGE_BACKLOG_BYTES: u64 = 1 << 20;
+const LARGE_INTERVAL_COUNT: u64 = 2;
 /// A run is extended only as far as the store, at the speed of the previous run, applies it in this time.
 const MAX_EXTENDED_RUN_US: u64 = 150_000;
 
@@ -68,7 +71,11 @@ impl Replica {
         }
         let backlog_bytes = log.measure_bytes(applied_index, last_index);
         let start_us = self.apply.backlog.map_or(self.context.clock.time_us, |backlog| backlog.start_us);
-        let interval_count = if backlog_bytes >= BUSY_BACKLOG_BYTES { BUSY_INTERVAL_COUNT } else { 1 };
+        let interval_count = match backlog_bytes {
+            ..BUSY_BACKLOG_BYTES => 1,
+            BUSY_BACKLOG_BYTES..LARGE_BACKLOG_BYTES => BUSY_INTERVAL_COUNT,
+            LARGE_BACKLOG_BYTES.. => LARGE_INTERVAL_COUNT,
+        };
         let apply_us = start_us + interval_count * self.context.config.apply_interval_us;
         self.apply.backlog = Some(Backlog { start_us, apply_us });
         let view_index = self.context.outgoing_snapshots.find_awaited_index();
