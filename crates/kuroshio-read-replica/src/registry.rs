@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use futures::channel::mpsc;
 use kuroshio_pipeline::NodeBudget;
-use kuroshio_proto::{DatabaseId, ReplyAddress, Route, ShardId, ShardReply, ShardRequest};
+use kuroshio_proto::{DatabaseId, ReplyAddress, Route, ShardReply, ShardRequest};
 use parking_lot::Mutex;
 
 use crate::ReadReplicaTask;
 
 pub(crate) enum Input {
-    Keep,
+    Keep(Route),
     Request(ReplyAddress, ShardRequest),
 }
 
@@ -33,7 +33,7 @@ pub struct ReadReplicaMetrics {
 /// The inboxes of a node's read replicas.
 pub struct ReadReplicas {
     budget: Arc<NodeBudget>,
-    inboxes: Mutex<BTreeMap<(ShardId, DatabaseId), mpsc::UnboundedSender<Input>>>,
+    inboxes: Mutex<BTreeMap<DatabaseId, mpsc::UnboundedSender<Input>>>,
     metrics: Arc<Mutex<ReadReplicaMetrics>>,
 }
 
@@ -45,8 +45,8 @@ impl ReadReplicas {
 
     /// Extends the life of the read replica of `route`. If there is none, it returns a new one, which the host must run.
     pub fn keep_replica(&self, route: Route) -> Option<ReadReplicaTask> {
-        let (mut inboxes, key) = (self.inboxes.lock(), (route.shard, route.database));
-        if inboxes.get(&key).is_some_and(|inbox| inbox.unbounded_send(Input::Keep).is_ok()) {
+        let (mut inboxes, key) = (self.inboxes.lock(), route.database);
+        if inboxes.get(&key).is_some_and(|inbox| inbox.unbounded_send(Input::Keep(route)).is_ok()) {
             return None;
         }
         let (inbox, inputs) = mpsc::unbounded();
@@ -58,7 +58,7 @@ impl ReadReplicas {
     /// Passes `request` to its read replica. Without one, it returns the reply.
     pub fn submit_read(&self, address: ReplyAddress, request: ShardRequest) -> Result<(), ShardReply> {
         let inboxes = self.inboxes.lock();
-        let inbox = inboxes.get(&(request.route.shard, request.route.database));
+        let inbox = inboxes.get(&request.route.database);
         inbox
             .and_then(|inbox| inbox.unbounded_send(Input::Request(address, request)).ok())
             .ok_or(ShardReply::NotLeader(None))

@@ -16,6 +16,7 @@ use kuroshio_proto::{
     RangeResult, ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
 };
 use kuroshio_routing::{CallerMemory, ClusterClient, Submission, create_oneshot_sink, decode_result};
+use parking_lot::Mutex;
 
 use crate::history::History;
 
@@ -52,14 +53,17 @@ pub(crate) enum Update {
 #[derive(Clone)]
 pub(crate) struct Upstream {
     cluster: Arc<dyn ClusterClient>,
-    route: FencedRoute,
+    /// The latest location. After a move, an earlier one forwards every request.
+    route: Arc<Mutex<Route>>,
+    max_revision: Option<u64>,
 }
 
 impl Upstream {
     /// Sends `operation` at once. As a control request, it does not queue behind the reads that wait for its result.
     pub fn call_operation(&self, operation: &Operation) -> impl Future<Output = OperationResult> + use<> {
-        let request =
-            ShardRequest { class: RequestClass::Control, ..ShardRequest::new(self.route, operation) };
+        let route =
+            FencedRoute { route: *self.route.lock(), max_revision: self.max_revision, authentication: None };
+        let request = ShardRequest { class: RequestClass::Control, ..ShardRequest::new(route, operation) };
         let (sink, delivery) = create_oneshot_sink(CallerMemory::UNLIMITED);
         self.cluster.submit_requests(vec![Submission { tag: 0, request }], CALL_TIMEOUT, sink);
         async { decode_result(&delivery.await.result) }
@@ -114,11 +118,12 @@ struct Source {
 pub(crate) fn stream_updates(
     cluster: Arc<dyn ClusterClient>,
     feeds: Arc<FeedHub>,
-    route: Route,
+    route: Arc<Mutex<Route>>,
     free_bytes: usize,
 ) -> BoxStream<'static, Result<Update, CopyError>> {
     let fetch_update = move |source: Option<Source>| {
-        let (upstream, feeds) = (Upstream { cluster: cluster.clone(), route: route.into() }, feeds.clone());
+        let (upstream, feeds) =
+            (Upstream { cluster: cluster.clone(), route: route.clone(), max_revision: None }, feeds.clone());
         async move {
             let (update, source) = match source {
                 Some(mut source) => (source.fetch_update().await?, source),
@@ -146,8 +151,8 @@ impl Source {
         else {
             return Err(CopyError::Superseded);
         };
-        upstream.route.max_revision = Some(Incarnation::from_revision(index.revision).get_max_revision());
-        let feed = FeedId { route: upstream.route.route, revision: index.revision };
+        upstream.max_revision = Some(Incarnation::from_revision(index.revision).get_max_revision());
+        let feed = FeedId { route: *upstream.route.lock(), revision: index.revision };
         let mut source = Self {
             upstream: upstream.clone(),
             reader: feeds.follow_feed(feed, index.position),
@@ -202,6 +207,10 @@ impl Source {
     async fn fetch_events(&mut self) -> Result<Update, CopyError> {
         let position = self.history.get_position();
         loop {
+            let route = *self.upstream.route.lock();
+            if std::mem::replace(&mut self.feed.route, route) != route {
+                self.reader = self.feeds.follow_feed(self.feed, position);
+            }
             match self.reader.read_events(position).await {
                 Ok(mut events) => {
                     // The next page may lack the changes of later events, and would undo them.

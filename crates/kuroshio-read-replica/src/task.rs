@@ -49,6 +49,7 @@ impl ReadReplicaTask {
     ) {
         let now_us = cluster.read_clock().monotonic_us;
         let mut replica = ReadReplica {
+            route: Arc::new(Mutex::new(self.route)),
             task: self,
             timer: std::future::ready(()).boxed(),
             slices: Slices { cluster: cluster.clone(), end_us: 0 },
@@ -127,6 +128,7 @@ impl Slices {
 
 struct ReadReplica {
     task: ReadReplicaTask,
+    route: Arc<Mutex<Route>>,
     cluster: Arc<dyn ClusterClient>,
     feeds: Arc<FeedHub>,
     send_output: Box<dyn FnMut(ReadReplicaOutput) + Send>,
@@ -191,7 +193,9 @@ impl ReadReplica {
                     self.send_replies(vec![(address, ShardReply::NotLeader(None))]);
                 }
             }
-            Event::Input(Some(Input::Keep)) => self.end_us = now_us + LIFETIME_US,
+            Event::Input(Some(Input::Keep(route))) => {
+                (*self.route.lock(), self.end_us) = (route, now_us + LIFETIME_US)
+            }
             // The node has ended.
             Event::Input(None) => std::future::pending().await,
             Event::Index(round_number, result) => {
@@ -204,7 +208,7 @@ impl ReadReplica {
                 self.report_state(self.get_state());
                 self.updates.get_or_insert_with(|| {
                     let free_bytes = self.task.budget.get_copy_budget().get_free_bytes(None);
-                    stream_updates(self.cluster.clone(), self.feeds.clone(), self.task.route, free_bytes)
+                    stream_updates(self.cluster.clone(), self.feeds.clone(), self.route.clone(), free_bytes)
                 });
             }
         }
@@ -285,7 +289,8 @@ impl ReadReplica {
 
     fn report_state(&mut self, state: ReadReplicaState) {
         self.reported_state = state;
-        (self.send_output)(ReadReplicaOutput::Report(self.task.route, state));
+        let route = *self.route.lock();
+        (self.send_output)(ReadReplicaOutput::Report(route, state));
     }
 
     async fn discard_copy(&mut self) {

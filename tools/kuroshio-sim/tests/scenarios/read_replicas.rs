@@ -162,7 +162,7 @@ fn stalled_read_servers_are_replaced_by_the_leader() {
 }
 
 #[test]
-fn moved_database_is_read_correctly_at_both_routes() {
+fn copy_survives_a_move_and_serves_both_routes() {
     let mut target = ShardId::CATALOG;
     let mut scenario = start_scenario(|setup| target = setup.config.add_shard(vec![B, A, C]));
     assert_eq!(read_replica_gold(&mut scenario), 1);
@@ -174,6 +174,7 @@ fn moved_database_is_read_correctly_at_both_routes() {
             expect_read(call_unrecorded(&mut scenario, source_route, build_gold_read(Consistency::Strong)));
         assert_eq!((get_counters(&read)[0], read_replica_gold(&mut scenario)), (expected, expected));
     }
+    assert_eq!(scenario.simulation.get_read_replica_metrics(GATEWAY).loaded_copy_count, 1);
     scenario.finish();
 }
 
