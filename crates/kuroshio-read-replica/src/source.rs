@@ -25,7 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The size at which a page aims. The rows of the previous page predict the size of the next ones.
 const PAGE_BYTES: usize = 2 << 20;
 const FIRST_PAGE_ROW_COUNT: usize = 2;
-const PAGE_GROWTH_FACTOR: usize = 4;
+const PAGE_GROWTH_FACTOR: usize = 16;
 
 /// The reason that a copy is discarded.
 #[derive(Debug, thiserror::Error)]

@@ -177,8 +177,15 @@ impl PathTable {
             .into_iter()
             .chain(shard.leader)
             .for_each(&mut add_replica);
-        if request.request.allows_follower && !request.needs_leader {
-            shard.members.iter().copied().for_each(add_replica);
+        let needs_no_leader = request.request.allows_follower && !request.needs_leader;
+        shard.members.iter().copied().take_while(|_| needs_no_leader).for_each(add_replica);
+        if let Some(leader) = shard.leader {
+            candidates.retain(|candidate| {
+                candidate.hop.get_node() == leader
+                    || !self.is_too_slow_for(request.request, candidate.hop.get_node())
+            });
+        }
+        if needs_no_leader {
             return candidates;
         }
         if request.scope == RelayScope::None {

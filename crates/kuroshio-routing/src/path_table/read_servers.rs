@@ -9,7 +9,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use kuroshio_proto::{NodeId, Route};
+use kuroshio_proto::{NodeId, RequestClass, Route, ShardRequest};
 
 use super::PathTable;
 use super::candidates::PathRequest;
@@ -25,6 +25,7 @@ const HINT_LIFETIME_US: u64 = 3_000_000;
 const LATE_READ_US: u64 = 50_000;
 /// A server that has answered nothing while a read became late gets none for as long as it has been silent, up to this time.
 const MAX_SUSPENSION_US: u64 = 1_000_000;
+const SATURATED_LATENCY_US: u64 = 30_000;
 /// The weight of a latency's previous samples against a new one.
 const SMOOTHING_FACTOR: u64 = 16;
 /// The resolution in which latencies are compared, so that the unanswered reads decide among fast servers.
@@ -136,6 +137,19 @@ impl PathTable {
 
     pub fn has_read_servers(&self, route: Route) -> bool {
         self.busy_databases.contains_key(&route)
+    }
+
+    /// Returns whether `request` carries the feed or a page toward a read replica, and `node` is a saturated read server. Such a
+    /// request needs the fair queue of the leader, because only further read replicas end the saturation.
+    pub(super) fn is_too_slow_for(&self, request: &ShardRequest, node: NodeId) -> bool {
+        let is_slow = |&(other, server): &(NodeId, ReadServer)| {
+            other == node && server.latency_us > SATURATED_LATENCY_US
+        };
+        matches!(request.class, RequestClass::Feed | RequestClass::Control)
+            && self
+                .busy_databases
+                .get(&request.route)
+                .is_some_and(|database| database.servers.iter().any(is_slow))
     }
 
     pub fn find_read_server(&mut self, route: Route, node: NodeId) -> Option<&mut ReadServer> {
