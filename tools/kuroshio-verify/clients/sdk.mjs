@@ -55,9 +55,9 @@ function formatValue(value) {
 
 const formatKeyPart = (part) => (typeof part === "bigint" ? { bigint: String(part) } : part);
 
-function parseRead({ ranks = [], ...request }) {
+function parseRead({ ranks = [], min_sequence, ...request }) {
   const parseRank = ({ start_rank, ...query }) => (start_rank ? { ...query, startRank: start_rank } : query);
-  return { ...request, ranks: ranks.map(parseRank) };
+  return { ...request, minSequence: min_sequence, ranks: ranks.map(parseRank) };
 }
 
 /** The SDK's results have the fields of the API in camel case. */
