@@ -62,10 +62,7 @@ export interface CounterBounds {
   clamp?: boolean;
 }
 
-/**
- * A check or mutation, with what the cache of `transact` learns from it. Keys and values are JSON text.
- * @internal
- */
+/** A check or mutation, with what the cache of `transact` learns from it. Keys and values are JSON text. */
 export interface BundleElement {
   text: string;
   /** The only key that it checks or writes. */
