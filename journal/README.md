@@ -29,6 +29,8 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Feed pages on followers](decisions/feed-fan-out.md)
 - [Strong reads on followers](decisions/follower-reads.md)
 - [One round trip per game action](decisions/game-operations.md)
+- [Purges](decisions/purges.md)
+- [Values of 256 KiB, and one round trip for large messages](decisions/large-messages.md)
 - [The batching stream and the SDK's retries](decisions/grpc-batching-stream.md)
 - [History segments](decisions/history-segments.md)
 - [Input that was ignored, and output that was rounded](decisions/ignored-input.md)
