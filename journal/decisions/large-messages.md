@@ -39,3 +39,13 @@ The further bytes are the parity, and the second copy with which a new link star
 With `range-deletions.toml`, the old reservation allowed 12,000/s at a p99 of 28 on a disk with 27 GB free. At 20,000/s with 4 GB free, the old p99 was 65 and 72 at 155 µs of CPU,
 and the new one 23 at 82 µs. The new version also had 116 at 12,000/s and 430 at 20,000/s, the latter with refusals, and in two further pairs of runs both versions refused requests.
 The host's steal time was 1 to 8 s in those runs.
+
+One run of `scripts/time-interfaces.sh requests` on the same host, whose load average was about 90, gave these medians in ms:
+
+| Request | Rust SDK | HTTP/JSON | TypeScript, Node.js | TypeScript, Deno | KV Connect |
+|---|---|---|---|---|---|
+| Write; read 100 B | 1.7; 0.9 | 2.6; 1.5 | 4.5; 2.9 | 4.2; 3.7 | 2.5; 1.1 |
+| Write; read 256 KB | 6.2; 1.6 | 4.6; 1.0 | 9.1; 7.6 | 8.2; 5.2 | Not measured |
+| Write 16 x 64 KB | 17.1 | 12.4 | 22.9 | 21.3 | 13.9 |
+
+Deno's stock client reads and lists values of 256 KiB, and watches ten of them at once.
