@@ -101,6 +101,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 
 - [The baseline](measurements/baseline.md)
 - [The cost of the root-cause fixes](measurements/cost-of-the-root-causes.md)
+- [The cost of reads on followers](measurements/follower-reads.md)
 - [400,000 purchases/s on one database](measurements/hot-database.md)
 - [The cost of a transaction's messages](measurements/message-cost.md)
 - [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)

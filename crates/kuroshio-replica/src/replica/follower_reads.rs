@@ -25,8 +25,9 @@ const READS_PER_JOB: usize = 64;
 const RANGE_READS_PER_JOB: usize = 8;
 /// The reads of one database that continue after their first slice. The leader, which has a queue, gets the others.
 const MAX_LONG_READ_COUNT: usize = 16;
-/// The store reads that one turn performs on the event loop, in units of `job_read_count`.
-const TURN_INLINE_TASK_COUNT: usize = 16;
+/// The store reads that one turn performs on the event loop, in units of `job_read_count`. More would delay the
+/// acknowledgments of entries. See `journal/measurements/follower-reads.md`.
+const TURN_INLINE_TASK_COUNT: usize = 4;
 /// The number by which a database's suspended reads may exceed its answered ones, before a turn tries no more of them.
 const MAX_INLINE_FAILURE_COUNT: usize = 4;
 /// The time for which a long poll waits here for an event. Only the leader can tell that there is none.
