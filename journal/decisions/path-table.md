@@ -42,9 +42,9 @@ One model-run `measure-faults.py` with a debug build, 3 regions of 4 nodes and 3
 three times more runnable threads than cores, so the latencies prove no target: the median per-second p99 was 71 ms without a fault, and 234 to 305 ms on a detour that adds 150.
 Two runs that also slowed gateways and leaders left 899 and 302 transactions unknown; the 302 were `overloaded`.
 
-## For read servers and hedging
+## For hedging
 
-A read server is a further entry of `list_preferred_readers`. A hedge is a transmission through the second-best candidate: `Attempts` already
+A hedge is a transmission through the second-best candidate: `Attempts` already
 settles refusals per hop. `Pending::target` and the transit tracker still follow one hop, and a refusal still ends a request, as `unavailable` if another attempt is open.
 
 ## Limits

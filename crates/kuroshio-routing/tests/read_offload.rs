@@ -93,7 +93,6 @@ impl Region {
     fn run_reads(&mut self, gateway: NodeId, row_count: u32, duration_ms: u64) -> Vec<NodeId> {
         (self.row_count, self.answer_counts, self.latencies_us) = (row_count, BTreeMap::new(), Vec::new());
         let request = ShardRequest::new(ROUTE, &Operation::Read(ReadRequest::default()));
-        let request = ShardRequest { allows_read_server: true, ..request };
         for _ in 0..duration_ms {
             self.now.monotonic_us += 1000;
             let now_us = self.now.monotonic_us;
@@ -136,6 +135,36 @@ fn work_and_not_the_request_count_moves_reads_to_the_followers_and_back() {
     assert!(region.answer_counts.values().all(|&count| count > 3000), "{:?}", region.answer_counts);
     region.run_reads(GATEWAY, 1, 10_000);
     assert_eq!(region.run_reads(GATEWAY, 1, 1000), [LEADER]);
+}
+
+#[test]
+fn remote_gateway_spreads_busy_reads_over_its_ingresses_except_the_leader() {
+    let (mut region, gateway) = (Region::new(0), NodeId::new(RegionId(1), 0));
+    let mut router = Router::new(gateway, RouterConfig::default(), 0);
+    router.set_region(RegionId(0), &MEMBERS);
+    region.routers.insert(gateway, router);
+    let count_relayed =
+        |region: &Region| MEMBERS.map(|node| region.routers[&node].get_metrics().relayed_count);
+    region.run_reads(gateway, 1, 2000);
+    assert_eq!(count_relayed(&region), [2000, 0, 0]);
+    region.run_reads(gateway, 300, 4000);
+    let counts = count_relayed(&region);
+    assert!(counts[0] < 2600 && counts[1] > 1400 && counts[2] > 1400, "{counts:?}");
+}
+
+#[test]
+fn page_of_a_read_replica_avoids_slow_followers() {
+    let mut region = Region::new(0);
+    let request = ShardRequest::new(ROUTE, &Operation::Read(ReadRequest::default()));
+    let page = ShardRequest { class: RequestClass::Control, ..request };
+    for expects_leader in [false, true] {
+        region.run_reads(GATEWAY, 300, 1200);
+        let router = region.routers.get_mut(&GATEWAY).unwrap();
+        router.submit_request(region.now, 0, page.clone(), 2_000_000);
+        let outputs = router.take_outputs();
+        assert_eq!(matches!(outputs[..], [RouterOutput::Send(LEADER, _)]), expects_leader, "{outputs:?}");
+        region.refusing_nodes.extend(&MEMBERS[1..]);
+    }
 }
 
 #[test]
