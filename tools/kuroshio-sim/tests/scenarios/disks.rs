@@ -151,8 +151,9 @@ fn fault_model_keeps_latent_damage_of_future_founders_to_a_minority() {
 /// The simulator fails a run in which a node uses the last of its space.
 #[test]
 fn elections_and_membership_changes_do_not_fill_a_disk() {
-    for segment_bytes in [1 << 10, 16 << 10] {
-        let mut scenario = Scenario::start(|Setup { config, .. }| {
+    for (run_seed, segment_bytes) in (0..).zip([1 << 10, 16 << 10].repeat(4)) {
+        let mut scenario = Scenario::start(|Setup { config, seed, .. }| {
+            *seed = run_seed;
             (config.disk_reserve_bytes, config.log.segment_bytes) = (128 << 10, segment_bytes);
         });
         scenario.commit_increments(3);
