@@ -29,16 +29,16 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Feed pages on followers](decisions/feed-fan-out.md)
 - [Strong reads on followers](decisions/follower-reads.md)
 - [One round trip per game action](decisions/game-operations.md)
-- [Purges](decisions/purges.md)
-- [Values of 256 KiB, and one round trip for large messages](decisions/large-messages.md)
 - [The batching stream and the SDK's retries](decisions/grpc-batching-stream.md)
 - [History segments](decisions/history-segments.md)
+- [Placement by measured cost](decisions/hot-leaders.md)
 - [Input that was ignored, and output that was rounded](decisions/ignored-input.md)
 - [Requests name their incarnation](decisions/incarnations.md)
 - [KV Connect at most once, and the cost of each client interface](decisions/kv-connect.md)
 - [Equal results on Kuroshio and on Deno's local store](decisions/kv-differential.md)
 - [Writes without a request id, behind proxies and from other runtimes](decisions/kv-resend-guard.md)
 - [A database larger than a disk: remote values against key ranges](decisions/large-databases.md)
+- [Values of 256 KiB, and one round trip for large messages](decisions/large-messages.md)
 - [Large values beside small commits](decisions/large-values.md)
 - [A learner's log does not restrict its vote](decisions/learner-votes.md)
 - [Relocation of log entries](decisions/log-relocation.md)
@@ -55,12 +55,13 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The disk space of outcome records](decisions/outcome-records.md)
 - [Overload control at the gateway](decisions/overload-control.md)
 - [One path table](decisions/path-table.md)
-- [Read routing and read replicas](decisions/read-replicas.md)
 - [Evaluation: overlay, row cache and parallelism](decisions/pipeline-evaluation.md)
 - [Request, feed and expiry records](decisions/pipeline-records.md)
 - [Reading the published pipeline](decisions/pipeline.md)
 - [Placement](decisions/placement.md)
+- [Purges](decisions/purges.md)
 - [Bounds of the time instead of one estimate](decisions/quorum-time.md)
+- [Read routing and read replicas](decisions/read-replicas.md)
 - [The restart rule](decisions/recovery.md)
 - [No replica resumes without evidence](decisions/remote-watermarks.md)
 - [Repair at the spare rate](decisions/repair.md)
@@ -85,12 +86,12 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Ticks](decisions/tick.md)
 - [Binding tokens to one database, and confirming revocation](decisions/token-binding.md)
 - [Shards fence tokens](decisions/token-fences.md)
+- [Concurrent `transact` calls of one client](decisions/transaction-queue.md)
 - [Congestion control and failure detection between regions](decisions/transport-congestion.md)
 - [CPU cost of links between regions](decisions/transport-cpu.md)
 - [Redundancy between regions](decisions/transport-redundancy.md)
 - [Arguments and large integers in the TypeScript SDK](decisions/typescript-arguments.md)
 - [Batches in the TypeScript SDK](decisions/typescript-batching.md)
-- [Concurrent `transact` calls of one client](decisions/transaction-queue.md)
 - [The TypeScript SDK](decisions/typescript-sdk.md)
 - [Shards, paths and nodes that look alive](decisions/unreachable-parts.md)
 - [Recording JavaScript clients under faults](decisions/verify-javascript-clients.md)
@@ -102,10 +103,10 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 
 - [The baseline](measurements/baseline.md)
 - [The cost of the root-cause fixes](measurements/cost-of-the-root-causes.md)
+- [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)
 - [The cost of reads on followers](measurements/follower-reads.md)
 - [400,000 purchases/s on one database](measurements/hot-database.md)
 - [The cost of a transaction's messages](measurements/message-cost.md)
-- [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)
 - [Node count, and the cost of an idle node](measurements/node-count.md)
 - [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
 - [Measuring the targets against the baseline](measurements/performance.md)

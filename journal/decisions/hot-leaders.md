@@ -1,0 +1,42 @@
+# Placement by measured cost
+
+## Problem
+
+A database counted as hot at 20,000 requests/s. A one-core leader saturates at 8,000/s of `title.toml` and 6,000/s of `rewards.toml`, so
+their databases were never isolated. The leader was also an ingress, and the gateway that the SDKs preferred. Every reaction took 60 s.
+
+## The measure
+
+Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A lower rate, per core | A request costs a leader 29 to 137 µs, so any one rate is wrong by a factor of two or more |
+| The node's CPU time, divided among the databases that it leads | A busy ingress would blame its only tenant |
+| The duration of a shard's turns | On one core it includes the job threads that preempt the turn, and any steal time |
+| The thread CPU time of turns and jobs | Chosen. That clock needs a system call, so one turn in 8 is measured, at random |
+
+A turn serves many databases, so they share the time by an estimate of their work. A move or a purge has no requests, and its time would be
+charged to a neighbor. So a unit of work is charged at most 100 µs.
+
+The measure omits the network and the log. In the profile of `title.toml` it covers about half of the leader's core, and about a third for
+commits alone. Hence the threshold of 10%.
+
+## What moves
+
+A move copies the database from the node that has the least CPU to spare, and doubles its writes meanwhile. On equal nodes it gains only the
+load of the neighbors. So the first reaction copies nothing: one catalog record takes the node out of the ingress and gateway choice, and its
+other leaderships leave. The database itself moves early only to larger nodes, or away from costly neighbors.
+
+Removing the node from the list of ingresses would shift the ingress of every gateway. It stays in the list, and only its own gateways substitute another.
+
+## What failed
+
+- **Any busy shard could be hot.** Two existing tests showed that 60 equal databases then reserved a node, although moves divide such a load.
+  One database must be hot.
+- **The hottest shard took the record at once.** Seed 479 never settled. A new leader's first report covers only a part of its interval, so another
+  shard displaced it. That moved the control shard's leadership, and each new controller forgot the backoff of an aborted move: 62 attempts.
+  A delay before a displacement did not fix the seed. It passes since the control shard keeps its leader and a shard that is still hot is displaced
+  only after `balance_delay_ms`. 400 further seeds, forced to run controllers, passed; 143 had a hot leader.
+
+## Measurements
