@@ -113,3 +113,4 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
 - [Scale on separate machines](measurements/scale.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)
+- [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)

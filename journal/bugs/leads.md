@@ -80,3 +80,9 @@ the task that generates the load, so `wait_for_commits` then times out whether o
 - **Not the remedy.** With the fix of `variable-latency-collapses-window`, 6 of 15 trials failed, and 9 of 20 without it.
 - **Not compared.** The SDK's throttle is that of `08ba9a9b`, but the failure rate of that release is unknown: its nodes refuse a
   field of the current SDK's `DatabaseDefinition`. The path table, the disk budget and token fences were not bisected.
+- **Again** at `54cfd953`, with a load average of 110 on 32 cores: thousands of calls were `Overloaded` after 2.5 s, which fits the probable cause.
+
+## Unresolved: `flush_waits_while_a_foreign_file_has_taken_its_space` on a saturated machine
+
+At `b75f352b` the node once logged `No space left on device`. Six later model-run trials passed. The log of the failure was not examined. The foreign file may have taken
+the space of a flush that had begun before the next measurement, which is a [limit of the budget](../decisions/disk-budget.md#limits).
