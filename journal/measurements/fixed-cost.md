@@ -34,7 +34,12 @@ Steal time was at most 2 s. No run had a violation or an unknown outcome. Each c
 | A request waited for the SDK's pause, and then for the gateway's tick | No pause | 1.4 ms at p50 and 1.7 at p99 in one pair, for 13 µs and 0.6 packets. The other pair gained only 0.8 ms for reads |
 | Nodes made 207 to 321 syncs/s. Fifteen slow syncs lowered the overlap for up to 9 s | [Early retries](../decisions/log.md#choosing-the-overlap) | 310 to 321 syncs/s in all 10 later runs. Runs below 230 had a p50 about 1 ms higher |
 | The background threads took 14 µs | Apply after 250 ms, or 1 s on a busy shard; watermark files on their own threads | About 4 µs for a third of the applies. The watermarks had cost about 3 µs there, and their new cost was not isolated |
-| One health probe of the SDK enabled immediate TCP acknowledgments on its connection for good | Probes leave them off | See the packets below |
+| One health probe of the SDK enabled immediate TCP acknowledgments on its connection for good | Probes leave them off | Bare acknowledgments on client connections fell from 1.37 to 0.75 per transaction, in the pair below |
+
+**The total did not fall.** With the first three changes, and with feed relays, follower reads and the SDK's new probes, 10 runs took 315 to 340 µs and 4.5 to 4.9 packets.
+
+With few transactions there is no gain either. One pair ran `uniform.toml` at 37/s on each of 12 unpinned nodes, on a busy host. `7f76b1bd` and `aeea5667`, which has these
+changes and others, both took 35 wake-ups and about 5,900 µs per transaction, with 14.3 and 14.9 packets.
 
 ## The tail
 
