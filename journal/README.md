@@ -27,6 +27,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Passing expired rows and tombstones once](decisions/expired-rows.md)
 - [Failure domains](decisions/failure-domains.md)
 - [Feed pages on followers](decisions/feed-fan-out.md)
+- [Feed relays, filters and shared streams](decisions/feed-relays.md)
 - [Strong reads on followers](decisions/follower-reads.md)
 - [One round trip per game action](decisions/game-operations.md)
 - [The batching stream and the SDK's retries](decisions/grpc-batching-stream.md)
@@ -107,6 +108,8 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The cost of reads on followers](measurements/follower-reads.md)
 - [400,000 purchases/s on one database](measurements/hot-database.md)
 - [The cost of a transaction's messages](measurements/message-cost.md)
+- [Feed relays and filters](measurements/feed.md)
+- [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)
 - [Node count, and the cost of an idle node](measurements/node-count.md)
 - [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
 - [Measuring the targets against the baseline](measurements/performance.md)

@@ -48,6 +48,8 @@ The simulator sends every poll to a follower first in half of its runs. A follow
 
 ## Left open
 
+[Relays](feed-relays.md) have since replaced the shared poll and the routers' rule.
+
 A gateway's shared poll takes 10,000 events per round trip. A distant stream of a database with 120,000 commits/s therefore falls
 behind while that rate lasts. That is probably why 11 of the 100 subscribers had not caught up 5 s after the run of the last row
 (8 in the first).
