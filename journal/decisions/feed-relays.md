@@ -27,6 +27,7 @@ Only the chosen options were built.
 - **Windows of equal size.** Each took as much of the budget as it left free. By calculation, the busiest of 100 feeds then kept 0.1 s, less than a round trip, so a remote
   subscriber that had left the window never returned to it. Busy windows now have equal durations.
 - The first guess for that lag was the benchmark's thread count. It had 8 threads and used 4.
+- **The Rust SDK merged the filters of two groups to learn whether they fit one poll,** under a lock. Beside 17,000 streams, a commit took 11 s. With a sum of sizes, it takes 5 ms.
 - A planted empty page on followers was missed in 400 seeds, because the only subscriber at the head never asked a follower. It is now caught at seed 4.
 
 ## Limits

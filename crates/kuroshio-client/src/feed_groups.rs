@@ -23,8 +23,8 @@ use crate::retry::draw_backoff;
 /// Short, because a poll leaves a gateway that cannot reach the shard only after this time and the attempt timeout.
 const WAIT_MS: u32 = 5000;
 const MAX_QUEUED_PAGE_COUNT: usize = 8;
-/// The keys and prefixes of a shared poll. Each poll sends all of them.
-const MAX_SHARED_KEY_COUNT: usize = 256;
+/// A shorter key or prefix counts as this size, which limits a shared poll to 256. Each poll sends all of them.
+const MIN_KEY_BYTES: usize = FeedFilter::MAX_BYTES / 256;
 /// The span of commit times that a group may fetch again when it absorbs another.
 const MAX_DISTANCE_MS: u64 = 100;
 
@@ -45,6 +45,8 @@ struct Group {
 struct PollingGroup {
     group: Group,
     position: FeedPosition,
+    /// The sum of [`measure_filter`] over the members.
+    filter_bytes: usize,
     start_time: Instant,
     /// Dropping it ends the poll.
     _cancellation: oneshot::Sender<()>,
@@ -58,19 +60,27 @@ pub(crate) struct FeedGroups {
 }
 
 impl FeedGroups {
-    /// Adds the absorbed groups to `group`, and registers it. Returns its id and the start and the filter of its poll.
-    fn start_poll(&mut self, name: &Arc<str>, mut polling: PollingGroup) -> (u64, FeedPosition, FeedFilter) {
+    /// Adds the absorbed groups to `polling`, and registers it. Returns its id, the start of its poll, and its members' filters.
+    /// It merges no filters, because all streams of the client wait for this lock.
+    fn start_poll(
+        &mut self,
+        name: &Arc<str>,
+        mut polling: PollingGroup,
+    ) -> (u64, FeedPosition, Vec<FeedFilter>) {
         let groups = self.databases.entry(name.clone()).or_default();
-        let mut filter = merge_filters(polling.group.members.iter().map(|member| &member.filter));
         groups.retain(|_, other| {
-            let Some(union) = polling.plan_absorption(&filter, other) else { return true };
+            if !polling.can_absorb(other) {
+                return true;
+            }
             polling.group.is_verified |= other.group.is_verified;
             polling.group.members.append(&mut other.group.members);
-            (filter, polling.position) = (union, polling.position.min(other.position));
+            polling.filter_bytes += other.filter_bytes;
+            polling.position = polling.position.min(other.position);
             false
         });
+        let filters = polling.group.members.iter().map(|member| member.filter.clone()).collect();
         self.next_id += 1;
-        (self.next_id, groups.entry(self.next_id).or_insert(polling).position, filter)
+        (self.next_id, groups.entry(self.next_id).or_insert(polling).position, filters)
     }
 
     /// Returns the group `id`, unless another has absorbed it.
@@ -91,8 +101,7 @@ impl FeedGroups {
 }
 
 impl PollingGroup {
-    /// Returns the union of `filter` and the filters of `other`, if this group may absorb it.
-    fn plan_absorption(&self, filter: &FeedFilter, other: &Self) -> Option<FeedFilter> {
+    fn can_absorb(&self, other: &Self) -> bool {
         // A poll that waits has passed only omitted events.
         let is_near = |behind: &Self, ahead: &Self| {
             behind.position.history_id.time_ms
@@ -100,19 +109,18 @@ impl PollingGroup {
                 + MAX_DISTANCE_MS
                 >= ahead.position.history_id.time_ms
         };
-        let is_compatible = other.group.members.len() <= self.group.members.len()
+        other.group.members.len() <= self.group.members.len()
+            && self.filter_bytes + other.filter_bytes <= FeedFilter::MAX_BYTES
             && (self.position == other.position
                 || (self.group.is_verified
                     && other.group.is_verified
                     && is_near(self, other)
-                    && is_near(other, self)));
-        let union = is_compatible.then(|| {
-            merge_filters(other.group.members.iter().map(|member| &member.filter).chain([filter]))
-        })?;
-        (union.get_keys().len() + union.get_prefixes().len() <= MAX_SHARED_KEY_COUNT
-            && union.validate_limits().is_ok())
-        .then_some(union)
+                    && is_near(other, self)))
     }
+}
+
+fn measure_filter(filter: &FeedFilter) -> usize {
+    filter.get_keys().iter().chain(filter.get_prefixes()).map(|key| key.len().max(MIN_KEY_BYTES)).sum()
 }
 
 fn merge_filters<'a>(filters: impl Iterator<Item = &'a FeedFilter> + Clone) -> FeedFilter {
@@ -167,16 +175,18 @@ impl Database {
                 .for_each(|member| self.spawn_group(member));
             let Some(position) = group.members.iter().map(|member| member.position).min() else { return };
             let (_cancellation, absorption) = oneshot::channel();
-            let polling = PollingGroup { group, position, start_time: Instant::now(), _cancellation };
+            let filter_bytes = group.members.iter().map(|member| measure_filter(&member.filter)).sum();
+            let polling =
+                PollingGroup { group, position, filter_bytes, start_time: Instant::now(), _cancellation };
             let groups = &self.client.0.feed_groups;
-            let (id, start, filter) = groups.lock().start_poll(&self.name, polling);
+            let (id, start, filters) = groups.lock().start_poll(&self.name, polling);
             let wait_until_unused = async {
                 while let Some(queue) = { groups.lock().find_open_queue(&self.name, id) } {
                     queue.closed().await;
                 }
             };
             let result = tokio::select! {
-                result = self.poll_feed(Some(start), filter) => Some(result),
+                result = self.poll_feed(Some(start), merge_filters(filters.iter())) => Some(result),
                 _ = absorption => None,
                 () = wait_until_unused => None,
             };
