@@ -30,6 +30,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Feed relays, filters and shared streams](decisions/feed-relays.md)
 - [Strong reads on followers](decisions/follower-reads.md)
 - [One round trip per game action](decisions/game-operations.md)
+- [Ranked sets as a B-tree in packed rows](decisions/rank-tree.md)
 - [The batching stream and the SDK's retries](decisions/grpc-batching-stream.md)
 - [History segments](decisions/history-segments.md)
 - [Placement by measured cost](decisions/hot-leaders.md)
@@ -103,6 +104,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [Speed of ranked sets and patches](measurements/game-operations.md)
 - [The cost of the root-cause fixes](measurements/cost-of-the-root-causes.md)
 - [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)
 - [The cost of reads on followers](measurements/follower-reads.md)

@@ -33,7 +33,7 @@ One simulator seed in 300 failed at first. The checker was wrong: its sum was th
 | An index in the leader's memory | Needs its own speculation, recovery, moves and quota |
 | A B-tree with members in blocks | Logs about 2 KB for each score |
 | A B-tree of counts with a fixed height | Rising scores leave sparse nodes behind, so it needs merges |
-| **A skip list with counts, in ordinary rows** | Chosen. Its rows follow from its members alone, so the checker derives them from a sorted list |
+| **A skip list with counts, in ordinary rows** | Chosen at first, and [later replaced](rank-tree.md). Its rows follow from its members alone, so the checker derives them from a sorted list |
 
 A read does not know its ranges in advance, so it waits until the set's writes are applied. **The wrong guess was that this is cheap.** Under mixed load, applies become
 frequent, each writes a new version of the same upper counts, and every descent passes those versions. In a profile of three nodes, the largest
