@@ -57,7 +57,9 @@ const formatKeyPart = (part) => (typeof part === "bigint" ? { bigint: String(par
 
 function parseRead({ ranks = [], min_sequence, ...request }) {
   const parseRank = ({ start_rank, ...query }) => (start_rank ? { ...query, startRank: start_rank } : query);
-  return { ...request, minSequence: min_sequence, ranks: ranks.map(parseRank) };
+  // Parsing has rounded a larger number. Both are beyond the latest sequence number, and so have the same effect.
+  const minSequence = min_sequence && Math.min(min_sequence, Number.MAX_SAFE_INTEGER);
+  return { ...request, minSequence, ranks: ranks.map(parseRank) };
 }
 
 /** The SDK's results have the fields of the API in camel case. */
