@@ -3,6 +3,16 @@
 The runs are model-run, with `workloads/leaderboard.toml` and `hot-document.toml`, local clients and three nodes without an added disk delay. No answer was
 wrong. Half of the leaderboard's transactions are scores, and those that are below the member's best write nothing.
 
+## On an idle machine
+
+Three runs of `28c460f8`, each 8 s after a warm-up of 2 s, at 100,000 transactions/s. The nodes shared 12 of 32 cores, and the load had the others. The third run
+had much steal time. Every request was answered. **The runs are too short to include trimming, and 10,000,000 members were not measured.** No earlier program ran beside it.
+
+| Workload | Completed per s | Commit p99, ms | Read p99, ms | Server CPU, µs |
+|---|---|---|---|---|
+| Patches of one document of 1 KB | 100,050; 100,015; 100,028 | 12, 13, 11 | 12, 13, 11 | 53, 50, 56 |
+| Scores and ranks among 500,000 members | 100,109; 100,134; 100,080 | 21, 18, 18 | 18, 14, 22 | 68, 62, 73 |
+
 ## On a busy host
 
 The nodes shared 11 cores and the load had 3, on a 32-core VM with a load average of 45 to 130. These are single runs of 8 s, and all were overloaded.
