@@ -57,6 +57,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The disk space of outcome records](decisions/outcome-records.md)
 - [Overload control at the gateway](decisions/overload-control.md)
 - [One path table](decisions/path-table.md)
+- [Slow nodes and silent leaders](decisions/slow-nodes.md)
 - [Evaluation: overlay, row cache and parallelism](decisions/pipeline-evaluation.md)
 - [Request, feed and expiry records](decisions/pipeline-records.md)
 - [Reading the published pipeline](decisions/pipeline.md)
@@ -117,5 +118,6 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Measuring the targets against the baseline](measurements/performance.md)
 - [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
 - [Scale on separate machines](measurements/scale.md)
+- [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)
 - [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)

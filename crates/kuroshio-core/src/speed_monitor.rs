@@ -264,3 +264,28 @@ fn send_speed_message(peer: NodeId, message: &SpeedMessage, outputs: &mut Output
     let message = encode_service_message(ServiceId::Speed, &codec::encode(message));
     outputs.send_message(peer, MessagePriority::Control, message);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs 5 s of rounds that start `timer_delay_us` late, and that timely peers answer after `round_trip_us`.
+    fn run_rounds(cpu_percent: u64, timer_delay_us: u64, round_trip_us: u64) -> Slowness {
+        let (mut monitor, mut now_us) = (SpeedMonitor { peers: vec![NodeId(1)], ..Default::default() }, 0);
+        while now_us < 5_000_000 {
+            now_us = now_us.max(monitor.next_round_us.unwrap_or(0) + timer_delay_us);
+            let usage = HostUsage { cpu_times_us: vec![now_us * cpu_percent / 100], ..Default::default() };
+            monitor.record_usage(now_us, usage);
+            let (round_us, _) = monitor.start_round(now_us, 1_000);
+            monitor.record_answer(now_us + round_trip_us, round_us, Some(0));
+        }
+        monitor.get_speed(now_us).slowness
+    }
+
+    #[test]
+    fn saturation_explains_a_long_run_queue_and_not_a_slow_network() {
+        assert_eq!(run_rounds(95, 20_000, 40_000), Slowness::Absent);
+        assert_eq!(run_rounds(30, 20_000, 40_000), Slowness::Current);
+        assert_eq!(run_rounds(95, 2_000, 60_000), Slowness::Current);
+    }
+}

@@ -1,0 +1,37 @@
+# Slow nodes and silent leaders
+
+## Problem
+
+A leader or gateway that ran in alternate 100 ms raised the p99 from 25 to 130 ms for as long as that lasted, and `status` named nothing. One timeout also had
+to tell a dead leader from a busy one. At 300 ms it was too short for a large deletion on an eighth of a core, and after a saturation it was 4.8 s.
+
+## Options
+
+Only the chosen options were built. [The measurements](../measurements/slow-nodes.md) compare them with their absence.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a follower knows that its leader lives | A shorter election timeout, which every long turn would exceed. Periodic messages from a thread: by calculation 300 packets/s per node | A probe on its own thread and connection, only after a silence |
+| What extends the election timeout | Any answer. A leader that has stepped down, or whose thread is blocked, would delay the election by seconds | An answer that a turn is late and uses CPU time |
+| Who finds a node slow | The followers of each shard, whose probes would grow with the shards, and could not tell clients | The node, from the first of two peers' answers |
+| How to see a slow disk | The replica's own wait for an fsync, which includes a hot leader's run queue. A comparison with idle peers | The log writer's time, against that of the shard's followers |
+| How a client sees a slow gateway | The latency of calls, which depends on their databases. The median of separate probes, which a pause of the client distorts | Two probes at once, and a penalty from the node for its delay toward other nodes |
+
+## What failed
+
+| Version | Failure | Change |
+|---|---|---|
+| A probe timeout of at most 640 ms, which also ended the adaptive timeout's watch | No leader at a round trip of 1.5 s | No limit, and the watch continues |
+| An early probe only after 8 consecutive short intervals | 1 of 60 simulated failovers took over 200 ms | 5 mean intervals |
+| Peers reported their last sample, however old | A transfer in 1 of 8 simulated regions whose nodes were all slow | The sample must be newer than the start of the doubt |
+| A peer counted as late after any late sample | On a busy host, a node that sent 60 ms late went unnoticed for 6 s | Only repeated delays count |
+| Equal intervals between rounds | They fell between periodic pauses, and 1 of 500 simulated runs missed 3 s | The interval varies by 25% |
+| Both gateways of a comparison always got its result | A busy TypeScript client avoided a healthy gateway in 2 of 12 runs | Concurrent comparisons count one pause once |
+| A planted bug that counts a node's own load as slowness | The simulator's hot shard did not change its leader with it | A unit test covers that rule |
+
+## Limits
+
+- A shard that spans regions uses no probes, and its slow leader transfers only to a voter of the same region.
+- A saturated node whose CPU runs at a lower clock looks like one with a hot shard, and is left to the placement.
+- While most nodes of a region are late, none is slow.
+- Requests are not hedged, so the first second of each fault keeps its p99.
