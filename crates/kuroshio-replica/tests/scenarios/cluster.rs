@@ -25,6 +25,15 @@ pub const MS: u64 = 1_000;
 pub const SECOND: u64 = 1_000_000;
 const EPOCH_MS: u64 = 1_800_000_000_000;
 
+/// The cause of a node's pause, which determines its answer to a liveness probe.
+#[derive(Debug, Clone, Copy)]
+pub enum PauseKind {
+    /// No thread runs, so a probe waits for the end of the pause.
+    DescheduledProcess,
+    BlockedTurn,
+    ComputingTurn,
+}
+
 enum Event {
     Message(usize, Bytes),
     Disconnect(usize),
@@ -69,10 +78,8 @@ pub struct Node {
     pub job_durations_us: BTreeMap<JobKind, u64>,
     /// Whether scans report progress while they run.
     pub are_scans_progressing: bool,
-    /// The end of a turn that keeps the event loop from all other work.
     pub paused_until_us: u64,
-    /// Whether that turn is blocked, and thus uses no CPU.
-    pub is_pause_blocked: bool,
+    pub pause_kind: PauseKind,
     pub clock_offset_ms: i64,
     /// The rate of each connection from this node. There is one per receiver and priority.
     pub link_bytes_per_s: u64,
@@ -178,7 +185,7 @@ impl Cluster {
             job_durations_us: BTreeMap::new(),
             are_scans_progressing: false,
             paused_until_us: 0,
-            is_pause_blocked: false,
+            pause_kind: PauseKind::DescheduledProcess,
             budget: NodeBudget::new(256 << 20),
             disk_budget: Arc::default(),
             clock_offset_ms: 0,
@@ -452,12 +459,16 @@ impl Cluster {
         let is_reachable = self.is_running(peer)
             && self.round_trip_us < probe.timeout_us
             && ![(index, peer), (peer, index)].iter().any(|link| self.blocked_links.contains(link));
-        let (delay_us, result) = match &self.nodes[peer] {
+        let pause_us = self.nodes[peer].paused_until_us.saturating_sub(self.time_us);
+        let (delay_us, result) = match self.nodes[peer].pause_kind {
             _ if !is_reachable => (probe.timeout_us, PeerLiveness::Silent),
-            node if node.paused_until_us <= self.time_us => (self.round_trip_us, PeerLiveness::Inconclusive),
-            node => {
-                (self.round_trip_us, PeerLiveness::Busy(if node.is_pause_blocked { 1 } else { self.time_us }))
+            _ if pause_us == 0 => (self.round_trip_us, PeerLiveness::Inconclusive),
+            PauseKind::DescheduledProcess if pause_us + self.round_trip_us < probe.timeout_us => {
+                (pause_us + self.round_trip_us, PeerLiveness::Inconclusive)
             }
+            PauseKind::DescheduledProcess => (probe.timeout_us, PeerLiveness::Silent),
+            PauseKind::BlockedTurn => (self.round_trip_us, PeerLiveness::Busy(1)),
+            PauseKind::ComputingTurn => (self.round_trip_us, PeerLiveness::Busy(self.time_us)),
         };
         self.schedule_event(delay_us, index, Event::FinishProbe(probe, result));
     }

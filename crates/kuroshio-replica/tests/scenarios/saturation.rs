@@ -86,7 +86,20 @@ fn append_window_doubles_with_each_round_trip() {
 
 #[test]
 fn repeated_delays_of_the_leader_raise_the_timeout_until_they_end() {
+    assert_timeout_adapts(PauseKind::BlockedTurn);
+    assert_timeout_adapts(PauseKind::ComputingTurn);
+}
+
+/// A known issue: the timeout of a liveness probe does not adapt as the election timeout does.
+#[test]
+#[should_panic(expected = "term rose from")]
+fn repeated_pauses_of_the_leader_process_raise_the_timeout_until_they_end() {
+    assert_timeout_adapts(PauseKind::DescheduledProcess);
+}
+
+fn assert_timeout_adapts(pause_kind: PauseKind) {
     let mut cluster = Cluster::start(3, disable_quiescence);
+    cluster.nodes.iter_mut().for_each(|node| node.pause_kind = pause_kind);
     let term = get_term(&cluster);
     (0..60).for_each(|_| pause_leader(&mut cluster, 900 * MS));
     assert!(get_term(&cluster) <= term + 3, "term rose from {term} to {}", get_term(&cluster));
@@ -166,6 +179,7 @@ fn long_turn_of_the_leader_or_of_both_followers_causes_no_election() {
     for busy_nodes in [0..1, 1..3] {
         let mut cluster = Cluster::start(3, disable_quiescence);
         let term = get_term(&cluster);
+        cluster.nodes.iter_mut().for_each(|node| node.pause_kind = PauseKind::ComputingTurn);
         busy_nodes.for_each(|index| cluster.nodes[index].paused_until_us = cluster.time_us + 2 * SECOND);
         cluster.run_for(4 * SECOND);
         assert_eq!((get_term(&cluster), cluster.find_leader()), (term, Some(0)));
@@ -174,13 +188,15 @@ fn long_turn_of_the_leader_or_of_both_followers_causes_no_election() {
 
 #[test]
 fn leader_is_replaced_if_its_turn_is_blocked_or_endless() {
-    for (is_blocked, timeout_us) in [(true, 450 * MS), (false, 3_200 * MS)] {
+    for (pause_kind, timeout_us) in
+        [(PauseKind::BlockedTurn, 450 * MS), (PauseKind::ComputingTurn, 3_200 * MS)]
+    {
         let mut cluster = Cluster::start(3, disable_quiescence);
         cluster.nodes[0].paused_until_us = cluster.time_us + 60 * SECOND;
-        cluster.nodes[0].is_pause_blocked = is_blocked;
+        cluster.nodes[0].pause_kind = pause_kind;
         assert!(
             cluster.run_until(timeout_us, |cluster| cluster.find_leader() != Some(0)),
-            "is_blocked is {is_blocked}"
+            "pause_kind is {pause_kind:?}"
         );
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_transport::Priority;
+use kuroshio_transport::{MAX_REDUNDANT_MESSAGE_BYTES, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Mutex;
@@ -121,12 +121,14 @@ async fn no_priority_waits_for_the_backlog_of_another() {
 
 #[tokio::test]
 async fn large_append_overtakes_large_requests_between_regions() {
-    let (local, remote) = start_pair(OTHER_REGION, |_| {});
-    local.deliver_text(&remote, "connected").await;
-    let append = Bytes::from(vec![1; (128 << 10) + 1]);
-    local.transport.send_messages(OTHER_REGION, Priority::Large, build_backlog(1 << 20, 8));
-    local.transport.send_messages(OTHER_REGION, Priority::Replication, vec![append.clone()]);
-    assert!(measure_earlier_bytes(&remote, &append).await < 1 << 20);
+    for append_bytes in [(128 << 10) + 1, MAX_REDUNDANT_MESSAGE_BYTES + 1] {
+        let (local, remote) = start_pair(OTHER_REGION, |_| {});
+        local.deliver_text(&remote, "connected").await;
+        let append = Bytes::from(vec![1; append_bytes]);
+        local.transport.send_messages(OTHER_REGION, Priority::Large, build_backlog(1 << 20, 8));
+        local.transport.send_messages(OTHER_REGION, Priority::Replication, vec![append.clone()]);
+        assert!(measure_earlier_bytes(&remote, &append).await < 1 << 20, "append_bytes is {append_bytes}");
+    }
 }
 
 #[tokio::test]
