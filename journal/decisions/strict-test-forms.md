@@ -65,3 +65,35 @@ Eleven of the removed scripts of known issues ran unchanged against the new code
 - `skipped-fsync.patch` also accepts the log's own check, which ends nearly every run first. It no longer shows that the auditor catches the loss.
 
 After the review, `stale-read-after-pause.patch` was planted again, because a repeated read barrier made its lease loop for ever. Seed 1158 catches it.
+
+## Review of the tests that changed after `562d3b98`
+
+This model-run review read the changed and removed tests, simulator, checker and verify rules and planted bugs up to `7eeed834`.
+The reviewer wrote none of them, and ran only the replica's scenarios and the restored transport test.
+
+| Test | What it had lost | Restored form |
+|---|---|---|
+| The pauses in the replica's `saturation.rs` and `random_faults.rs` | The fault. The harness answered each liveness probe of a paused node as a computing turn, so no pause under 3 s deposed a leader. The pauses had no diff | A pause deschedules the process by default. All pass but the next |
+| `repeated_delays_of_the_leader_raise_the_timeout_until_they_end` | The same | **Missed:** 60 pauses of 900 ms raise the term by 25, and the limit is 3. That form is an expected failure and a known issue. Blocked and computing turns pass |
+| `large_append_overtakes_large_requests_between_regions` | An append that is too large for datagrams | Both sizes. It passes |
+
+The probable cause of the miss: each replica's probe timeout starts at 100 ms, doubles only after it has expired, and decays while late answers continue.
+
+| Still weaker | Reason |
+|---|---|
+| The checker's `"$rank"` rows | They come from the server's `RankTree`, because a B-tree's shape depends on its history. No independent code checks their format. Ranks still come from the sorted members |
+| `large_deletion_on_an_eighth_of_a_core_causes_no_election` | It deletes once, and the script that it replaces six times, of which four showed the bug. It subtracts every begun transfer of any shard. `long_turn_of_the_leader_or_of_both_followers_causes_no_election` checks the mechanism deterministically |
+| `distant_stream_keeps_up_with_large_events` | It sleeps 180 ms after each commit, so it offers less than the script's 3.6 MB/s if a commit takes over 20 ms |
+| `hot_counter_is_exact_through_repeated_failovers` | It runs alone, with the same assertions. Its [timeout on a saturated machine](../bugs/leads.md) is unresolved |
+| `feed_offload.rs`, `followers_serve_only_a_busy_feed` | They set `prefers_follower` themselves, so they no longer check that a busy feed is detected |
+| TypeScript transactions in `kuroshio verify` | Concurrent ones on a database use separate clients, because the checker expects a bundle for each. `transaction-queue.test.ts` checks combined ones, but not under these faults |
+| The fixed seeds | 58 of the 1,850 run a slow leader instead of the full fault schedule |
+
+| Verdict | Tests |
+|---|---|
+| Changed with the behavior | The router waits 600 ms after a single announcement, whose datagrams may be lost, and still 3 s after a repeated one. Followers serve strong reads. Values have up to 256 KiB. Filtered pages may omit events, and the checker verifies each omission. The pipeline's model test gives purges 100 s before its unchanged final checks |
+| As strict | The sizes in the transport's stream and receiver tests, the predicate in the gateway's `memory.rs`, `result_meter.rs`, `large_values_bound_pops_read_pages_and_feed_pages`, and the ranked sets, whose tree has its own test with three levels of branches. `rank-counts-leaves.patch` replaces `removed-rank-row-loses-count.patch`, whose code is gone |
+| Stricter | A silent leader is replaced within 180 ms, not 450. The simulated foreign file leaves 4 KiB again |
+
+Each of the five removed known issues has a regression test: the second and third of the weaker ones, `elections_and_membership_changes_do_not_fill_a_disk`,
+`silent_leader_is_replaced_within_a_second_after_saturation` and `rank_read_sees_committed_scores_without_an_apply_and_no_uncommitted_ones`.
