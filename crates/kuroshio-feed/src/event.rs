@@ -88,15 +88,29 @@ impl SharedEvent {
         self.size_bytes + self.encodings.len() * (FRAMING_BYTES + content_bytes)
     }
 
+    /// Returns whether the event has a purge that `filter` selects.
+    pub(crate) fn has_selected_purge(&self, filter: &FeedFilter) -> bool {
+        filter.selects_purges()
+            && self
+                .iter_purged_ranges()
+                .any(|range| filter.get_keys().iter().any(|key| range.contains_key(key)))
+    }
+
+    /// Returns whether `filter` delivers the event.
+    pub(crate) fn matches_filter(&self, filter: &FeedFilter) -> bool {
+        filter.selects_event(&self.event) || self.has_selected_purge(filter)
+    }
+
     /// Returns the event as `filter` shows it. It is copied only if it loses a change.
     pub fn apply_filter(self: Arc<Self>, filter: &FeedFilter) -> Option<Arc<Self>> {
-        filter.selects_event(&self.event).then(|| {
+        self.matches_filter(filter).then(|| {
             if filter.selects_all_keys()
                 || self.event.changes.iter().all(|change| filter.selects_key(&change.key))
             {
                 self
             } else {
-                Self::new(filter.copy_selected_changes(&self.event))
+                let selected = Self::from_visible_changes(filter.copy_selected_changes(&self.event));
+                Arc::new(Self { purges: self.purges.clone(), ..selected })
             }
         })
     }

@@ -122,7 +122,7 @@ impl FeedReader {
             let next_event = window.get_events_after(after).map(|mut events| events.next().cloned());
             match next_event {
                 Some(None) => break window.add_waiter(filter.clone()),
-                Some(Some(shared)) if !filter.selects_event(&shared.event) => {}
+                Some(Some(shared)) if !shared.matches_filter(filter) => {}
                 _ => return after,
             }
         };

@@ -108,7 +108,13 @@ impl EventWindow {
         self.size_bytes += page_bytes;
         for event in events {
             if !self.waiters.is_empty() {
-                for id in self.waiter_index.find_subscribers(&event.event) {
+                let mut ids = self.waiter_index.find_subscribers(&event.event);
+                if event.iter_purged_ranges().next().is_some() {
+                    let waiters =
+                        self.waiters.iter().filter(|(_, waiter)| event.has_selected_purge(&waiter.filter));
+                    ids.extend(waiters.map(|(&id, _)| id));
+                }
+                for id in ids {
                     wakeups.0.extend(self.take_waiter(id).map(|waiter| (waiter, self.get_end())));
                 }
             }

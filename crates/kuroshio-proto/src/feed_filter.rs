@@ -12,13 +12,14 @@ use crate::{FeedEvent, InvalidRequest, Key};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedFilter(Option<Arc<Selection>>);
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Selection {
     /// Sorted and distinct.
     keys: Vec<Key>,
     /// Sorted, and their ranges are disjoint.
     prefixes: Vec<Key>,
     omits_empty_events: bool,
+    selects_purges: bool,
 }
 
 /// Returns whether `key` is in [`crate::KeyRange::from_prefix`] of `prefix`.
@@ -40,7 +41,22 @@ impl FeedFilter {
         prefixes.sort_unstable();
         prefixes.dedup_by(|later, earlier| later == earlier || extends_prefix(later, earlier));
         let is_selective = omit_empty || !keys.is_empty() || !prefixes.is_empty();
-        Self(is_selective.then(|| Arc::new(Selection { keys, prefixes, omits_empty_events: omit_empty })))
+        Self(is_selective.then(|| {
+            Arc::new(Selection { keys, prefixes, omits_empty_events: omit_empty, selects_purges: false })
+        }))
+    }
+
+    /// Also selects the purges of the exact keys. Only a gateway receives purges.
+    pub fn with_purges(mut self) -> Self {
+        if let Some(selection) = &mut self.0 {
+            Arc::make_mut(selection).selects_purges = true;
+        }
+        self
+    }
+
+    /// Returns whether [`Self::with_purges`] applies.
+    pub fn selects_purges(&self) -> bool {
+        self.0.as_ref().is_some_and(|selection| selection.selects_purges)
     }
 
     /// Returns the exact keys.

@@ -21,9 +21,9 @@ use bytes::Bytes;
 use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput, WatchOutput};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::{Access, AuthorizedDatabase};
+use kuroshio_feed::SharedEvent;
 use kuroshio_proto::{
-    Entry, FeedEvent, FeedFilter, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown,
-    UnknownReason,
+    Entry, FeedFilter, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown, UnknownReason,
 };
 use prost::Message;
 use tokio::time::Instant;
@@ -83,7 +83,7 @@ pub(super) async fn watch_keys(
         }
     })?;
     let first_frame = watcher.encode_frame(reservation).await?;
-    let filter = FeedFilter::new(watcher.keys.clone(), Vec::new(), true);
+    let filter = FeedFilter::new(watcher.keys.clone(), Vec::new(), true).with_purges();
     let subscription = PageStream::new(&service, session, &name, watcher.read_position, filter);
     let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
     // A client starts a watch only for a consumer that waits, so the first frame needs no admission.
@@ -185,7 +185,7 @@ impl Watcher {
         let started_at = Instant::now();
         loop {
             let FeedPage { events, mut reservation, .. } = subscription.receive_page().await?.ok()?;
-            let is_changed = self.apply_events(events.iter().map(|shared| &shared.event));
+            let is_changed = self.apply_events(&events);
             drop(events);
             if is_changed {
                 if self.states.iter().any(|state| matches!(state, KeyState::Delivered { entry: None, .. })) {
@@ -203,11 +203,15 @@ impl Watcher {
         }
     }
 
-    /// Advances `states` to the last of the consecutive `events`. Returns whether a key was written or has expired.
-    fn apply_events<'a>(&mut self, events: impl DoubleEndedIterator<Item = &'a FeedEvent> + Clone) -> bool {
-        let newest_first =
-            events.rev().take_while(|event| event.versionstamp.sequence > self.read_position.sequence);
-        let Some(time_ms) = newest_first.clone().next().map(|event| event.time_ms) else { return false };
+    /// Advances `states` to the last of the consecutive `events`. Returns whether a key was written or purged, or has expired.
+    fn apply_events(&mut self, events: &[Arc<SharedEvent>]) -> bool {
+        let newest_first = events
+            .iter()
+            .rev()
+            .take_while(|shared| shared.event.versionstamp.sequence > self.read_position.sequence);
+        let Some(time_ms) = newest_first.clone().next().map(|shared| shared.event.time_ms) else {
+            return false;
+        };
         let mut is_changed = false;
         for (key, state) in self.keys.iter().zip(&mut self.states) {
             if let Some(new_state) = newest_first.clone().find_map(|event| find_written_state(event, key)) {
@@ -262,9 +266,13 @@ impl Watcher {
     }
 }
 
-/// Returns the state in which `event` leaves `key`, if it writes that key.
-fn find_written_state(event: &FeedEvent, key: &Key) -> Option<KeyState> {
-    let change = &event.changes[event.changes.binary_search_by(|change| change.key.cmp(key)).ok()?];
+/// Returns the state in which `shared` leaves `key`, if it writes or purges that key.
+fn find_written_state(shared: &SharedEvent, key: &Key) -> Option<KeyState> {
+    let event = &shared.event;
+    let Ok(index) = event.changes.binary_search_by(|change| change.key.cmp(key)) else {
+        return shared.iter_purged_ranges().any(|range| range.contains_key(key)).then_some(KeyState::Absent);
+    };
+    let change = &event.changes[index];
     let (versionstamp, expires_at_ms) = (event.versionstamp, change.expires_at_ms);
     Some(
         change

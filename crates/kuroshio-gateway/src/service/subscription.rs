@@ -148,13 +148,14 @@ impl Service {
         request: ChangesRequest,
     ) -> Result<FeedPage, RequestError> {
         let mut reservation = self.create_reservation(session);
+        let share_event = match request.includes_purges {
+            true => SharedEvent::new,
+            false => |event| Arc::new(SharedEvent::from_visible_changes(event)),
+        };
         let ChangesResponse { events, position, .. } =
             self.fetch_changes(database, request, &mut reservation).await?;
-        let mut page = FeedPage {
-            events: events.into_iter().map(SharedEvent::from_visible_changes).map(Arc::new).collect(),
-            position,
-            reservation,
-        };
+        let mut page =
+            FeedPage { events: events.into_iter().map(share_event).collect(), position, reservation };
         page.reservation.resize_to(page.get_size_bytes())?;
         Ok(page)
     }
@@ -365,9 +366,14 @@ impl Subscription {
         let database = self.resolve_feed().await?;
         let prefers_follower =
             self.service.feeds.find_feed(get_feed_id(&database)).is_some_and(|tail| tail.is_busy());
-        let request =
-            ChangesRequest { limit: self.limit, wait_ms, prefers_follower, ..ChangesRequest::default() }
-                .with_position(self.after);
+        let request = ChangesRequest {
+            limit: self.limit,
+            wait_ms,
+            prefers_follower,
+            includes_purges: self.filter.selects_purges(),
+            ..ChangesRequest::default()
+        }
+        .with_position(self.after);
         let (service, session, name) = (&self.service, &self.session, &self.name);
         let Some(pager) = &mut self.pager else {
             let start_time = Instant::now();

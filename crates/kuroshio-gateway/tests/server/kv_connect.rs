@@ -272,3 +272,38 @@ async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
     let reply = send_write(&build_direct_http2_client()).await;
     assert!(reply.contains("quota"), "the reply lacks the cause: {reply:?}");
 }
+
+/// Returns whether each key exists in the next frame that is no keep-alive.
+async fn read_key_presences(watch: &mut reqwest::Response) -> Vec<bool> {
+    loop {
+        let frame = watch.chunk().await.unwrap().expect("the watch continues");
+        let keys = WatchOutput::decode(&frame[4..]).unwrap().keys;
+        if !keys.is_empty() {
+            return keys.iter().map(|key| key.entry_if_changed.is_some()).collect();
+        }
+    }
+}
+
+#[tokio::test]
+async fn watch_shows_a_purge_together_with_the_writes_of_its_bundle() {
+    let gateway = TestGateway::start().await;
+    // The earlier rows delay the removal of the watched one by many sequence numbers.
+    for first_index in (0..10_000).step_by(500) {
+        let sets = (first_index..first_index + 500)
+            .map(|index| json!({"op": "set", "key": ["season", index], "value": {"int": 1}}));
+        let body = json!({"request_id": format!("fill-{first_index}"), "mutations": Vec::from_iter(sets)});
+        assert_eq!(gateway.post_json("/v1/databases/game/commit", body).await.1["status"], "committed");
+    }
+    let keys =
+        [key!["season", 9_999], key!["season", "new"]].map(|key| WatchKey { key: key.to_vec() }).into();
+    let request = gateway.build_request(Method::POST, "/kv/game/watch").body(Watch { keys }.encode_to_vec());
+    let mut watch = request.send().await.unwrap();
+    assert_eq!(read_key_presences(&mut watch).await, [true, false]);
+
+    let body = json!({"request_id": "purge", "mutations": [
+        {"op": "purge_range", "range": {"prefix": ["season"]}},
+        {"op": "set", "key": ["season", "new"], "value": {"int": 1}},
+    ]});
+    assert_eq!(gateway.post_json("/v1/databases/game/commit", body).await.1["status"], "committed");
+    assert_eq!(read_key_presences(&mut watch).await, [false, true]);
+}
