@@ -22,6 +22,7 @@ Only the chosen options were built. [The measurements](../measurements/slow-node
 | Version | Failure | Change |
 |---|---|---|
 | A probe timeout of at most 640 ms, which also ended the adaptive timeout's watch | No leader at a round trip of 1.5 s | No limit, and the watch continues |
+| A probe timeout with its own adaptation, which doubled after each false timeout. A voter granted pre-votes after half of it | 60 process pauses of 900 ms raised the term by 25 | The failure detector's silences set it to 1.25 times the recent pause, and pre-votes wait for all but 50 ms of it. The whole election timeout was rejected: by calculation it is over 2 s after five pauses of 600 ms, and the failover must take under 1 s |
 | An early probe only after 8 consecutive short intervals | 1 of 60 simulated failovers took over 200 ms | 5 mean intervals |
 | Peers reported their last sample, however old | A transfer in 1 of 8 simulated regions whose nodes were all slow | The sample must be newer than the start of the doubt |
 | A peer counted as late after any late sample | On a busy host, a node that sent 60 ms late went unnoticed for 6 s | Only repeated delays count |

@@ -74,10 +74,10 @@ The reviewer wrote none of them, and ran only the replica's scenarios and the re
 | Test | What it had lost | Restored form |
 |---|---|---|
 | The pauses in the replica's `saturation.rs` and `random_faults.rs` | The fault. The harness answered each liveness probe of a paused node as a computing turn, so no pause under 3 s deposed a leader. The pauses had no diff | A pause deschedules the process by default. All pass but the next |
-| `repeated_delays_of_the_leader_raise_the_timeout_until_they_end` | The same | **Missed:** 60 pauses of 900 ms raise the term by 25, and the limit is 3. That form is an expected failure and a known issue. Blocked and computing turns pass |
+| `repeated_delays_of_the_leader_raise_the_timeout_until_they_end` | The same | Process pauses, blocked turns and computing turns, each with the limit of 3 terms. All pass |
 | `large_append_overtakes_large_requests_between_regions` | An append that is too large for datagrams | Both sizes. It passes |
 
-The probable cause of the miss: each replica's probe timeout starts at 100 ms, doubles only after it has expired, and decays while late answers continue.
+The restored process pauses showed a regression: 60 of 900 ms raised the term by 25. The probe timeout now [follows the observed pauses](slow-nodes.md#what-failed).
 
 | Still weaker | Reason |
 |---|---|

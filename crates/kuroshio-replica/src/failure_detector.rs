@@ -3,6 +3,7 @@
 //! A follower watches its leader, and a leader its followers. A silence that ends with a message shows that the
 //! peer was slow and not dead, so the election timeout grows, at most twofold per silence. A peer that was
 //! disconnected, has restarted or was silent for many timeouts had failed, and does not change the timeout.
+//! The same silences set the timeout of liveness probes, unless the peer answered its probes meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -52,14 +53,16 @@ pub(crate) struct FailureDetector {
     /// The nodes from which a message is expected within a heartbeat interval. A former leader stays watched.
     watches: BTreeMap<NodeId, Watch>,
     required_timeout: DecayingMaximum,
+    /// The delays during which the peer did not answer a liveness probe either.
+    recent_pause: DecayingMaximum,
     /// The current election timeout.
     pub timeout_us: u64,
 }
 
 impl FailureDetector {
     pub fn new(timing: Timing) -> Self {
-        let (watches, required_timeout) = Default::default();
-        Self { timing, watches, required_timeout, timeout_us: timing.election_timeout_us }
+        let (watches, required_timeout, recent_pause) = Default::default();
+        Self { timing, watches, required_timeout, recent_pause, timeout_us: timing.election_timeout_us }
     }
 
     /// Watches `node`, and ends the watches of former followers, which no longer answer this replica.
@@ -76,8 +79,12 @@ impl FailureDetector {
         self.watches.remove(&node);
     }
 
-    /// Ends the silence of `node`, and updates `timeout_us`.
-    pub fn record_message(&mut self, node: NodeId, clock: &Clock) {
+    pub fn get_recent_pause_us(&self, clock: &Clock) -> u64 {
+        self.recent_pause.get_duration_us(clock.age_us)
+    }
+
+    /// Ends the silence of `node`, and updates `timeout_us`. `was_paused` is whether the silence also delayed a probe.
+    pub fn record_message(&mut self, node: NodeId, was_paused: bool, clock: &Clock) {
         let Clock { time_us, age_us, .. } = *clock;
         if let Some(Watch { start_us, is_leader }) = self.watches.remove(&node)
             && let max_silence_factor =
@@ -86,6 +93,9 @@ impl FailureDetector {
         {
             let delay_us = (time_us - start_us).saturating_sub(self.timing.heartbeat_interval_us);
             self.required_timeout.record_duration(age_us, (DELAY_FACTOR * delay_us).min(2 * self.timeout_us));
+            if was_paused {
+                self.recent_pause.record_duration(age_us, delay_us);
+            }
         }
         let min_us = self.timing.election_timeout_us;
         self.timeout_us =

@@ -9,14 +9,11 @@ use kuroshio_proto::{LivenessProbe, NodeId, PeerLiveness};
 
 use crate::ReplicaOutput;
 use crate::context::Context;
-use crate::failure_detector::DecayingMaximum;
 
 /// The shortest silence that starts a probe, and the interval between probes.
 pub(crate) const PROBE_INTERVAL_US: u64 = 25_000;
 /// A container's CPU quota pauses a process for less than this.
 const MIN_PROBE_TIMEOUT_US: u64 = 100_000;
-/// A peer that sends a message this soon after a probe's timeout had not failed, and doubles that timeout for a while.
-const MAX_FALSE_SILENCE_US: u64 = 1_000_000;
 /// The silence after which a busy peer counts as failed.
 const MAX_BUSY_SILENCE_US: u64 = 3_000_000;
 const MAX_PROBED_ROUND_TRIP_US: u64 = 5_000;
@@ -28,29 +25,34 @@ struct ProbeSeries {
     next_probe_us: u64,
     /// The latest number of `PeerLiveness::Busy`, and the time at which it was new.
     progress: Option<(u64, u64)>,
-    /// The time at which the first probe timed out.
-    timed_out_us: Option<u64>,
+    has_timed_out: bool,
+    /// Whether a probe took at least `MIN_PROBE_TIMEOUT_US`.
+    has_late_result: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Liveness {
     series: BTreeMap<NodeId, ProbeSeries>,
-    required_timeout: DecayingMaximum,
+}
+
+fn is_probe_late(probe: LivenessProbe, time_us: u64) -> bool {
+    time_us - probe.started_us >= MIN_PROBE_TIMEOUT_US
 }
 
 impl Context {
+    /// Returns a timeout that exceeds the recent pauses by a quarter.
     fn get_probe_timeout_us(&self) -> u64 {
-        self.liveness.required_timeout.get_duration_us(self.clock.age_us).max(MIN_PROBE_TIMEOUT_US)
+        (self.detector.get_recent_pause_us(&self.clock) * 5 / 4).max(MIN_PROBE_TIMEOUT_US)
     }
 
-    /// Records a message from `node`, which makes the result of a running probe obsolete.
-    pub fn end_probes(&mut self, node: NodeId) {
-        if let Some(ProbeSeries { timed_out_us: Some(timed_out_us), .. }) = self.liveness.series.remove(&node)
-            && self.clock.age_us - timed_out_us <= MAX_FALSE_SILENCE_US
-        {
-            let timeout_us = 2 * self.get_probe_timeout_us();
-            self.liveness.required_timeout.record_duration(self.clock.age_us, timeout_us);
-        }
+    /// Records a message from `node`, which ends its silence and makes the result of a running probe obsolete.
+    pub fn record_peer_message(&mut self, node: NodeId) {
+        let was_paused = self.liveness.series.remove(&node).is_some_and(|series| {
+            series.has_timed_out
+                || series.has_late_result
+                || series.running_probe.is_some_and(|probe| is_probe_late(probe, self.clock.time_us))
+        });
+        self.detector.record_message(node, was_paused, &self.clock);
     }
 
     /// Returns the earliest time of the next probe of `node`, or `None` if one is running or none is possible.
@@ -78,8 +80,9 @@ impl Context {
         let series = self.liveness.series.get_mut(&probe.node);
         let Some(series) = series.filter(|series| series.running_probe == Some(probe)) else { return false };
         (series.running_probe, series.next_probe_us) = (None, self.clock.time_us + PROBE_INTERVAL_US);
+        series.has_late_result |= is_probe_late(probe, self.clock.time_us);
         match result {
-            PeerLiveness::Silent => _ = series.timed_out_us.get_or_insert(self.clock.age_us),
+            PeerLiveness::Silent => series.has_timed_out = true,
             PeerLiveness::Busy(number) if series.progress.is_none_or(|(previous, _)| previous != number) => {
                 series.progress = Some((number, self.clock.time_us));
             }
@@ -90,7 +93,7 @@ impl Context {
 
     /// Returns whether `node`, which has sent nothing for `silence_us`, is computing and still worth the wait.
     pub fn is_peer_busy(&self, node: NodeId, silence_us: u64) -> bool {
-        let Some(ProbeSeries { progress: Some((_, progress_us)), timed_out_us: None, .. }) =
+        let Some(ProbeSeries { progress: Some((_, progress_us)), has_timed_out: false, .. }) =
             self.liveness.series.get(&node)
         else {
             return false;
@@ -99,9 +102,11 @@ impl Context {
             && self.clock.time_us - progress_us < self.config.timing.election_timeout_us * 2 / 3
     }
 
-    /// Returns whether a probe of `node` has been unanswered for half of its timeout.
+    /// Returns whether a probe of `node` is unanswered, and within half of `MIN_PROBE_TIMEOUT_US` of its timeout.
     pub fn is_probe_overdue(&self, node: NodeId) -> bool {
         let probe = self.liveness.series.get(&node).and_then(|series| series.running_probe);
-        probe.is_some_and(|probe| self.clock.time_us - probe.started_us >= probe.timeout_us / 2)
+        probe.is_some_and(|probe| {
+            self.clock.time_us - probe.started_us >= probe.timeout_us - MIN_PROBE_TIMEOUT_US / 2
+        })
     }
 }

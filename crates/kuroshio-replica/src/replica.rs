@@ -108,6 +108,10 @@ impl Replica {
         self.context.outages.record_message(from, self.context.clock.age_us);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.context.raft.id && sender.id != self.context.raft.id;
+        // The sender has restarted, so its silence was a failure and not a delay.
+        if matches!(body, Body::Recover(_)) {
+            self.context.detector.cancel_watch(from);
+        }
         // These messages are neither heartbeats nor answers to one, so they say nothing about its delay.
         if is_addressed
             && !matches!(
@@ -120,8 +124,7 @@ impl Replica {
                     | Body::ReadIndexReply { .. }
             )
         {
-            self.context.detector.record_message(from, &self.context.clock);
-            self.context.end_probes(from);
+            self.context.record_peer_message(from);
         }
         match body {
             Body::Recover(request) => self.handle_recover(sender, request),

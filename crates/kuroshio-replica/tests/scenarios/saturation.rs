@@ -90,9 +90,7 @@ fn repeated_delays_of_the_leader_raise_the_timeout_until_they_end() {
     assert_timeout_adapts(PauseKind::ComputingTurn);
 }
 
-/// A known issue: the timeout of a liveness probe does not adapt as the election timeout does.
 #[test]
-#[should_panic(expected = "term rose from")]
 fn repeated_pauses_of_the_leader_process_raise_the_timeout_until_they_end() {
     assert_timeout_adapts(PauseKind::DescheduledProcess);
 }
