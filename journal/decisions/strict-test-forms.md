@@ -68,12 +68,12 @@ After the review, `stale-read-after-pause.patch` was planted again, because a re
 
 ## Review of the tests that changed after `562d3b98`
 
-This model-run review read the changed and removed tests, simulator, checker and verify rules and planted bugs up to `7eeed834`.
+This model-run review read the changed and removed tests, simulator, checker and verify rules and planted bugs up to `6d822f2c`.
 The reviewer wrote none of them, and ran only the replica's scenarios and the restored transport test.
 
 | Test | What it had lost | Restored form |
 |---|---|---|
-| The pauses in the replica's `saturation.rs` and `random_faults.rs` | The fault. The harness answered each liveness probe of a paused node as a computing turn, so no pause under 3 s deposed a leader. The pauses had no diff | A pause deschedules the process by default. All pass but the next |
+| The pauses in the replica's `saturation.rs` and `random_faults.rs` | The fault. The harness answered each liveness probe of a paused node as a computing turn, so no pause under 3 s deposed a leader. The pauses had no diff | A pause deschedules the process by default. All pass |
 | `repeated_delays_of_the_leader_raise_the_timeout_until_they_end` | The same | Process pauses, blocked turns and computing turns, each with the limit of 3 terms. All pass |
 | `large_append_overtakes_large_requests_between_regions` | An append that is too large for datagrams | Both sizes. It passes |
 
@@ -88,6 +88,7 @@ The restored process pauses showed a regression: 60 of 900 ms raised the term by
 | `feed_offload.rs`, `followers_serve_only_a_busy_feed` | They set `prefers_follower` themselves, so they no longer check that a busy feed is detected |
 | TypeScript transactions in `kuroshio verify` | Concurrent ones on a database use separate clients, because the checker expects a bundle for each. `transaction-queue.test.ts` checks combined ones, but not under these faults |
 | The fixed seeds | 58 of the 1,850 run a slow leader instead of the full fault schedule |
+| `own-load-counts-as-slowness.patch` | Added and removed again, because the simulator did not catch it. The unit test `saturation_explains_a_long_run_queue_and_not_a_slow_network` checks the rule, but not with a hot shard |
 
 | Verdict | Tests |
 |---|---|
@@ -97,3 +98,4 @@ The restored process pauses showed a regression: 60 of 900 ms raised the term by
 
 Each of the five removed known issues has a regression test: the second and third of the weaker ones, `elections_and_membership_changes_do_not_fill_a_disk`,
 `silent_leader_is_replaced_within_a_second_after_saturation` and `rank_read_sees_committed_scores_without_an_apply_and_no_uncommitted_ones`.
+The slow failover after a saturation remains a known issue, without a test, for region-survivable databases.
