@@ -117,6 +117,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
 - [Measuring the targets against the baseline](measurements/performance.md)
 - [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
+- [Read scaling, hot leaders and the cost of a transaction](measurements/read-scaling-and-cost.md)
 - [Scale on separate machines](measurements/scale.md)
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)

@@ -40,3 +40,15 @@ Removing the node from the list of ingresses would shift the ingress of every ga
   only after `balance_delay_ms`. 400 further seeds, forced to run controllers, passed; 143 had a hot leader.
 
 ## Measurements
+
+Model-run: `rewards.toml` with 300,000 keys at 20,000/s on Pinned-18, with at most 0.2 s of steal. Cells are the median and range of
+[three runs](../measurements/read-scaling-and-cost.md), and latencies are in ms above the RTT. No run had a violation or an unanswered request.
+
+| Version | Busiest node, % of a core | Commit p50 | Commit p99 | CPU per transaction, µs |
+|---|---|---|---|---|
+| `08ba9a9b` | 74 (72–77) | 14.2 (14.1–14.5) | 28.3 (23.1–28.7) | 147 (146–157) |
+| `ac073e39`, with thresholds that no database reaches | 80 (80–83) | 13.9 (13.9–14.1) | 20.9 (20.6–21.6) | 182 (181–186) |
+| `ac073e39` | **53** (52–56) | 14.6 (14.3–15.0) | 20.1 (19.6–20.9) | 188 (185–207) |
+
+The busiest node loses a third of its load, for 0.7 ms at p50. This includes a hot leader's lower threshold for [read routing](read-replicas.md).
+The change of the p99 is within the spread of the runs, and the highest rate was not measured.
