@@ -4,4 +4,4 @@
   reopened.
 - **Cause.** Only the timer of a call tested whether its caller still waited.
 - **Fix.** `poll_batch`, through which every attempt passes, skips such a call.
-- **Test.** `call_whose_future_was_dropped_is_not_sent` in `crates/kuroshio-client/src/dispatcher.rs`.
+- **Test.** `call_whose_future_was_dropped_is_not_sent` in `crates/kuroshio-client/src/dispatcher/tests.rs`.

@@ -1,6 +1,9 @@
 //! Bulk calls on slow links, and polls on a gateway that cannot reach their shard.
 
 use std::ops::Range;
+use std::task::Waker;
+
+use kuroshio_grpc::v1::ReplyBatch;
 
 use super::*;
 

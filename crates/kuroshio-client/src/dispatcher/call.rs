@@ -1,0 +1,106 @@
+//! One unfinished call, and its timer.
+//!
+//! Timers are entries in per-millisecond buckets, and are never removed: an entry counts only if its call still exists and
+//! still names that bucket.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kuroshio_proto::Unknown;
+
+use super::{CallSender, convert_to_ms};
+use crate::feed_affinity::PollGuard;
+use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
+use crate::throttle::ThrottleKey;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CallState {
+    /// No gateway is connected.
+    Unassigned,
+    /// The tag is in the queue of this gateway.
+    Queued(usize),
+    /// The latest attempt went to this gateway.
+    Sent(usize),
+    /// This gateway refused the latest attempt.
+    Refused(usize),
+    /// The tag is in the throttle of its database. Without a credit, the next attempt prefers this gateway.
+    Throttled(usize),
+}
+
+pub(super) struct Call {
+    pub throttle_key: ThrottleKey,
+    pub request: Bytes,
+    pub sender: CallSender,
+    pub state: CallState,
+    /// The client's attempt timeout plus the time for which the request asks to be held.
+    pub attempt_timeout_ms: u64,
+    pub start_ms: u64,
+    pub deadline_ms: u64,
+    /// The bucket of the call's one valid timer. It is at most `deadline_ms`.
+    pub timer_ms: u64,
+    pub attempt_count: u32,
+    /// The attempts whose refusal excludes an effect.
+    pub ineffective_attempt_count: u32,
+    pub backoff_count: u32,
+    /// Whether an attempt took a token of the retry budget.
+    pub has_taken_token: bool,
+    pub last_refusal: Option<Box<Unknown>>,
+    pub bulk_state: Option<Box<BulkState>>,
+    pub _poll_guard: Option<PollGuard>,
+}
+
+#[derive(Default)]
+pub(super) struct BulkState {
+    /// The gateways that owe a reply to an attempt, with the time at which it was sent.
+    pub open_attempts: Vec<(usize, u64)>,
+    /// The part of [`Gateway::transfer_ms`] that precedes the latest attempt, or its latest timer.
+    pub counted_transfer_ms: u64,
+    /// The same for [`Gateway::total_input_bytes`].
+    pub counted_input_bytes: u64,
+    pub attempt_start_ms: u64,
+}
+
+impl Call {
+    pub fn has_open_bulk_attempt(&self, index: usize) -> bool {
+        self.bulk_state
+            .as_ref()
+            .is_some_and(|bulk| bulk.open_attempts.iter().any(|&(open_index, _)| open_index == index))
+    }
+
+    pub fn close_attempt(&mut self, index: usize) {
+        if let Some(bulk) = &mut self.bulk_state {
+            bulk.open_attempts.retain(|&(open_index, _)| open_index != index);
+        }
+    }
+
+    /// Ends the call with `cause`, which excludes an effect only if the refusals of all attempts did.
+    pub fn send_failure(self, mut cause: Unknown) {
+        if self.throttle_key.class.can_have_effect() && self.ineffective_attempt_count < self.attempt_count {
+            cause = cause.mark_possible_effect(UNSETTLED_ATTEMPT_CAUSE);
+        }
+        let _ = self.sender.send(Err(cause));
+    }
+}
+
+pub(super) fn set_timer(timers: &mut BTreeMap<u64, Vec<u64>>, tag: u64, call: &mut Call, time_ms: u64) {
+    call.timer_ms = time_ms.min(call.deadline_ms);
+    timers.entry(call.timer_ms).or_default().push(tag);
+}
+
+/// Makes `call` wait for a credit. Its timer then only tests its deadline and whether the caller still waits.
+pub(super) fn throttle_call(
+    timers: &mut BTreeMap<u64, Vec<u64>>,
+    now_ms: u64,
+    tag: u64,
+    call: &mut Call,
+    first_index: usize,
+) {
+    call.state = CallState::Throttled(first_index);
+    set_timer(timers, tag, call, now_ms + call.attempt_timeout_ms);
+}
+
+pub(super) fn start_backoff(timers: &mut BTreeMap<u64, Vec<u64>>, now_ms: u64, tag: u64, call: &mut Call) {
+    let backoff = draw_backoff(call.backoff_count);
+    call.backoff_count += 1;
+    set_timer(timers, tag, call, now_ms + convert_to_ms(backoff));
+}

@@ -1,0 +1,200 @@
+//! The state machine of a client's unfinished calls. It performs no I/O and takes the time as a parameter.
+//!
+//! A call keeps one tag and one encoded request for all its attempts, so a reply to any attempt, through any
+//! gateway, completes it. It is sent again:
+//! - at once, if its gateway disconnects or falls silent;
+//! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
+//! - after a refusal that names credits, when the [`Throttle`] of its database releases it.
+//!
+//! A copy of a bulk call would share the link with the transfer that delays it. Its attempt timeout therefore restarts
+//! while its stream is busy with transfers, unless another gateway has a [`CopyAllowance`]. No gateway has two unanswered
+//! attempts of it.
+//!
+//! Every call ends by its deadline.
+
+mod assignment;
+mod call;
+mod gateways;
+mod replies;
+mod throttling;
+mod timers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use indexmap::IndexMap;
+use kuroshio_grpc::v1::StreamReply;
+use kuroshio_proto::{RequestClass, Unknown, UnknownReason};
+use tokio::sync::{Notify, oneshot};
+
+use self::call::{Call, CallState, throttle_call};
+use self::gateways::Gateway;
+use crate::ClientConfig;
+use crate::affinity::Affinity;
+use crate::feed_affinity::FeedAffinity;
+use crate::ranking::Ranking;
+use crate::retry::RetryBudget;
+use crate::throttle::{Throttle, ThrottleKey};
+
+/// The time from which `total_timeout` counts.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Deadline {
+    #[default]
+    FromNow,
+    /// The time in milliseconds at which the application's call began with another request.
+    FromStart(u64),
+    Never,
+}
+
+/// The properties of a call that determine its timers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CallOptions {
+    /// The time for which the gateway may hold the request by design.
+    pub(crate) wait_ms: u32,
+    /// Whether the request is large, or its reply can be.
+    pub(crate) is_bulk: bool,
+    pub(crate) deadline: Deadline,
+}
+
+/// Receives the reply that completes a call, or the reason that there is none.
+pub(crate) type CallSender = oneshot::Sender<Result<StreamReply, Unknown>>;
+
+/// The counters of a client's data operations.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ClientMetrics {
+    /// The calls that were started.
+    pub call_count: u64,
+    /// The requests that were sent, retries included.
+    pub attempt_count: u64,
+    /// The retryable refusals that were received for unfinished calls.
+    pub refusal_count: u64,
+    /// The times that a call left a disconnected or silent gateway.
+    pub failover_count: u64,
+    /// The gateways that are connected now.
+    pub connected_gateway_count: usize,
+}
+
+pub(crate) struct Dispatcher {
+    config: ClientConfig,
+    calls: HashMap<u64, Call>,
+    gateways: Vec<Gateway>,
+    /// For each gateway, notified when its connection needs a readiness check.
+    check_signals: Vec<Arc<Notify>>,
+    affinity: Affinity,
+    feed_affinity: FeedAffinity,
+    pub(crate) ranking: Ranking,
+    comparison_sender: UnboundedSender<[usize; 2]>,
+    /// The first choice for the next new call that has no preferred gateway.
+    next_gateway: usize,
+    timers: BTreeMap<u64, Vec<u64>>,
+    retry_budget: RetryBudget,
+    throttles: IndexMap<ThrottleKey, Throttle, foldhash::fast::RandomState>,
+    metrics: ClientMetrics,
+}
+
+/// Converts to milliseconds, capped so that no sum of a few times overflows.
+pub(crate) fn convert_to_ms(duration: Duration) -> u64 {
+    duration.as_millis().min(1 << 40) as u64
+}
+
+impl Dispatcher {
+    /// `config.gateway_urls` must not be empty.
+    pub(crate) fn new(config: ClientConfig) -> Self {
+        Self {
+            calls: HashMap::default(),
+            gateways: config.gateway_urls.iter().map(|_| Gateway::default()).collect(),
+            check_signals: config.gateway_urls.iter().map(|_| Arc::default()).collect(),
+            affinity: Affinity::new(config.gateway_urls.len()),
+            feed_affinity: FeedAffinity::new(config.gateway_urls.len()),
+            ranking: Ranking::new(config.gateway_urls.len()),
+            comparison_sender: unbounded().0,
+            next_gateway: rand::random_range(0..config.gateway_urls.len()),
+            timers: BTreeMap::new(),
+            retry_budget: RetryBudget::new(config.min_retries_per_s),
+            throttles: IndexMap::default(),
+            metrics: ClientMetrics::default(),
+            config,
+        }
+    }
+
+    /// Returns the pairs of gateways that the ranking asks to be compared.
+    pub(crate) fn subscribe_comparisons(&mut self) -> UnboundedReceiver<[usize; 2]> {
+        let receiver;
+        (self.comparison_sender, receiver) = unbounded();
+        receiver
+    }
+
+    pub(crate) fn get_metrics(&self) -> ClientMetrics {
+        let connected_gateway_count = self.gateways.iter().filter(|gateway| gateway.is_connected).count();
+        ClientMetrics { connected_gateway_count, ..self.metrics }
+    }
+
+    /// Starts the call with `tag`. Returns whether the client was idle, in which case no call of `handle_timers` is
+    /// scheduled.
+    pub(crate) fn start_call(
+        &mut self,
+        now_ms: u64,
+        tag: u64,
+        throttle_key: ThrottleKey,
+        request: Bytes,
+        CallOptions { wait_ms, is_bulk, deadline }: CallOptions,
+        sender: CallSender,
+    ) -> Result<bool, Unknown> {
+        let max_count = self.config.max_pending_call_count;
+        if self.calls.len() >= max_count {
+            let message = format!("the client has reached its max_pending_call_count of {max_count}");
+            return Err(Unknown::new(UnknownReason::Overloaded, message));
+        }
+        let was_idle = self.timers.is_empty();
+        let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
+            .then(|| self.feed_affinity.start_poll(now_ms, &throttle_key.database))
+            .unzip();
+        let deadline_ms = match deadline {
+            Deadline::FromNow => now_ms + convert_to_ms(self.config.total_timeout),
+            Deadline::FromStart(start_ms) => now_ms.max(start_ms + convert_to_ms(self.config.total_timeout)),
+            Deadline::Never => now_ms + convert_to_ms(Duration::MAX),
+        };
+        let call = Call {
+            throttle_key,
+            request,
+            sender,
+            state: CallState::Unassigned,
+            attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
+            start_ms: now_ms,
+            deadline_ms: deadline_ms + u64::from(wait_ms),
+            timer_ms: 0,
+            attempt_count: 0,
+            ineffective_attempt_count: 0,
+            backoff_count: 0,
+            has_taken_token: false,
+            last_refusal: None,
+            bulk_state: is_bulk.then(Box::default),
+            _poll_guard: poll_guard,
+        };
+        self.metrics.call_count += 1;
+        let preferred_index =
+            feed_index.or_else(|| self.affinity.choose_gateway(now_ms, &call.throttle_key.database));
+        if let Some((throttle_index, _, throttle)) = self.throttles.get_full_mut(&call.throttle_key) {
+            throttle.add_new_call(now_ms, tag);
+            let call = self.calls.entry(tag).insert_entry(call).into_mut();
+            throttle_call(&mut self.timers, now_ms, tag, call, preferred_index.unwrap_or(self.next_gateway));
+            self.serve_throttle(now_ms, throttle_index);
+            return Ok(was_idle);
+        }
+        self.calls.insert(tag, call);
+        // A poll on another gateway would make that one fetch the feed too.
+        let preferred_index = feed_index.or(preferred_index.filter(|&index| !self.ranking.is_avoided(index)));
+        self.assign_new_call(now_ms, tag, preferred_index);
+        Ok(was_idle)
+    }
+}
+
+#[cfg(test)]
+mod transfer_tests;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,119 @@
+//! Completes calls with their replies, and schedules the retries of refused ones.
+
+use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
+use kuroshio_proto::{RequestClass, RequestError, Unknown, UnknownReason};
+
+use super::call::{Call, CallState, start_backoff, throttle_call};
+use super::{CallSender, Dispatcher, convert_to_ms};
+
+impl Dispatcher {
+    /// Returns the calls that `batch` completes. The caller delivers them after releasing its lock.
+    pub(crate) fn handle_replies(
+        &mut self,
+        now_ms: u64,
+        index: usize,
+        batch: ReplyBatch,
+    ) -> Vec<(CallSender, StreamReply)> {
+        let ReplyBatch { replies, gateway_id, upload_ms, is_unready } = batch;
+        if let Some(gateway_id) = gateway_id {
+            self.affinity.record_gateway(index, gateway_id);
+        }
+        let gateway = &mut self.gateways[index];
+        gateway.is_silent = false;
+        gateway.is_unready = is_unready;
+        let batch_bytes = std::mem::take(&mut gateway.input_bytes);
+        gateway.transfer_ms += u64::from(upload_ms);
+        gateway.silence_start_ms = now_ms;
+        gateway.batch_wait_start_ms = now_ms;
+        gateway.unanswered_count = gateway.unanswered_count.saturating_sub(replies.len());
+        let mut completions = Vec::with_capacity(replies.len());
+        for reply in replies {
+            if let Some(refusal) = get_refusal(&reply) {
+                self.handle_refusal(now_ms, index, &reply, refusal);
+            } else if let Some(call) = self.calls.remove(&reply.tag) {
+                self.record_bulk_answer(now_ms, index, &call, batch_bytes);
+                self.affinity.record_reply(&call.throttle_key.database, &reply);
+                self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);
+                if call.throttle_key.class == RequestClass::Feed {
+                    self.feed_affinity.record_answer(&call.throttle_key.database, index);
+                }
+                if let Some(throttle_index) =
+                    self.find_throttle(now_ms, call.throttle_key, reply.credit_count)
+                {
+                    let throttle = &mut self.throttles[throttle_index];
+                    throttle.remove_call(reply.tag);
+                    throttle.record_reply(now_ms, index, reply.credit_count, true);
+                    self.serve_throttle(now_ms, throttle_index);
+                }
+                completions.push((call.sender, reply));
+            }
+        }
+        completions
+    }
+
+    /// Measures the speed of gateway `index`, which has answered `call` in a batch of `batch_bytes`.
+    fn record_bulk_answer(&mut self, now_ms: u64, index: usize, call: &Call, batch_bytes: usize) {
+        let Some(bulk) = &call.bulk_state else { return };
+        if let Some((_, sent_ms)) = bulk.open_attempts.iter().find(|(open_index, _)| *open_index == index) {
+            let (size_bytes, timeout_ms) =
+                (call.request.len() + batch_bytes, convert_to_ms(self.config.attempt_timeout));
+            self.gateways[index].copy_allowance.record_answer(
+                now_ms,
+                size_bytes,
+                now_ms.saturating_sub(*sent_ms),
+                timeout_ms,
+            );
+        }
+    }
+
+    fn handle_refusal(&mut self, now_ms: u64, index: usize, reply: &StreamReply, refusal: Unknown) {
+        let StreamReply { tag, credit_count, .. } = *reply;
+        self.request_check_after(index, &refusal);
+        let Some(call) = self.calls.get_mut(&tag) else { return };
+        self.metrics.refusal_count += 1;
+        call.close_attempt(index);
+        if call.throttle_key.class == RequestClass::Feed {
+            self.feed_affinity.record_failure(now_ms, &call.throttle_key.database, index);
+        }
+        // In any other state, a later attempt is already under way.
+        let is_latest_attempt = call.state == CallState::Sent(index);
+        call.ineffective_attempt_count += u32::from(refusal.reason.excludes_effect());
+        let is_overloaded = refusal.reason == UnknownReason::Overloaded;
+        call.last_refusal = Some(Box::new(refusal));
+        let must_wait = is_latest_attempt && credit_count == Some(0);
+        if must_wait {
+            throttle_call(&mut self.timers, now_ms, tag, call, index);
+        } else if is_latest_attempt {
+            call.state = CallState::Refused(index);
+            start_backoff(&mut self.timers, now_ms, tag, call);
+        }
+        let (key, start_ms) = (call.throttle_key.clone(), call.start_ms);
+        if credit_count.is_some()
+            && let Some(throttle_index) = self.find_throttle(now_ms, key, credit_count)
+        {
+            let throttle = &mut self.throttles[throttle_index];
+            if must_wait {
+                throttle.add_refused_call(tag, start_ms);
+            }
+            if is_overloaded {
+                throttle.record_reply(now_ms, index, credit_count, false);
+            } else {
+                throttle.record_failure(now_ms, index, credit_count);
+            }
+            self.serve_throttle(now_ms, throttle_index);
+        }
+    }
+}
+
+/// Returns the error in `reply` if it calls for a retry. `NotSeen` does not: it is the answer to a lookup.
+fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
+    let Some(stream_reply::Result::Error(error)) = &reply.result else { return None };
+    match error.clone().into() {
+        RequestError::Unknown(cause)
+            if cause.reason.is_retryable() && cause.reason != UnknownReason::NotSeen =>
+        {
+            Some(cause)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,167 @@
+//! Throttles, the retry budget and the content of batches.
+
+use std::task::{Poll, Waker};
+
+use kuroshio_grpc::v1::ReplyBatch;
+
+use super::throttling::MAX_RESUMED_THROTTLE_COUNT;
+use super::*;
+
+/// Returns a dispatcher with one waiting call in each of `database_count` throttles. Their tags count from 0.
+fn build_throttled_dispatcher(database_count: u64) -> Dispatcher {
+    let config = ClientConfig { min_retries_per_s: 0, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
+    let mut dispatcher = Dispatcher::new(config);
+    dispatcher.handle_connected(0, 0, 0);
+    for tag in 0..database_count {
+        let key = ThrottleKey { database: tag.to_string().into(), class: RequestClass::Commit };
+        dispatcher.throttles.insert(key.clone(), Throttle::new(0, 700));
+        dispatcher
+            .start_call(0, tag, key, Bytes::new(), CallOptions::default(), oneshot::channel().0)
+            .unwrap();
+    }
+    dispatcher
+}
+
+#[test]
+fn each_run_of_the_timers_resumes_a_bounded_sample_of_the_throttles() {
+    let mut dispatcher = build_throttled_dispatcher(5000);
+    dispatcher.handle_timers(10);
+    assert_eq!(dispatcher.gateways[0].queue.len(), MAX_RESUMED_THROTTLE_COUNT);
+    (0..2000).for_each(|_| dispatcher.resume_throttles(10));
+    assert_eq!(dispatcher.gateways[0].queue.len(), 5000);
+}
+
+#[test]
+fn only_a_call_that_took_a_token_returns_one() {
+    for (needs_token, expected_count) in [(true, 110), (false, 10)] {
+        let mut dispatcher = build_throttled_dispatcher(100);
+        if needs_token {
+            dispatcher.resume_throttles(10);
+        }
+        for throttle_index in 0..dispatcher.throttles.len() {
+            dispatcher.release_call(10, throttle_index);
+        }
+        // A database without a debt can take the last token.
+        let take_token = |dispatcher: &mut Dispatcher| {
+            dispatcher.retry_budget.take_token(1, &rand::random::<u64>().to_string().into())
+        };
+        while take_token(&mut dispatcher) {}
+        let replies = (0..100).map(|tag| StreamReply { tag, ..StreamReply::default() }).collect();
+        dispatcher.handle_replies(1, 0, ReplyBatch { replies, ..ReplyBatch::default() });
+        let token_count = (0..200).filter(|_| take_token(&mut dispatcher)).count();
+        assert!(token_count.abs_diff(expected_count) <= 1, "token_count is {token_count}");
+    }
+}
+
+#[test]
+fn consecutive_polls_of_a_feed_use_one_gateway() {
+    let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"; 3], "token"));
+    (0..3).for_each(|index| dispatcher.handle_connected(0, index, 0));
+    let indexes = [0, 1, 2, 3].map(|tag| {
+        let key = ThrottleKey { database: "game".into(), class: RequestClass::Feed };
+        dispatcher
+            .start_call(0, tag, key, Bytes::new(), CallOptions::default(), oneshot::channel().0)
+            .unwrap();
+        let index = (0..3).find(|&index| dispatcher.gateways[index].queue.pop_front().is_some()).unwrap();
+        dispatcher.calls.remove(&tag);
+        dispatcher.next_gateway = index + 1;
+        index
+    });
+    assert_eq!(indexes, [indexes[0]; 4]);
+}
+
+type CallReceiver = oneshot::Receiver<Result<StreamReply, Unknown>>;
+
+fn start_commit(dispatcher: &mut Dispatcher, now_ms: u64, tag: u64) -> CallReceiver {
+    let (sender, receiver) = oneshot::channel();
+    let key = ThrottleKey { database: "game".into(), class: RequestClass::Commit };
+    dispatcher.start_call(now_ms, tag, key, tag.to_string().into(), CallOptions::default(), sender).unwrap();
+    receiver
+}
+
+fn take_sent_tags(dispatcher: &mut Dispatcher, now_ms: u64) -> Vec<u64> {
+    let Poll::Ready(Some(batch)) = dispatcher.poll_batch(now_ms, 0, 0, Waker::noop()) else {
+        return Vec::new();
+    };
+    batch.requests.iter().map(|request| str::from_utf8(request).unwrap().parse().unwrap()).collect()
+}
+
+fn send_reply(dispatcher: &mut Dispatcher, now_ms: u64, reply: StreamReply, credit_count: Option<u32>) {
+    let replies = vec![StreamReply { credit_count, ..reply }];
+    dispatcher.handle_replies(now_ms, 0, ReplyBatch { replies, ..ReplyBatch::default() });
+}
+
+/// Returns a dispatcher whose call 0 is in flight, and whose call 1 was refused with `credit_count` before 2 and 3 started.
+fn build_refused_dispatcher(credit_count: Option<u32>) -> (Dispatcher, Vec<CallReceiver>) {
+    let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
+    dispatcher.handle_connected(0, 0, 0);
+    let mut receivers: Vec<_> = (0..2).map(|tag| start_commit(&mut dispatcher, 0, tag)).collect();
+    assert_eq!(take_sent_tags(&mut dispatcher, 0), [0, 1]);
+    let refusal = StreamReply::new(1, Err(Unknown::new(UnknownReason::Overloaded, "refused").into()));
+    send_reply(&mut dispatcher, 0, refusal, credit_count);
+    receivers.extend((2..4).map(|tag| start_commit(&mut dispatcher, 0, tag)));
+    (dispatcher, receivers)
+}
+
+#[test]
+fn call_whose_future_was_dropped_is_not_sent() {
+    let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
+    drop(start_commit(&mut dispatcher, 0, 0));
+    let _receiver = start_commit(&mut dispatcher, 0, 1);
+    dispatcher.handle_connected(600, 0, 0);
+    assert_eq!(take_sent_tags(&mut dispatcher, 600), [1]);
+}
+
+#[test]
+fn credits_release_the_newest_calls_of_a_growing_backlog() {
+    for (credit_count, expected_tags) in
+        [(Some(0), vec![]), (Some(1), vec![3]), (Some(2), vec![3, 2]), (None, vec![3, 2, 1])]
+    {
+        let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
+        send_reply(&mut dispatcher, 5, StreamReply::default(), credit_count);
+        assert_eq!(take_sent_tags(&mut dispatcher, 5), expected_tags);
+    }
+}
+
+#[test]
+fn answer_without_a_credit_starts_a_throttle_that_keeps_unspent_credits() {
+    let (mut dispatcher, mut receivers) = build_refused_dispatcher(None);
+    assert_eq!(take_sent_tags(&mut dispatcher, 0), [2, 3]);
+    send_reply(&mut dispatcher, 1, StreamReply::default(), Some(0));
+    send_reply(&mut dispatcher, 1, StreamReply { tag: 2, ..StreamReply::default() }, Some(2));
+    receivers.extend((4..8).map(|tag| start_commit(&mut dispatcher, 2, tag)));
+    assert_eq!(take_sent_tags(&mut dispatcher, 2), [4, 5]);
+}
+
+#[test]
+fn throttle_ends_after_a_second_without_a_reply_that_names_credits() {
+    let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
+    dispatcher.handle_timers(1000);
+    assert_eq!(take_sent_tags(&mut dispatcher, 1000), [3, 2, 1]);
+    assert!(dispatcher.throttles.is_empty());
+}
+
+#[test]
+fn errors_of_a_stall_end_no_call() {
+    for (reason, has_new_calls) in [(UnknownReason::Timeout, false), (UnknownReason::Unavailable, true)] {
+        let (mut dispatcher, mut receivers) = build_refused_dispatcher(Some(0));
+        for now_ms in (10..3000).step_by(10) {
+            receivers.extend(has_new_calls.then(|| start_commit(&mut dispatcher, now_ms, now_ms)));
+            dispatcher.handle_timers(now_ms);
+            for tag in take_sent_tags(&mut dispatcher, now_ms) {
+                let reply = StreamReply::new(tag, Err(Unknown::new(reason, "no reply").into()));
+                send_reply(&mut dispatcher, now_ms, reply, Some(0));
+            }
+        }
+        assert_eq!(dispatcher.calls.len(), receivers.len(), "reason is {reason:?}");
+        assert_eq!(dispatcher.metrics.refusal_count, 301, "expected probes and one retry");
+    }
+}
+
+#[test]
+fn batch_names_the_longest_remaining_time_of_its_calls() {
+    let (mut dispatcher, _receivers) = build_refused_dispatcher(None);
+    let _receiver = start_commit(&mut dispatcher, 100, 4);
+    let batch = dispatcher.poll_batch(150, 0, 0, Waker::noop());
+    assert_eq!(batch.map(|batch| batch.unwrap().timeout_ms), Poll::Ready(Some(29_950)));
+}
