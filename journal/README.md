@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a problem, the options that were tried with their figures, and what failed. Entries describe the code at their
-time; the [manual](../README.md#documentation) describes the present.
+time; the [manual](../README.md#documentation) describes the present. Many entries end with the thresholds of their mechanism at a named commit, which the manual omits.
 
 ## Bugs
 
@@ -105,6 +105,10 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [Performance on one machine and on 81 VMs, up to `93b4879b`](measurements/earlier-performance.md)
+- [Results on separate machines, up to `46e4bfa`](measurements/earlier-scale.md)
+- [Performance of the client interfaces](measurements/interface-performance.md)
+- [The method of the comparison with other databases](measurements/peer-comparison.md)
 - [Speed of ranked sets and patches](measurements/game-operations.md)
 - [The cost of the root-cause fixes](measurements/cost-of-the-root-causes.md)
 - [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)
@@ -112,7 +116,6 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [400,000 purchases/s on one database](measurements/hot-database.md)
 - [The cost of a transaction's messages](measurements/message-cost.md)
 - [Feed relays and filters](measurements/feed.md)
-- [The fixed cost of a small node, and its tail](measurements/fixed-cost.md)
 - [Node count, and the cost of an idle node](measurements/node-count.md)
 - [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
 - [Measuring the targets against the baseline](measurements/performance.md)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the same transactions on etcd, PostgreSQL, Valkey and Kuroshio, one after another on
-# this machine, and prints a table. docs/peer-comparison.md describes the method.
+# this machine, and prints a table. journal/measurements/peer-comparison.md describes the method.
 set -euo pipefail
 repository="$(cd "$(dirname "$0")/.." && pwd)"
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs and runs the formatters and linters of shell, Python, C++ and Rust. test-typescript.sh runs ESLint.
+# Installs and runs the formatters and linters of shell, Python, C++ and Rust, and checks the links of the documentation.
+# test-typescript.sh runs ESLint.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -9,6 +10,7 @@ shellcheck .ci/run scripts/*.sh
 scripts/install-test-tools.sh
 .test-tools/python/bin/ruff format --no-cache --check
 .test-tools/python/bin/ruff check --no-cache
+scripts/check-links.py
 
 for program in clang-format clang-tidy jq; do
     command -v "$program" >/dev/null || scripts/install-debian-packages.sh "$program"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the scenarios of docs/performance.md, each on a new cluster, and prints one summary for each.
+# Runs the scenarios of journal/measurements/earlier-performance.md, each on a new cluster, and prints their summaries.
 set -euo pipefail
 repository="$(cd "$(dirname "$0")/.." && pwd)"
 

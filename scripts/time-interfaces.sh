@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times each client interface against a new local cluster (docs/interface-performance.md).
+# Times each client interface against a new local cluster (docs/performance.md).
 # Usage: time-interfaces.sh commit|requests|feed, after the build commands of that page.
 set -euo pipefail
 cd "$(dirname "$0")/.."

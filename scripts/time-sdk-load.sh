@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Loads a new local cluster from one process per SDK, and prints the latency and the CPU time per call on both sides
-# (docs/interface-performance.md). Linux only.
+# (docs/performance.md). Linux only.
 # Usage: time-sdk-load.sh CLIENT:WORKLOAD:RATE..., after the build commands of that page. CLIENT is rust, node,
 # node-fetch or deno. WORKLOAD is purchase, read, or the size in bytes of a written value.
 set -euo pipefail

@@ -67,3 +67,80 @@ builds kept at a load average of 50 to 70. CPU figures include the SDK, and are 
 At 8.3 µs, 500,000 transactions/s take 4.2 cores (an extrapolation: that server did not reach the rate). The profile is
 flat: first-touch page faults take 12%, allocation 6%, and nothing else over 5%. Creating the 60,000 databases took 1.1 s, and
 preloading them 7.3 s.
+
+## Rules and parameters at `230ec7ec`
+
+### What is measured
+
+- Arrivals never wait for answers. They are released in batches at least 0.4 ms apart, and latency runs from the
+  scheduled time, so it includes that wait, refusals and retransmissions.
+- Each read and each bundle is one sample. A later request of the same transaction is timed from the previous answer.
+- An arrival that exceeds `--max-in-flight-mib`, or that a saturated generator starts later than the request timeout, is
+  *shed*: it is not sent, and counts as offered and unknown. A request without a final answer counts as 1e9 ms.
+- Latencies, rejections and unknown outcomes cover the transactions *scheduled* in the measured time. Completions and
+  commits count what *finished* in it.
+- If `send_delay_ms` is well above 1, the generator lacks CPU and inflates every latency. Add threads or workers.
+
+| Report field | Meaning |
+|---|---|
+| `offered_per_s`, `completed_per_s`, `committed_per_s` | Transactions scheduled; transactions finished; bundles committed |
+| `not_committed_count`, `unknown_count` | Transactions whose last attempt was rejected; transactions with no final outcome |
+| `verified_count`, `violation_count` | Answers checked, including the preload and the warm-up; violations |
+| `remote_commit_excess_ms`, `remote_read_excess_ms` | `count`, `p50`, `p99`, `p999` and `max` of latency minus the configured RTT, to 3 digits; `answered_p99` omits the unanswered requests |
+| `local_commit_ms`, `local_read_ms` | The same for clients in the home region. Without samples, all are 0 |
+| `quantile_curves` | `[quantile, ms]` pairs of those four distributions, 10 per nine up to 0.99999 |
+| `max_commit_gap_ms` | The longest time in which no client received `committed` |
+| `tenants` | All fields above for each tenant, by name |
+| `timeline` | `second`, `tenant`, `completed_count`, and `remote_commit_excess_p99_ms` and `local_commit_p99_ms` of the transactions scheduled in that second |
+| `workload`, `run_id`, `start_time_ms`, `duration_s` | The run, and the Unix time of second 0 |
+| `server_cpu_us_per_transaction`, `node_cpu_cores` | From each node's `/metrics`, sampled every second across restarts. If a node cannot be sampled, the figure is `null` |
+| `client_cpu_us_per_transaction`, `send_delay_ms` | The benchmark's own CPU, and the time from the schedule to the first request |
+| `unknown_delay_ms` | The time after which the requests without an answer ended, warm-up included |
+| `shed_count`, `warmup_unknown_count`, `error_counts` | Shed arrivals; unknown outcomes of the warm-up; unanswered requests by reason |
+| `remote_feed_excess_ms` | The time from a commit to a subscriber in another region, minus half the RTT, for one commit in 31. A commit counts from half an RTT before its client had the outcome. It includes the 10 ms between a subscriber's polls |
+| `lagging_subscriber_count`, `feed_trimmed_count` | Subscribers still behind 5 s after the load; times that one fell behind the retention |
+| `system_bundle_count`, `trimmed_gap_count` | Sequence numbers that no client took, with and without a retained feed event |
+| `incomplete_database_count`, `violations` | Databases not verified to the end; descriptions of the first 20 violations |
+
+### What is verified
+
+After the load, each unknown bundle is cancelled, which returns its outcome or ensures that it never commits. Each
+database's answers are then replayed in sequence order against a serial model that shares no code with the server.
+
+| Answer | Must hold |
+|---|---|
+| Outcome | Status, reason, failed checks with their entries, results and versionstamp equal the model's, with TTLs judged by commit time. No two bundles share a number, and commit time never decreases |
+| Duplicate | Both copies have equal outcomes |
+| Read | Entries and scans equal the model's state at the read's sequence number |
+| Real-time order | No bundle or read is ordered before an outcome, read or feed event that the same process had received when it was sent |
+| Feed | Pages have no gap, and each event equals the changes of its bundle |
+| A number that no client took | Its feed event exists, and removes only expired keys. If the feed was trimmed, later answers and the final state must be as if it had no effect |
+| Final state | A scan of every database equals the model, and includes every acknowledged commit |
+
+Limits: the history holds a 32-bit digest of each answer, so a wrong one escapes with probability 2^-32. A read's scans
+are compared up to their first 2 MiB. A second, rejected execution of a bundle that no client sees has no effect, and
+counts as a system bundle.
+
+The history takes 32 bytes per answer or feed event, so 180 million transactions take 5.8 GB. Merging the threads'
+histories can briefly need twice that. Subscribers of one database in one process share their records.
+
+### Split runs
+
+Several processes, on any machines, can share a run. They need no channel but the cluster.
+
+```sh
+# On each of 9 machines. --rate is the total.
+kuroshio bench --cluster cluster.json --workload workloads/arcade.toml --rate 1000000 \
+    --run-id peak-1 --worker 2/9 --client-regions us-west --report worker-2.json
+# Anywhere, afterwards:
+kuroshio bench --merge worker-*.json --report report.json
+```
+
+- `--worker` counts from 1. `--run-id` must be new. All workers need the same workload and overrides.
+- The workers that name a region in `--client-regions` (default: all regions) share its clients equally. Every region
+  needs a worker.
+- The workers meet at barriers in the database `bench-RUN-barrier`, for at most `--barrier-timeout-s` (600) each, and
+  start at an agreed wall-clock time.
+- Each database has an owner among the workers of its home region, which creates, preloads and verifies it. After the
+  measurement the others send it their records through the database `bench-RUN-inbox-N`.
+- Worker 1 samples the CPU of all nodes. A worker's report covers only its share; the merged report is the result.

@@ -35,7 +35,7 @@ In the simulator, the catalog received 12 requests during a founding, with 12 an
 | Detours through 3 neighbors instead of all, and rarer random checks of the catalog | None after 45 s; 584 connecting | A wrong guess at the main cause. Probes timed out during each node's first 48 handshakes, so about 90% of the nodes became roots. Over 70% of the leader's time was P-384 arithmetic: the keys were documented as P-256, but used the library's default |
 | P-256, and 250 ms per rank of continuous isolation before a node becomes a root | Ready in 25 s. The bulk creation failed twice | A window of 4 MiB congested the link to the slow leader |
 | Windows from 128 KiB that follow their duration | Created in 105 s | Reconciliation also took the slow call's records for abandoned |
-| No reconciliation while the number of pending records changes quickly | See [the figures](../../docs/scale.md#start-and-bulk-creation) | |
+| No reconciliation while the number of pending records changes quickly | See [the figures](../measurements/earlier-scale.md#start-and-bulk-creation) | |
 
 Each row is one run. Before the node core, the scheduler and the tick, the founding took 10.3 s, or 29.4 s with the P-384 keys of an
 older cluster. After them it took 21.4 s, for an unknown reason. In that run the budget of read results refused 63 of the roots' requests

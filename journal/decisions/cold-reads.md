@@ -1,6 +1,6 @@
 # Cold reads
 
-[docs/internals/storage.md](../../docs/internals/storage.md#cold-reads) describes the result, and [docs/performance.md](../../docs/performance.md#cold-reads) has its figures.
+[docs/internals/storage.md](../../docs/internals/storage.md#cold-reads) describes the result, and [docs/performance.md](../measurements/earlier-performance.md#cold-reads) has its figures.
 
 ## Problem
 
@@ -114,3 +114,18 @@ notification of the disk per round through io_uring.
 | **Absent outside the range of later sequence numbers in written keys** | Chosen. It takes one byte in most descriptors, and moves and restores need no further code |
 
 A database of the previous format has an unknown range, and keeps reading. A plain set still reads its key, because quotas are exact.
+
+## Rules and parameters at `230ec7ec`
+
+A job that only reads keys carries a `Prefetch`, which lists them. Four to eight threads of each priority perform the lookups of all such
+jobs in rounds. A round starts the disk reads of about 64 keys, ends the jobs that the page cache could serve, and then waits for the
+others together.
+
+- RocksDB reads its table files through `file_reads.rs`. A read that misses the page cache starts there and fails, and its lookup is
+  discarded and repeated. On a file system without `RWF_NOWAIT`, every file read counts as a miss. Before Linux 5.9 the reads of a round are serial.
+- Any other job of a tenant has one of 56 threads: range reads and thus backups, pops, range checks, feed reads and id lookups.
+- Both kinds share one limit of 4 to 256 disk reads in flight. Each round, and all scans together, may have an eighth of it, from 1 to 8, even
+  if others fill it. A scan counts one read per 32 KiB, and does not wait for data in the page cache.
+- The limit halves every 100 ms once the log's syncs have exceeded their baseline by an eighth plus 0.5 ms for 200 ms. Time for which the log's
+  threads wait for a CPU does not count. Snapshots, moves, maintenance and compaction are outside the limit.
+- Blocks of rows of up to about 650 bytes are aligned to pages, so a miss reads 4 KiB. Older files become aligned as they are compacted.

@@ -123,7 +123,7 @@ median of a minute's seconds.
 
 ## The mix at the target's rate
 
-One run of `1f34b9c` at 80,000/s on 12 cores ([method](../../docs/performance.md#three-retention-periods)). Trimming of the measured load began in minute 4.
+One run of `1f34b9c` at 80,000/s on 12 cores ([method](../measurements/earlier-performance.md#three-retention-periods)). Trimming of the measured load began in minute 4.
 
 | Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -152,3 +152,26 @@ A store alone, with uniform overwrites of 560 MB and every size divided by 40. B
 | 16 files, a ratio of 5 | 7.2 | 700 |
 
 A smaller ratio trades writes for about as much space, so it stays. Slow writers amplify more, because their flushes are small.
+
+## Rules and parameters at `230ec7ec`
+
+### Gaps
+
+Range reads and range operations use `scan_live_rows`. It records a run of more than 128 tombstones or expired rows as a
+gap, which later scans skip with one seek. A write cuts its keys out of the gaps before it becomes visible. The gaps, and the
+recently written keys against which a new gap is tested, take 4 MiB each. They are a cache, and start empty.
+
+A run of expired rows is passed in slices. A run of tombstones is passed in one step, and never on an event loop.
+
+### Deleted data
+
+Every 3 s a node compares the benefit of compacting a key range with its cost, which is the size of the files to rewrite, and
+at least 10 MiB. Neighboring ranges share that cost. It compacts once the benefit has been the larger in two consecutive rounds.
+
+| In the range | Benefit, in rewritten bytes |
+|---|---|
+| A tombstone that a scan of rows has passed in about the last minute | 32 each time |
+| A row's tombstone in a file | Three mean rows, and at least 512. This returns its space, and bounds the first scan after a failover or restart |
+| A deleted database or replica | 10 times its size, once no snapshot sees it. A restart keeps these ranges |
+
+RocksDB's own compactions remove the rest as new writes arrive.

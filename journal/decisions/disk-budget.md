@@ -54,3 +54,53 @@ checks were short because they reserved nothing, and the budget has to be passed
 - The sizes of flushes and of range compactions are estimates. A foreign file that takes reserved space can still end a running write.
 - A range deletion reserves its worst case: four times the database, and at most 80 MB. With less unreserved space it is refused, which it was not before.
 - Pops and deletes are still refused once they have used their allowance, because their records and feed events take space before they free any.
+
+## Rules and parameters at `230ec7ec`
+
+### The disk budget
+
+A failed write ends the process, so every writer first reserves its space from the node's `DiskBudget` (`kuroshio-budget`). The *unreserved space*
+is the measured free space, less the size of the next flush, less all reservations. Used space stays reserved until the next measurement.
+
+| Writer | Reserves | Without a reservation |
+|---|---|---|
+| A bundle, and then its entry on each replica | Four times its size. Until evaluation, that includes a bound of what it returns or deletes | The leader answers `disk_full`. A follower drops the append, and gets it again |
+| Each write to the log, including Raft states and memberships | Its size, for which it may use the reservations of entries | It waits, as on a stalled disk |
+| A chunk of a snapshot | Twice its size | The install pauses |
+| RocksDB's own compactions | The largest one of each table | They are disabled for that table |
+| A range compaction, a rewrite of blobs or history, a relocation in the log | The estimated copy | It waits. A history segment gets holes in place of its dead records |
+| The next log segment | Its size | It grows with its frames |
+| A flush | Nothing: its entries did | It waits if a foreign file has taken its space |
+
+Each `DiskPriority` leaves space to the later ones, in the order of the [runbook's table](../../docs/operating/runbook.md#full-disk). Followers report
+what each priority may still reserve, and a leader admits a bundle only if it fits on every reachable replica.
+
+### Full disk
+
+The **reserve** is `disk_reserve_mib` plus the space that compactions may need: one more copy of the node's permanent request
+ids and deadlines, up to 1.6 GiB of its data, and up to 2.3 GiB of its history. `kuroshio_disk_reserve_bytes` is the sum.
+The **margin** is the least of `disk_reserve_mib`, 10% of the file system and 4 GiB, and at least 32 MiB.
+
+| Free space | The node |
+|---|---|
+| Within `disk_reserve_mib` of the reserve | Has its replicas moved to nodes with more space, if there are any |
+| Below the reserve | Makes every shard of which it has a replica refuse bundles that can grow a database: HTTP 503 `disk_full`. Reads, deletes and pops work. A replica that lags [catches up only if that fits](../../docs/internals/replication.md) |
+| Under half of the margin beyond the space for compactions | Pauses the removal of expired keys. They are absent, but keep their space and have no feed event yet. Each `delete_range` removes up to 10,000 of them in its range |
+| Under 32 MiB | Pauses every snapshot, and a backlog that does not fit as a whole. Its other shards go on |
+| Under 16 MiB, or removals have used half of the margin with their records and feed events | Also refuses checks and pops |
+| Under 8 MiB, or they have used three quarters | Refuses all bundles and cancellations, and pauses purges. Reads, changes of settings and deletions of databases work. Under 8 MiB, a strong read of a newly expired key gets `disk_full`, because it needs a log entry |
+| Under 1 MiB, which only a foreign file causes | Accepts no entry, and under 512 KiB casts no vote. It exits if a write fails. No acknowledged commit is lost |
+
+These sizes exclude [what accepted writes still need](../../docs/internals/storage.md#the-disk-budget), and are lower with a margin under 128 MiB.
+A `delete_range` also needs 40,000 times the longest key that its database has held, and at most four times its size. That key counts as 2 KiB in a database from before the upgrade. If something else has used the reserve, removals may write an
+eighth of the free space. If a flush of the recent writes does not fit either, no space returns until step 1.
+Growth resumes within a second of the space returning. In order of speed:
+
+1. Enlarge the file system, or delete `data/corrupt-*` and foreign files. Never delete anything in `data/log` or `data/store`.
+2. Delete a database. Its space returns within seconds if it was a tenth of the node's data or more. A node that sends a snapshot keeps it until that ends, or on a full disk for 10 s.
+   About 20 bytes per UUIDv7 stay for `request_retention_ms`.
+3. Delete keys or `purge_range` them, **and** lower the database's `feed_retention_ms` or `max_feed_bytes`: the feed keeps a copy of recent values.
+   A purge also removes the expired keys of its range. Begin with large values: the removal of small ones first takes more space than it frees.
+4. Add a node. If only one node is full, stopping it also lets its shards grow again, with two replicas.
+
+A node with no space at all cannot start. Use step 1, or, if its shards are healthy on the other nodes, empty its `data/`.

@@ -90,3 +90,102 @@ changes and their usual companions (160,000 jumps) found nothing.
 Later, seed 57,401 at `ab59a71` had a commit time 5 s ahead. **The simulator's check was wrong.** It computed the permitted lead at 19.35 s, before the
 closing calls. At 19.55 s the shard shrank to one voter, whose clock was fast, and a closing call took that voter's time, as specified. The bounds are
 now computed after the last call, by the same rule. A clock jump of an hour in the same window would give the old failure, so this is its probable cause.
+
+## Rules and parameters at `230ec7ec`
+
+### Leader changes
+
+| Event | Reaction | Time to the next commit |
+|---|---|---|
+| The leader's connection is reset | The first follower campaigns at once | 36 ms |
+| A busy leader is paused, or its machine or zone is silent | The first follower campaigns after a [liveness probe](../../docs/internals/replication.md#liveness-probes) | Under 180 ms |
+| The leader's node is [slow](../../docs/internals/replication.md#slow-nodes) | It transfers the leadership | |
+| A follower restarts | All voters raise their term, and the leader is elected again | 33 ms |
+| An fsync or apply of the leader takes 1 s, and 4 times as long as a follower's slowest recent one | It transfers the leadership to that follower | |
+| The log of the leader's node completes no write of any shard for 3 s | It transfers the leadership | |
+| A job of the leader takes 1 s, and twice as long as its slowest recent job, fsync or apply. In its first 30 s, a scan of ranges, deadlines or request records counts only the time in which it uses no CPU | It transfers the leadership, or starts a new epoch | |
+| No quorum answers for two election timeouts | The leader steps down | |
+| Shutdown, or `TransferLeadership` | The leader holds new requests, finishes the others, and transfers | |
+
+The times are the worst of 40 seeds in virtual time, with an 8 ms fsync, a 0.2 ms round trip and 0.3 ms jobs, so they
+exclude CPU time and a large apply backlog: `cargo test -p kuroshio-replica elections -- --show-output`.
+
+Voters campaign in the order of the shard's target membership, and begin with a pre-vote. Timers do not count the time
+for which a process was descheduled. A leader's stall timeout doubles with each stall, up to 32 s, and resets after a
+minute without one, so a shard whose replicas are all slow keeps a leader. A new leader queues requests until it has applied an
+entry of its own term. Those beyond its memory share wait at their gateways.
+
+### Idle shards
+
+When every member is healthy and has applied the whole log, the shard is **quiescent**: it has one heartbeat round per 2 s. A request
+is served without delay. A reset connection still starts an election at once. A silent leader is replaced within about 200 ms of a
+request, because the router's query for the leader restarts the followers' election timeouts, and within 3.5 s without one.
+
+### Liveness probes
+
+When the leader's messages stop, a follower asks a [thread of the leader's node](transport-redundancy.md#rules-and-measurements-at-230ec7ec) that does nothing else. It does so
+after 5 times their mean interval, within 25 to 100 ms. A leader that lacks a quorum asks its followers likewise.
+
+| Result | Reaction |
+|---|---|
+| No answer for 100 ms, or for 1.25 times the longest recent pause | The follower campaigns |
+| A turn of the node is late, and its thread is using CPU time | The election waits, for a silence of at most 3 s |
+| Anything else, such as a blocked thread | The election timeout applies |
+
+A *pause* is a delay that counts for the adaptive election timeout, and during which a probe had no answer for 100 ms. The recorded pause halves every 20 s.
+A shard that spans regions uses no probes.
+
+### Slow nodes
+
+Each node queries two others of its region, 20 times per second when it is busy and twice when it is idle. A sample is *late* if the first answer
+arrives 25 ms or more after the query was due. So it includes the node's own pauses and network, but not one slow peer.
+
+| Rule | Condition |
+|---|---|
+| The node becomes slow | Its late time, less a fifth of the other time, reaches 400 ms, and at least half of its peers are on time. One pause counts for at most 150 ms |
+| Its own load does not count | While an event loop or all its cores are 75% busy, the wait in its run queue is deducted. A CPU that merely runs at a lower clock looks the same |
+| A leader's disk is slow | For 1 s, the fsyncs of its log take 3 times as long as every follower's, plus 20 ms |
+| A slow leader transfers | Another voter of its region is not slow. It stays if it became slow within 5 s of its election while another member is or was slow, because the cause then moves with the shard |
+| The leadership stays away | Until the node has been fast for 10 s, or up to 60 s after relapses; for a disk, until it is as fast as the leader's. `TransferLeadership` and the controller skip the node. While it is slow, it also campaigns last |
+
+`kuroshio status` prints a notice for each slow node, and the SDKs [avoid it](../../docs/guides/retries.md#choice-of-the-gateway).
+
+### Saturated nodes
+
+A load that saturates the network, CPU or disk delays commits, but should not change the leader.
+
+| Mechanism | Rule |
+|---|---|
+| Priorities | Heartbeats, acknowledgments and votes [overtake entries](../../docs/internals/network.md#priorities), and entries overtake tenants' requests and results |
+| Adaptive election timeout | A silence that ends with a message raises the timeout to 4 times the delay, by at most a factor of 2 each time, up to 16 times the default. It halves every 20 s. A disconnect, a restart and a leader's silence of more than 4 timeouts do not count |
+| Append window | A follower has at most 1 MiB more in flight than it acknowledged in one election timeout, so a backlog waits in its own shard's log |
+| No copies | An entry that is [in transit](../../docs/internals/network.md#messages-in-transit) is not sent again, even if later ones overtake it |
+
+A raised timeout delays the replacement of a blocked leader, and of a silent one after recent pauses or in a shard that spans regions.
+
+These figures come from one 32-core AMD EPYC VM. Each node had one core, a network namespace and its data in memory, and 8 ms were added
+to each fsync. For the bulk load, 8 runs of `kuroshio bench` preloaded 16 KiB values over links of 200 Mbit/s.
+[The journal](elections.md) compares versions.
+
+| Situation | Result |
+|---|---|
+| Bulk load for 45 s on 6 nodes, each sharing its core with two busy loops; three runs | No election |
+| The file system of all nodes is frozen ten times for 1.4 s; one run | No election; the slowest commit took 1.55 s |
+
+### Parameters
+
+`ReplicaConfig` and `Timing::for_round_trip` define them. RTT is the longest round trip between the shard's replicas.
+
+| Parameter | Default |
+|---|---|
+| Heartbeat interval | 75 ms + RTT / 4; 2 s more while the shard is [quiescent](#rules-and-parameters-at-230ec7ec) |
+| Election timeout; additional delay of each further follower | 300 ms + 2 RTT; 40 ms + 1.5 RTT |
+| Retransmission timeout; wait for a reordered append | 60 ms + 1.25 RTT; 2 ms + RTT / 8 |
+| Apply | After 250 ms; after 1 s if 32 KiB are waiting, and 500 ms from 1 MiB; at 4 MiB, or up to 12 MiB if memory permits and the store applies that in 150 ms; at once during an election, or when a database reaches half of its admission limit |
+| Requests that [wait for a turn](../../docs/internals/overload.md#the-scheduler) | 64 MiB, of which a flow may hold twice what is free |
+| Apply lag at which a follower withholds acknowledgments | 16 MiB; up to 32 MiB with those longer runs |
+| Unacknowledged entries per follower, at most | 16 MiB or 4,096 messages |
+| Flush and truncation | Every 30 s or 64 MiB |
+| Applied entries in memory for a follower that lags | 16 MiB |
+| Log retained for an unreachable member; for a reachable one that makes no progress | 256 MiB, but only for 60 s while the node's log exceeds 256 MiB, and none if that also exceeds the free space above the reserve; 1 GiB |
+| Snapshot chunk; window | 256 KiB; 16 chunks |

@@ -36,3 +36,35 @@ Only the chosen options were built.
 - The simulator runs the relays, windows and index, but not the gateway's choice between window and shard.
 - A relay that delivers late, but steadily, is not replaced.
 - A busy feed takes up to 200 polls and pushes per second even with one subscriber.
+
+## Rules and parameters at `230ec7ec`
+
+### Windows
+
+A node keeps one **window** per feed: the events of the last 5 s. That time shrinks for all busy feeds as their
+[budget](../../docs/reference/configuration.md#memory) fills. A window belongs to one revision of a database, and grows only by a page that starts at its last position. So it never mixes
+incarnations or histories. It ends soon after its last reader, or when the shard refuses its position or stays unreachable.
+
+- Streams, `kv.watch`, polls with a `wait_ms` of 1,000 or more, and waiting polls with `omit_empty` read the window.
+- Each event is encoded once as JSON and once as Protobuf. A page concatenates those encodings.
+- An index from keys and prefixes to the waiting subscribers wakes only those that select an event.
+- A subscriber that the window has passed reads from the shard, and from a follower if the feed is busy. Nothing waits for it.
+- Relays know no tokens. The gateway checks the subscriber's token and its [leases](../../docs/internals/control-plane.md) for every page.
+
+### Relays
+
+A quiet feed takes one long poll of the leader per node. From 30 events/s, where each 4 KiB count as one more, it is **busy**, and the node subscribes to a parent.
+The parent pushes pages of up to 96 KiB, with up to 8 MiB unacknowledged, so an event reaches another region in half a round trip.
+
+Each node derives the tree from its topology. A region's nodes are ordered by a hash of the database and the node, with the shard's members last, and
+each relays to the next four. The roots of other regions spread over the first three of the home region. A follower's node polls its own replica.
+The node of the shard's leader, or of any hot leader, relays nothing.
+
+| Event | Reaction |
+|---|---|
+| A follower has no new event | It holds the poll for 20 ms, and then passes it to the leader. Only the leader returns an empty page |
+| A pushed page is missing for 30 ms, or none arrives for 250 ms | The node polls the shard. Relays never retransmit |
+| Polls return events for 2 s, and the parent pushes none | The node uses the next candidate for 30 s |
+| Acknowledgments show a queue on the link | Pages take the link's stream, which yields to commits |
+| The parent's window has passed a child | The parent continues from its oldest event, and the child polls the gap |
+| A child does not renew its subscription for 1 s | The parent forgets it |

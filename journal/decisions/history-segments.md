@@ -63,3 +63,33 @@ listener also seals later writes. It now does both, and 11 of 71 seeds fail.
 
 `scripts/check-upgrade.py` killed the migration 49 times on the data of `26ebd78`, and 47 times on that of `081f396`. The rows, 63,903 feed
 events, 400 outcomes and the token were intact.
+
+## Rules and parameters at `230ec7ec`
+
+`SegmentedStore` wraps the state store, and keeps the table `History` in immutable files such as
+`data/store/history/0000000000000042.history`. A record is written once, and trimming reads only the index.
+
+```text
+write batch --> tail (memory) --seal--> segment (file) --index--> extents (state store)
+```
+
+| Part | Behavior |
+|---|---|
+| Tail | A third of the store's memory, and at most 256 MiB. It is sealed at half of that, before every flush of the state store, and some seconds after a deletion. Applies wait while it is full |
+| Segment | The sealed records of all databases in key order, each with a checksum, then their directory. It gets its name once it is durable, and is open only during a read |
+| Extent | An entry of the index: the keys, times and sizes of up to 256 records of one database in one segment. A lookup seeks once, however many segments exist |
+| Atomicity | A batch stores the number of its last history write with its rows. A snapshot sees, and a restart keeps, exactly the writes up to that number |
+
+A segment is removed once it has no live record, that fact is flushed, and no snapshot needs it. With equal retentions that is all.
+Otherwise the live records of a segment are copied to a new one:
+
+| When | Which segments |
+|---|---|
+| Over an eighth of the history is dead, after a deletion or under different retentions and size limits | Those with the most dead records |
+| Over a twentieth of a segment belongs to deleted databases and replicas | That one |
+| A segment has held a dead record for 6 hours of one process's lifetime | That one, so deleted data leaves the disk |
+| Over 2,048 segments are small | The oldest of them |
+
+Segments that a snapshot retains are not rewritten while the copies of such segments exceed eight.
+
+A missing or truncated segment and a failed checksum are `StorageError::Corruption`. A failed write or fsync stops the process.

@@ -52,3 +52,18 @@ Model-run: `rewards.toml` with 300,000 keys at 20,000/s on Pinned-18, with at mo
 
 The busiest node loses a third of its load, for 0.7 ms at p50. This includes a hot leader's lower threshold for [read routing](read-replicas.md).
 The change of the p99 is within the spread of the runs, and the highest rate was not measured.
+
+## Rules and parameters at `230ec7ec`
+
+A scan costs a leader several times as much as an addition to a counter. So each leader measures the CPU time of its
+shard, and divides it among the databases by their keys, rows and bytes. That *cost* omits the network and the log, which take as much again or more.
+
+| Condition | After | Action |
+|---|---|---|
+| A shard with a hot database has the hot cost on every core of its leader, and twice the region's mean per core | About 5 s | The node becomes a *hot leader* (`active,hot` in `cluster show`). It gives up its other leaderships except the control shard's, and is the last choice as an ingress and for both SDKs. A member with more cores takes over from it |
+| A hot leader's database could have nodes with more cores, or the others of its shard have a quarter of the cost | 2 intervals | Moves it to a dedicated shard on the largest nodes |
+| Any other hot database shares its shard | `balance_delay_ms` | The same |
+| A hot leader's shard is below half of that cost | `leader_delay_ms` | The node is an ordinary one again |
+
+At most a third of a region's nodes are hot leaders. One large machine in each zone is enough to serve a popular title; its size is the `core_count` of
+`init` or `add-node`. A hot leader stays ready, so a load balancer still sends it a share of its clients.

@@ -106,3 +106,33 @@ pacing at an estimated path rate. At saturation the gateway's queue holds small 
 - Background reads are not paced.
 - The simulator has its own store, disk and network, so it runs none of these mechanisms. Their tests use real files and sockets, and failed with the pacer's sleep, the
   collection, the size samples, the read-ahead, the report of a missing blob file and the second queue disabled.
+
+## Rules and parameters at `230ec7ec`
+
+### Large values
+
+A row of 4 KiB or more is flushed to a blob file, and compactions rewrite only its key. Rows in older table files move there at their next
+compaction. Blob files count in `kuroshio_store_file_bytes{table="data"}`, in the size of their shard, and in the disk reserve.
+
+A blob is garbage once a compaction has dropped its key, and a file without a live blob is removed. Until then, an overwritten value keeps its
+space, at most once per level and per file of level 0. The oldest blob files are rewritten in steps of 1 GiB or an eighth of all, whichever is more:
+
+| When | Bytes rewritten per freed byte, at most |
+|---|---|
+| Garbage reaches half of the size of the live rows | 2 |
+| That of deleted databases and replicas reaches a tenth | 10 |
+| There are 256 files more than one per 4 MiB of live rows | |
+
+Under uniform overwrites of 1 GiB of such rows, the store wrote 1.6 bytes per byte, against 6.1 without blob files, and its files peaked at 1.7 times the
+live size, against 1.2. A cold scan reads each blob by itself, and 20 rows took about twice as long. Snapshots, and forward scans after 512 KiB, read ahead.
+
+### Paced writes
+
+Flushes, compactions, history segments and the zero-fill of log segments write at most 256 KiB at a time, so that the log's syncs wait behind no burst.
+Each of the four runs at twice the recent rate of the writes that cause it, and at least at 4 MiB/s. There is no setting.
+
+| Condition | Rate |
+|---|---|
+| The writer never pauses | Doubles every 21 s |
+| Memtables, files of level 0 or the history's tail accumulate | Doubles with each step of the backlog |
+| Applies wait, a flush ends a snapshot install or a removal, a flush or compaction frees a full disk, a rewrite frees deleted history, or nothing was written for 2 s | Unlimited |

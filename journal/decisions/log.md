@@ -95,3 +95,46 @@ A device that serializes flushes exists only as a model in the unit test.
 Each of these was planted alone, and `tests/log_recovery.rs` failed: no truncation of the tail; no rewrite of doubtful
 frames after a failed fsync; no search for later frames; no copy of the states; no directory sync for a new segment;
 a sync that skips the sealed segment. The unmodified code passed 4,000 seeds of each property.
+
+## Rules and parameters at `230ec7ec`
+
+### The log
+
+The log directory holds a `manifest` (format version, salt, first segment) and numbered segments such as
+`0000000000000007.log`. One process locks it. A segment is a sequence of checksummed frames; the layout is in
+`crates/kuroshio-storage/src/log/frame.rs`. A crash keeps a prefix of the appends, each one whole, including all that
+were synced.
+
+A segment is recycled when every shard has compacted its entries in it. Each segment begins with a copy of the shards'
+Raft states, so a state never keeps an old segment alive. A new log occupies 384 KiB. The index in memory takes at most
+48 bytes per shard per 64 KiB of log.
+
+Entries that a shard cannot compact, because it has no quorum or a member lags, are *relocated*: copied to the end of the log, one segment at a time.
+That begins when the garbage in the oldest segments beyond the target size exceeds their live entries by half of that size. The log thus stays
+below about 384 MiB plus twice its live entries. At the [disk reserve](../../docs/operating/runbook.md#full-disk) that is 24 MiB plus twice the live entries, with one spare segment.
+
+| Setting | Default | Meaning |
+|---|---|---|
+| `LogOptions::segment_bytes` | 8 MiB | The size of a full segment. The first is 128 KiB, and each next one doubles |
+| `LogOptions::max_spare_segment_count` | 40 | Obsolete segments kept for reuse: all that one truncation frees |
+| `LogOptions::target_size_bytes` | 256 MiB | Above it, the shards with the oldest entries are reported for compaction |
+| `LogWriterOptions::fsync_delay` | 0 | Added to every sync, to emulate a slower disk |
+
+### Latency and CPU
+
+10,000 submissions/s of 300 bytes with `fsync_delay` = 8 ms; ranges of three runs on a busy 32-core AMD EPYC VM with ext4.
+
+| Overlapped syncs | p50, ms | p99, ms | Share of a core |
+|---|---|---|---|
+| 1 | 13.3 to 13.9 | 19.2 to 23.0 | 4 to 5% |
+| 2 | 11.0 to 11.6 | 15.8 to 19.5 | 6 to 8% |
+| 4 | 9.8 to 10.2 | 13.6 to 16.1 | 11 to 13% |
+| 8 | 9.2 to 9.5 | 12.7 to 15.6 | 19 to 24% |
+
+```sh
+cargo run --release -p kuroshio-storage --example log_benchmark
+```
+
+Overlap helps when a sync's time is latency, as on network block storage. The delay emulates such a disk. The table's limits were fixed.
+The writer chooses from 1 to 3 by its measured sync time, so it syncs serially on a device that serializes flushes. Syncs start at least
+1 ms apart, so a faster disk also syncs serially.

@@ -63,7 +63,7 @@ a node of that size still peaks 10% above it, because each replica needs room fo
 
 ## On small machines
 
-[The manual](../../docs/scale.md#small-machines) has the results. The 3 nodes ran 28b9fcb. The 108 nodes ran 3ebbc7e with the fix of 5fc6554
+[The manual](../measurements/earlier-scale.md#small-machines) has the results. The 3 nodes ran 28b9fcb. The 108 nodes ran 3ebbc7e with the fix of 5fc6554
 until their restart, and then 5fc6554 with the fix of 9fb8c30. Six nodes on one machine had shown none of the following.
 
 **The first cluster stalled within a minute.** Two leaders stepped down after a slow write, and their shards never elected another. Each of 108
@@ -142,3 +142,73 @@ We did not try RocksDB's stall at the memtables' budget, because it would make l
 
 The gateway still polls its budget every 2 ms while a large read waits. A notification would put work on every commit's release, and
 the polling was no cause of any peak.
+
+## Shares and peaks at `230ec7ec`
+
+### Memory
+
+`memory_mib` bounds the resident memory of the process; the [measured peaks](#shares-and-peaks-at-230ec7ec) follow. The first
+192 MiB are for the program, its threads and its I/O buffers. The rest is divided as follows.
+
+| Share | Use | When it is full |
+|---|---|---|
+| 25% | The state store's block cache, indexes, filters and memtables, and the tail of the history | Evicts or flushes |
+| 14% | The leaders' cached rows and request ids. [Read replicas](../../docs/internals/read-replicas.md) may take seven eighths | Evicts; a read replica ends |
+| 7% | The leaders' requests in flight and speculative overlay; at least 64 MiB. The chunks of moves get a quarter of it | `overloaded`; moves wait |
+| 4% | Read results that replicas collect or have not sent; at least 32 MiB | `overloaded` |
+| 10% | Log entries, applies and queued requests, divided among the node's replicas, with more for cached entries where the log grows fastest; at least 8 MiB each | Replication waits |
+| 8% | The gateway's requests, and the results that it expects or has not sent | A large read waits up to 1 s; then `overloaded` |
+| 4% | Unsent pages of event streams, watches and feed relays; at least 24 MiB | Pages shrink; then streams wait, and new ones get `overloaded` |
+| 2% | Feed events that subscribers share; at least 16 MiB | Subscribers read from the shard |
+| 4% | Open requests, at 5 KiB each plus their headers, their unread input and their other unsent replies; at least 32 MiB. Those without a known token share another 4 MiB | `overloaded`, except for one small request per connection |
+| 4% | The same for event streams, watches and feed polls; at least 32 MiB | The same, from nine tenths of it, or from three quarters for an `Exchange` stream with 1,024 polls |
+| 5% | The router's pending requests. A database, and the silent shards of a region together, hold at most twice what is free | `overloaded`; `unavailable` for a shard that has been silent for 500 ms |
+| 5% | Send queues to other nodes; at least 32 MiB | Messages are dropped, and sent again |
+| 7% | Client connections, at 24 KiB each: 6,600 with `memory_mib = 2400`, 11,600 with 4096 | [The oldest unprotected one is closed](../../docs/concepts/limits.md) |
+| 1% | The catalog, links and fragmentation | |
+
+- A read result above 1 MiB, or a feed page above 128 KiB, is collected only after the gateway has reserved memory for it.
+  While the gateway is busy, or for a read of fewer than 128 entries, that takes a second round trip. The reservation follows from the first entries.
+- Large results and large bodies leave a quarter of their share to small ones. A token, or at a replica a gateway, holds at
+  most twice what is still free.
+- A request counts with its decoded size: about 150 bytes for each mutation, and twice that in KV Connect. A bulk creation counts as an open
+  request, with 2 KiB for each of its first 10,000 databases.
+- An HTTP/2 connection keeps 1 KiB of that share for each stream of its peak. Where the unused parts exceed a quarter of the share, a connection gets
+  a GOAWAY after 5 s without a request, or else after 15 s, and its Deno KV watches reconnect. One with an event stream or a gRPC stream stays.
+- Silence is measured per shard and [request class](../../docs/internals/overload.md#the-scheduler). Requests to a region's silent shards leave about a
+  thirtieth of the gateway's requests and of its open requests to small ones of the same token. After 10 s of silence, those of all
+  regions together hold at most a third. Their excess is `unavailable`. KV Connect retries it only for a write that was admitted before.
+- At the limit of connections, an HTTP/1.1 connection beyond its token's share that has replaced an unanswered call gets `unavailable`
+  for silent shards, until most unprotected connections are idle.
+- The large outcome of a commit waits for room among the unsent replies until the request times out. In batches, the waiting commits
+  hold at most an eighth of the gateway's requests. Further ones get `unavailable`.
+- An incomplete request head above 8 KiB counts as an open request of the connection's previous token, or of none. If that share is
+  full, the connection closes.
+- A node runs one apply and one job of a snapshot at a time for each 20 MiB of the store's share: 4 with `memory_mib = 512`, 28 with 2400.
+- Any thread reuses what another has freed. Freed memory stays resident, because faulting it in again stalls threads.
+  Above 75% of `memory_mib` the node returns it to the operating system every 100 ms.
+
+The bound is kept by admission, not enforced by the kernel, and these are outside it:
+
+- Socket buffers and the page cache. The page cache speeds up cold reads, so leave it a third of the machine.
+- Replicas beyond their share. A node of 512 MiB has a share for 4. With 19 it peaked at 475 during a repair under a bulk load.
+- The part of a single result that exceeds half of its share. A read can return 80 MiB.
+- Buffers above 24 KiB that a connection keeps: up to about 200 KiB after large uploads or heads.
+
+### Measured peaks
+
+`scripts/measure-memory.py` prints the kernel's peak during each load. Three nodes and their clients shared one VM with 8 vCPUs.
+Each figure is the highest node's, in MiB, over single runs with values of 8 bytes to 64 KiB in 1 to 300 databases.
+
+| Load | `memory_mib = 512`, 1 event loop | 512, 8 loops | 2400, 1 or 2 loops |
+|---|---|---|---|
+| Bulk load through the SDK | 348 | 394 | 1,575 |
+| Cold reads and scans | 364 | 387 | 1,582 |
+| Bulk load on 192 HTTP connections that ignore refusals | 357 | 382 | 1,693 |
+| 192 readers of old feed events | 357 | 383 | 1,693 |
+| Three concurrent restores | 392 | 388 | 1,116 |
+| The HTTP load, while a node is paused for 8 s and catches up | 407 | 396 | 1,775 |
+| The same with a restart | 394 | 390 | 1,764 |
+| The same with an empty disk | 400 | 397 | 1,800 |
+
+With 512 MiB and 2 loops, the peak was 405 with 900 connections per node, and 407 when the three nodes shared a disk of 90 MiB/s.

@@ -62,3 +62,67 @@ records, which the log then overwrites, and forwarding a request again instead o
 - **1 GB at 1% loss** needed no change once it ran at high priority on tmpfs: a pause of 194 ms at an earlier commit, then 181, 180
   and 176 ms, in 60 to 64 s. In every run the slowest request to the other remote database took 424 to 448 ms, which suggests one
   retransmission; the cause was not investigated.
+
+## Rules and measurements at `230ec7ec`
+
+### How it works
+
+The catalog numbers the moves of a database and permits one at a time. That number, the *generation*, is in every message
+and in both shards' descriptors, so a delayed or repeated message has no effect.
+
+| Step | Source | Target |
+|---|---|---|
+| Begin | Records the writes of every later batch in a replicated *move log* | Forwards requests to the source |
+| Copy | Returns pages of its records, each from its current state | Writes them in order |
+| Follow | Returns the move log | Replays it over the pages, which yields an exact state |
+| Seal | Sequences number N, which names the target. It then forwards every request | Holds the forwarded requests |
+| Activate | Returns its last batches and its descriptor | Continues at N + 1 once they are applied |
+| Release | Frees everything but a pointer to the target | |
+
+The node of the source's leader drives these steps, and seals once the target acknowledges the log within about one round
+trip. It then writes the new route to the catalog. Until that reaches a gateway, its requests pass through the old shard.
+
+| Failure | Result |
+|---|---|
+| Either side fails over or restarts, at any step | The move continues from the target's last durable chunk |
+| The catalog is unavailable | A move that has begun completes. `GET` shows the new home once the catalog is back |
+| The requesting gateway crashes | Within a few seconds, another node hands the recorded move to the source |
+| No chunk is acknowledged for 60 s before the seal, as when the target is at its [disk reserve](../../docs/operating/runbook.md#full-disk), or the move log exceeds 16 GiB | The source aborts. The target learns this from the source and frees its copy |
+| The target's shard or region is unavailable after the seal | The database is unavailable until it returns: a seal is irrevocable |
+| The source's shard or region is lost between the seal and the activation | The database is unavailable until it returns, because only the source has the last batches |
+| The source's shard or region is lost after the activation | Within a few seconds, another node asks the target and writes the new route |
+| The source's region is [retired](../../docs/operating/runbook.md#retiring-a-destroyed-region) before the activation | The database is lost, and the target frees its partial copy |
+| The target's region is retired | An unsealed source aborts and keeps the database. After the seal the database is lost and the source frees it, because the target may have acknowledged later commits |
+
+The code is in `kuroshio-pipeline` (`database/moves.rs`, `export.rs`), `kuroshio-catalog` (`moves.rs`) and `kuroshio-moves`.
+
+### Limits
+
+| Item | Value |
+|---|---|
+| Rate at which a node copies pages | Its [bulk rate](../../docs/internals/replication.md#the-bulk-rate), which it shares with repairs; at most `tuning.move_mib_per_s` (24) for all its moves. The move log is not throttled |
+| Moves that a node transfers at once | 8. Others wait, while their move logs grow. A move whose target fails gives up its slot |
+| Unacknowledged data of one move | 1 to 16 MiB, in chunks of 512 KiB at the transport's bulk priority. A router at its memory limit still accepts them. A move has at most two thirds of the [memory for chunks](../../docs/reference/configuration.md#memory): 10 MiB on the smallest node |
+| Throughput of one move at 150 ms and 1% loss | About 22 MB/s. A database that writes faster never catches up, and its move is aborted |
+| Extra disk on the source | The move log: the database's writes since the move began |
+| Old homes through which a request is forwarded | At least 3 in other regions. A gateway whose copy of the catalog is older gets `unknown` |
+
+The metrics `kuroshio_move_transfers`, `kuroshio_move_transferred_bytes_total`, `kuroshio_moves_completed_total` and
+`kuroshio_moves_aborted_total` are reported by the node of the source's leader.
+
+### Measurements
+
+```sh
+kuroshio dev --regions 2 --rtt-ms 150 --fsync-delay-ms 8 --loss-percent 1 &
+cargo run --release --example move_pause -- .kuroshio/cluster.json 1024 10000     # MiB, commits/s
+```
+
+A database of 1.13 GB moves at 10,000 commits/s, with 1% loss each way. Six nodes ran at high priority on one busy 32-core AMD
+EPYC VM, with their data on tmpfs, at commit `f9dbaf3`. The pause is the time between the last answer of the source and the first
+of the target, for clients in the source's region. The other database is in the target's region, with the same clients.
+
+| Run | Duration | Pause | p99 of the moving database, before and during the copy | The same for the other database | Its maximum during the copy |
+|---|---|---|---|---|---|
+| 1 | 62.5 s | 181 ms | 26 ms, 25 ms | 186 ms, 177 ms | 436 ms |
+| 2 | 61.0 s | 180 ms | 23 ms, 20 ms | 175 ms, 173 ms | 424 ms |
+| 3 | 59.6 s | 176 ms | 19 ms, 21 ms | 170 ms, 174 ms | 439 ms |

@@ -58,3 +58,42 @@ shares the authorities' three steps and their check that every node has loaded t
 
 Certificates between nodes do not expire: all would expire on the same day and stop the cluster, and a removed node is refused by
 its id. Clients get a separate authority, so that no host name in a plan can yield a certificate that nodes accept.
+
+## Format versions at `230ec7ec`
+
+| What | The version is | With an unknown version |
+|---|---|---|
+| `spec.json`, `founding.json` | The field `format_version` | The node or the command refuses to start |
+| `data/identity.json` | The field `format_version`, under a checksum | The node refuses to start |
+| `data/log/owner.json` and `data/store/owner.json`: the cluster, node name, node id and disk id, under a checksum. A start writes an absent or damaged one, after it has checked the content | That of `identity.json` | The node refuses to start |
+| The log | The first 8 bytes of `data/log/manifest`, under a checksum | The node refuses to start |
+| The state store | Its key `format_version` | The node refuses to start |
+| History segments and their index | The first byte of a segment's directory, under a checksum, and of the index's header | The node refuses to start |
+| The state store's table files | The footer's RocksDB `format_version` (7) and checksum type (XXH3), which the program pins | The node refuses to start, unless a valid `N.synced` proves that no newer program wrote the file, which is then corrupt |
+| Its `MANIFEST` | The record types, tags and column families | The node refuses to start |
+| The [synced length](state-store.md#rules-and-parameters-at-230ec7ec) of `MANIFEST-N`, in `N.synced` | The layout: a length and its XXH3, each 8 bytes, little-endian. The seed is the table files' version × 256 + their checksum type | The file counts as absent |
+| Its `OPTIONS` files | Never read | No effect |
+| A replica's Raft state and applied position | Their first byte | The node stops |
+| Raft entries, and the descriptor that covers all records of a database | Their first byte | The node stops |
+| Records of the catalog | Their first byte | The node stops following the catalog, and serves from its copy |
+| A [backup](../../docs/reference/formats.md#backups) | The field `format_version` of `manifest.json` | `backup` and `restore` refuse it |
+| `watermarks/NAME.recent`, `watermarks/NAME.durable` | The first byte under the checksum | The file is ignored with a warning, as is a damaged one or that of another cluster |
+| `data/catalog`, the node's copy | The signature `KUROCAT1` | The copy is discarded and fetched again |
+
+A record that passes its checksum and does not decode, or a block with an unknown compression type, also stops the node and keeps the data.
+
+The log may hold a record of [relocated entries](../../docs/internals/storage.md#the-log). Releases up to `46e4bfa` refuse to start on it.
+They ignore the state store's key `pending_deletions` and the history's sizes of deleted records, which only schedule compactions.
+
+An entry of 1 MiB or more may remove a deadline by the index of its key in the feed record. Releases up to `46e4bfa` stop at it.
+
+A descriptor lists its unfinished [purges](../../docs/reference/api.md#purges). A feed record has their ranges, and an index in the table of rows has the later writes into them.
+
+A [joint membership](../../docs/internals/replication.md#membership) sets the highest bit of its version number, and ends with its previous voters. Releases up to `46e4bfa` cannot decode it.
+
+The catalog may hold the record of an [abandoned creation](../../docs/internals/control-plane.md#databases), one with the time of each name's latest deletion, and a counter of the inserted names. Releases up to `46e4bfa` cannot decode them.
+
+A request record has the hash of its encoded bundle. For a KV Connect write with a request id, the hash covers canonical V8 values and
+only the presence of each expiry. Its retry matches a record with either hash.
+
+`node.toml` has no version. An unknown field is an error, so remove a new setting before a downgrade.

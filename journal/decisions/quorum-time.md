@@ -24,3 +24,37 @@ cannot tell that from a slow one. Throughput was not measured. No format changed
 
 **The check.** The checker compared deadlines only with commit times, and `kuroshio verify` let those trail by 30 s. `EarlyExpiry` compares them with the
 times of the calls. Before the fix it failed 10 of the first 34 seeds, by 1 to 117 ms, and the first round of `kuroshio verify --faults pause` on three regions.
+
+## Rules and parameters at `230ec7ec`
+
+1. The leader proposes the pipeline's entries, and sends them to the followers before its own fsync.
+2. A follower acknowledges after its fsync. One acknowledgment covers all entries of that fsync.
+3. The leader releases the replies when any quorum holds the entry, with or without its own copy.
+4. The commit index travels on the next append or heartbeat, so an entry costs four messages with three replicas.
+5. Every replica applies committed entries in coalesced runs, with the applied index in the same write.
+
+A follower buffers appends that overtake their predecessor, so reordering between regions costs no round trip. A
+follower whose apply lags withholds acknowledgments, which bounds its memory and the duration of a failover.
+
+**Reads.** On the leader, a strong read waits until a quorum has answered a heartbeat that was sent after the read arrived. There are no
+leases. A follower serves reads once it has caught up after its last start, from its store and the rows of its committed, unapplied entries.
+
+| Read on a follower | Rule |
+|---|---|
+| Eventual, at or above its `min_sequence` | Answered at once. The state trails the leader's by one message; during a partition there is no bound |
+| Strong, or below its `min_sequence` | Waits for a **read index** that was requested after it arrived: the leader's commit index, its token fences, and a time that a quorum's clocks have not passed. One request covers all waiting reads. It also shows that its sender is still in the term, so three voters need no heartbeat round |
+| Long poll without an event | Waits for 20 ms |
+| Overdue key, fenced token, deletion, move or load; no read index within 60 ms + 1.25 RTT | Redirected to the leader |
+
+**Time.** Every message carries the [sender's time](../../docs/concepts/guarantees.md#time), and every quorum has a correct clock. A sole voter trusts its own.
+
+| Time | Definition | Use |
+|---|---|---|
+| Confirmed | The highest reading that a quorum has reached | Passes deadlines, and starts trimming |
+| Estimate | The same, with each reading advanced by its age. Delayed readings, and those older than 2.6 s + 4 RTT, do not count. Nor does one that is ahead of the leader's clock and 300 ms + 2 RTT older than another | The commit time, except that only the confirmed time takes that to a deadline of the database |
+| Limit | The lowest reading that a quorum had not passed in a heartbeat round. A node's wall clock counts if it is ahead of its time | The start of a TTL, if it is after the commit time |
+
+A bundle waits for a round that began after its arrival if it has a TTL or a deadline between the confirmed time and the commit time, if
+there is no estimate, or if a deadline keeps the commit time more than one RTT behind the estimate. The round lasts until the confirmed time
+reaches its limit, which takes a third answer if the first two disagree. Without a third, it ends after one more round trip.
+Bundles that need no round overtake those that wait for their TTLs.

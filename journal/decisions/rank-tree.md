@@ -32,3 +32,18 @@ score stalled its batch. The alternatives were rejected by estimate.
 A query learns its keys one by one, so the leader cannot hand the unapplied ones to a job. A persistent map of all unapplied rows, as followers
 keep, would cost the loop an insertion per write. The leader answers from its overlay instead, into which a job loads what is missing. Such
 a load pins nothing. It is discarded if any later version has left memory meanwhile.
+
+## Row format
+
+Each key begins with the set's prefix, and its integers are bigints. The nodes of the tree are `bytes` values.
+
+| Key | Value |
+|---|---|
+| `"$member", MEMBER` | `{"json": {"order": ORDER, "score": SCORE}}`. A consumer of the feed needs only these rows |
+| `"$rank", 2 * ID` of a leaf | A zero byte, then for each member its score, `ORDER` and encoded key part, in `postcard` |
+| `"$rank", 2 * ID` of a branch | Its height in a byte, then for each child the score (8 bytes) and `ORDER` (10) at which it starts, and twice its `ID` (6), little-endian |
+| `"$rank", 2 * ID + 1` | The number of members under each child of that branch, in LEB128 |
+| `"$rank", 2` | The next `ID`, unless the root, whose `ID` is 0, is a leaf |
+
+`ORDER` is 1,000 times the sequence number that set the score, plus the mutation's index. A leaf of 4 or more members splits above 448 bytes, and a branch
+above 128 children. An empty node is removed.

@@ -34,3 +34,46 @@ In the simulator, a fixed timeout of 50 to 100 ms sent the reads of saturated se
 server's latency, and a read that the leader refuses goes to a read server once more.
 
 A planted bug that served a copy before the last page's number would be harmless, because the first read index is taken after that page. The planted one serves before the last page.
+
+## Rules and parameters at `230ec7ec`
+
+### When reads leave the leader
+
+Each router of the leader's region samples the results of its reads, and estimates their CPU time: 10 µs per read, 1 µs per row that it returns or counts, 100 µs per
+rank, and 1 µs per 128 bytes. Twice per second it reports the databases with noticeable work to the leader's node. That node adds the reports, and names the read servers.
+
+| `[read_offload]` in `node.toml` | Default | Meaning |
+|---|---|---|
+| `busy_us_per_s` | 100,000 | The work from which a database is busy. An eighth suffices on a [hot leader](../../docs/operating/placement.md) |
+| `server_us_per_s` | 150,000 | The work per read server. Read replicas supply what the followers lack |
+| `max_replica_count` | 14 | The most read replicas of one database. 0 disables them |
+
+A read replica is dropped when the work has been a third lower for 5 s, and frees its memory 10 s later. One that is silent for 2.5 s is replaced. Hot leaders hold none.
+A new leader chooses nodes in the same order, so read replicas survive a failover. `GET /v1/databases/NAME` lists those that have caught up, as `read_replicas`.
+
+| The router is | A new read goes to |
+|---|---|
+| On a read replica, or on a follower of a database without one | Its own node, unless another is 15 ms faster |
+| Elsewhere in the region | The read server with the lowest product of its unanswered reads and its squared latency. That of a follower counts eight times |
+| In another region | One of its ingresses other than the leader, by the same rule |
+
+All of this is only a hint. After a refusal, or 50 ms beyond twice the server's usual latency, the leader gets the read. If the leader refuses it, a read server gets it once more. A server that has answered nothing in that time gets no reads for up to 1 s, and then one at a time.
+
+### A read replica
+
+The code is in `crates/kuroshio-read-replica`. A read replica has no vote, no file and no record in the catalog, so its loss costs no answer and no commit.
+
+1. It takes a read index as its start, and follows the [feed](../../docs/internals/feed.md) from there.
+2. It reads pages of 2 MiB from the read servers, or from the leader while those are saturated. After each, it applies the events up to that page's sequence number.
+3. It holds each strong read until its *next* request for a read index. Only the leader answers that, after a read barrier.
+4. Once the copy has reached the index, it answers with the same code as a voter.
+
+| Case | Rule |
+|---|---|
+| Eventual read | Answered at once, if the copy has `min_sequence` and has reached a read index of the last 2 s |
+| TTL | The copy uses no clock of its own. A strong read of a key that is overdue at the index's time goes to the leader |
+| Revoked token, removed node | Each read index carries the shard's fences. A fenced read goes to the leader, which refuses it |
+| Deletion, restore, trimmed feed | The copy is bound to one incarnation. It is discarded, and loaded again |
+| Commits that the shard has lost | The position of each page and index must be an event of the copy, or the copy is discarded |
+| Move | The copy stays, and follows the new shard |
+| A read of more than 8 MiB of rows | It goes to the leader |

@@ -21,7 +21,7 @@ Both planted bugs were at first reported as missed: the audit's `assert_eq!` put
 
 ## Rounds
 
-The set-up is that of [the manual](../../docs/scale.md#repair). The VMs' tunnels use their cores, which are about half busy before the repair. Each row is
+The set-up is that of [the manual](../measurements/earlier-scale.md#repair). The VMs' tunnels use their cores, which are about half busy before the repair. Each row is
 one run in which one node was killed. The p99 is in ms: before the loss, after it, and during the repair. Other changes landed between the rows.
 
 | Version | MiB/s | p99 | Finding |

@@ -58,7 +58,7 @@ A gateway whose own CPU is saturated by clients that ignore credits still delays
 ## Measurement
 
 Three alternating runs on a quiet host compared `26ebd78` and `dd95f08`, each with its own SDK. The latency targets are missed;
-[Performance](../../docs/performance.md#one-overloaded-database) has the other figures.
+[Performance](../measurements/earlier-performance.md#one-overloaded-database) has the other figures.
 
 | Others' p99 beside the overload, ms (15 to 16 alone) | Before | After |
 |---|---|---|
@@ -78,3 +78,97 @@ of about 60, before the job pool existed, and without a run of the earlier versi
 
 The lower priority of CPU-bound reads is not measured. Its motive is from the simulator: 8 scan jobs on one core gave a neighbor a p99 of
 468 ms, against 47 ms with one job thread.
+
+## Rules and parameters at `230ec7ec`
+
+### The scheduler
+
+The header of a request names its database, its class and its remaining time. The classes are commits, cancellations, strong reads
+with lookups, eventual reads, feed polls, and control operations. The requests of one class to one database are a *flow*.
+Requests wait in queues of one type, from `kuroshio-scheduler`, with these rules:
+
+| Rule | Detail |
+|---|---|
+| Flows take turns | By deficit round robin on their cost, so only a flow above its share waits for long |
+| An overload is a growing backlog | It starts after three intervals of 150 ms in which requests were served late and the backlog exceeded its maximum by an eighth, or at a leader after two and a wait of 500 ms. It ends 1 s after the last late request |
+| An overload refuses late requests | Those that have waited for 30 ms. Control operations are exempt, and so is everything that has a sequence number |
+| Expired requests are dropped | With the reason `timeout`, also while the lookup of a request id or a feed read waits for a job. The remaining time is the gateway's 10 s, or less if a gRPC batch has `timeout_ms` |
+
+The backlog after a failover shrinks, that of callers with a fixed concurrency is constant, and a stalled queue serves nothing. None of
+them is an overload. The price is that requests wait for up to about 500 ms at the start of a real one.
+
+A gateway's backlog includes its requests in flight. If that backlog is not growing, or gets no answers, a request that the leader
+refuses returns to the gateway's queue, and is sent up to 8 times in all. If the leader or an ingress has no memory to queue it, the gateway
+holds it until its deadline or an overload. A gateway starts no overload before requests wait for 250 ms, and a stall of about 300 ms ends one.
+Stalls less than 500 ms apart show a slow leader, so from the third on they end none.
+Callers that join an overload are refused even if their concurrency is bounded. The refusal of bounded callers whose number grows for half a second, to beyond that wait, is a [known issue](../../docs/operating/known-issues.md).
+
+| Queue | A request waits while |
+|---|---|
+| Gateway, per flow | The flow's [window](../../docs/internals/overload.md#credits) has no credit |
+| Gateway, per home region | The region's window has none, or the [link](../../docs/internals/network.md) is full |
+| Leader, per shard | The event loop's turn has accepted about 1 ms of requests, estimated from their size. It accepts less after a turn of over 100 ms |
+| The same, for a commit | Its database has as many unevaluated bundles as it evaluated in the last 10 to 20 ms, plus 256. Or its fetches have had no result for 10 ms. Or 8 MiB of its batches wait for a log that is making progress |
+| Reads, per database | The database has used its turn, counted in rows, or has 16 jobs of reads, of which 8 run. Reads without a range share a job, up to about 32 keys |
+| Job pool, per node | All threads are busy, or the [disk reads in flight](../../docs/internals/storage.md#cold-reads) are at their limit. The cost is the number of keys or the measured duration, and no job is refused. A read queues again after each 8 MiB of rows, until its deadline. On a follower, a database has 8 threads of each priority for ranges, and 16 such long reads; the leader gets the others |
+
+The reads of a database that use more than a quarter of a core in jobs run on threads of a lower priority. Its 8 jobs together then
+have the weight of one event loop. Its fetches do not wait behind them.
+
+Refusals have the lowest priority, so that their retries cannot displace admitted requests. A gateway sends 8 responses with the status 429 or 503,
+or their gRPC equivalents, per pass over its run queue, and accepts one connection per pass while more wait. Only a node without spare CPU time delays them
+noticeably, at most until the request's 10 s have passed.
+
+### Credits
+
+Sockets, links and event loops also queue requests, where no scheduler sees them. A gateway's *window* therefore measures the queue delay:
+the lowest latency in 25 to 100 ms, minus its baseline. If that keeps rising beyond the start delay, each further request needs a credit.
+A result returns none, one or two, so that the delay stays below the target. The backlog then forms at the gateway, or in the SDK.
+
+| Window | Start delay | Target |
+|---|---|---|
+| A flow that has 32 pending requests and a quarter of its router's, or that a leader has refused | The larger of 50 ms and 3 baselines, or that refusal | About 30 ms + RTT / 6 |
+| All flows to one home region | 400 ms | 60 ms |
+
+While a leader answers requests after their deadline, each timeout of that flow counts as a refusal.
+A delay that does not fall with the window is no queue, and becomes part of the baseline. The limit ends after 1 to 2 s below the target,
+or when the answers of a second fall below a quarter of their peak without a refusal, as they do behind a disk with a variable latency.
+Until then, each reply on the gRPC stream and the HTTP batch route has a `credit_count`: the number of requests of that flow that the
+client may send to that gateway in its place.
+
+### In the SDKs
+
+From the first `credit_count` of 0, a call of that flow waits for a credit, so the excess costs the cluster nothing. One call per 10 ms
+needs none. A call that a node has refused waits there too.
+
+| The client's backlog | Result |
+|---|---|
+| Shrinks, is constant, or gets only timeouts or no reply | Calls complete in order, within `total_timeout` |
+| Grows steeply | The newest call goes first |
+| Has grown for `overload_timeout` (700 ms), and needs as long to drain; or has got only `overloaded` replies for that time | Calls that wait for 40 ms end as `overloaded`, until the growth has stopped for that time |
+
+### Other bounds
+
+| Bound | Protects | Page |
+|---|---|---|
+| Shares of `memory_mib` | Memory. A database or token may hold twice what is still free, and is then refused as `overloaded`. At a gateway, one database leaves about a twentieth of the memory to small requests of the same token, and a region's silent shards a thirtieth | [Configuration](../../docs/reference/configuration.md#memory) |
+| Retry budgets | The cluster, from copies of late requests | [Rust SDK](../../docs/guides/retries.md) |
+| Congestion control | The links between regions | [Network](../../docs/internals/network.md) |
+| Append window, withheld acknowledgments | Followers | [Replication](../../docs/internals/replication.md) |
+
+### Limits
+
+The requests that were sent before the first credit arrived, up to 500 ms of them, are answered late. A node whose
+CPU is saturated delays all its databases, and clients that ignore credits can saturate a gateway with requests that it only refuses.
+`scripts/measure-overload.py` measures one overloaded database beside others.
+
+A backlog beyond the [gateway's own memory](../../docs/reference/configuration.md#memory) is refused, also after a burst or a failover. The SDKs retry those calls until the overload timeout. This is a [known issue](../../docs/operating/known-issues.md).
+
+Between two polls of the sockets, one token decodes at most 64 KiB of request bodies per event loop, or one larger body. Its other bodies wait.
+Bodies of up to 1 KiB do not count. The messages of a gRPC `Exchange` stream count at any size, with at least 64 bytes per call.
+A stream ends with `overloaded` if its waiting input exceeds the token's share of [open requests](../../docs/reference/configuration.md#memory).
+
+Two requests hold an event loop for longer than a turn: a bundle that removes 10,000 keys for 6 to 40 ms, and the creation of 10,000
+databases for about 50 ms. Smaller requests delay the node's other databases less.
+
+[Monitoring](../../docs/operating/monitoring.md) lists the counters of refusals, and the [runbook](../../docs/operating/runbook.md#high-latency-or-overload) the remedies.

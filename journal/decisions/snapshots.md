@@ -80,3 +80,44 @@ these nodes had fast links and no disk, and an [earlier run](placement.md#latenc
 After 108 nodes under a bulk load were killed and restarted within 3 s, two needed a snapshot of 2 GB. A node whose shared log exceeds its target
 asks the shards to compact, which under such a load is always. That request retained nothing for an unreachable member. It now retains the usual
 256 MiB until the member has lagged for 60 s, unless the disk is full. A replica scenario reproduces the snapshot; the VM run was not repeated.
+
+## Rules and parameters at `230ec7ec`
+
+### Log truncation and snapshots
+
+The log is truncated up to the index that the store has flushed and every member has received. A follower that lags is
+served from memory, then from the log on disk, and then by a snapshot: the shard's keys at one committed index. The leader and the other
+healthy voters each keep a view of their store at exactly that index, and the follower requests disjoint key ranges from all of them, fewer from the
+leader. It writes in place, so it needs no additional disk space beyond what the store has not yet compacted.
+
+| Event | Result |
+|---|---|
+| The leader changes | The sources continue. Every replica retains the log after the snapshot, so the follower catches up from any leader |
+| A chunk is lost | The follower requests it again once its source reports it as sent, never on a timeout |
+| A chunk is [in transit](../../docs/internals/network.md#messages-in-transit) on a slow link | Its source sends keep-alive messages, which restart the next two timeouts |
+| A source restarts, or sends no chunk for 4 election timeouts | The other sources get its requests |
+| The follower restarts, or all sources are silent for 10 s | The current leader starts the snapshot again |
+| A learner's disk reaches its [reserve](../../docs/operating/runbook.md#full-disk) | Its snapshot pauses, and the shard keeps accepting writes |
+| A follower below its reserve lacks a log of over a quarter of its [unreserved space](../../docs/internals/storage.md#the-disk-budget) | It gets no entries unless commits need it, and then leaves 32 MiB. After 10 s a learner gets a snapshot; a voter does once that fits in place of its copy |
+| A source's view has retained deleted data on a full disk for 10 s | It ends its part of the transfer, unless commits need that |
+| A snapshot is paused for 10 s | The sources release their views, and the follower deletes its partial copy. It starts again once the shard is an eighth smaller, its disk has an eighth more space, or commits need it; otherwise after 10, 40, 160, then every 640 s |
+| A write of the follower hangs for 30 s | The sources release their views, and the leader starts the snapshot again |
+| A follower lags by more than 1 MiB | Snapshots and entries are sent at the [bulk rate](../../docs/internals/replication.md#the-bulk-rate) plus twice the shard's write rate, or without a limit while commits wait for that follower |
+| A follower lags by 1 GiB, or by 128 MiB if it replaces a failed voter | The shard writes at most half as fast as that follower receives, until it has caught up |
+| A follower receives nothing | After 1 s it no longer limits writes. After 10 s, or when the disk is at its reserve, it retains at most 1 GiB of log |
+| It has received nothing for 10 s, and the log of all shards of a node exceeds 1 GiB or the free space above the reserve | That node retains only as much log for it as for an unreachable member |
+
+A follower that makes progress at least once per second therefore always catches up.
+
+### The bulk rate
+
+Each node has one rate for the snapshots that it sends and receives, and for the old entries and [moves](../../docs/operating/moves.md) that it sends. The rate starts at
+32 MiB/s, stays between 4 and 1,024 MiB/s, and changes every 100 ms.
+
+| In the last 100 ms | The rate |
+|---|---|
+| The slowest commit or fsync exceeded the baseline by 35% plus 0.5 ms, an apply has run for 250 ms, or a snapshot's writes are about to stall the store | Falls by 15% |
+| Otherwise, if it was the limit | Rises by 5% |
+
+The baseline is the 75th percentile of that latency in the last 5 s without a transfer, or at the lowest rate. So a latency with another cause slows a repair
+only for seconds. The commits are those of the shards that the node leads. A queue on a path between regions does not lower the rate.

@@ -76,3 +76,60 @@ RocksDB reports a table file with a newer `format_version` as corruption, so aft
 
 Wider damage to just those five bytes refuses the start, which loses nothing. Refusing a newer `OPTIONS` file was rejected: opening
 never reads it, and the refusal would prevent the downgrade that the pinned table format permits.
+
+## Rules and parameters at `230ec7ec`
+
+### The state store
+
+RocksDB runs with its own write-ahead log off, and flushes all column families atomically. After a crash it holds a
+prefix of the write batches, and the replicas replay the rest from the log.
+
+| Table | Compaction | Bloom filter | Block |
+|---|---|---|---|
+| `Replica`, `Metadata` | Leveled | Files | 4 KiB |
+| `Data` | Leveled | Files and memtable | 4 KiB |
+| `Requests` | Universal | Files | 4 KiB |
+| `History` (only its index) | Universal | None | 4 KiB |
+
+| Setting | Default | Meaning |
+|---|---|---|
+| `RocksOptions::memory_bytes` | 256 MiB | Block cache, indexes, filters and memtables together; at least 8 MiB. Memtables are flushed before they take half |
+| `RocksOptions::background_thread_count` | 2 | Compaction threads. One more thread flushes, and all run at nice +5 |
+
+- The budget is soft: when flushes fall behind, memtables can exceed their half until writes stall.
+- At most 512 table and blob files are open. RocksDB's info log is at most three files of 1 MiB.
+- Flushes and compactions use direct I/O where the file system supports it. Other reads use the page cache. Before a new
+  table file is used, the pages of its rows that were recently read twice are loaded into that cache.
+- The Bloom filters of rows take 10 bits per key. They are whole and pinned while all fit in a quarter of the block cache, which is about 150 million
+  keys with `memory_mib = 4096`. Beyond that, new files get filters in partitions of 4 KiB, which are slower.
+- Data is not compressed. A universal compaction can briefly need twice the size of its table.
+- Level 0 of a leveled table is compacted at 16 files, or earlier for [deleted data](../../docs/internals/storage.md#deleted-data).
+- A failed checksum, a missing table or blob file, or a damaged or missing `CURRENT` or `MANIFEST` is `StorageError::Corruption`. A [newer format](../../docs/reference/formats.md)
+  or any other failed system call is not, so the node stops and keeps its data.
+- After a read of the store or the log fails with `EIO`, the next start reads that file again (`data/read-error.txt` names it). If that fails too,
+  while a new file can be written and read, the content is corrupt.
+- A `ReadMode::Bulk` read, which snapshots use, adds nothing to the block cache.
+- A `ReadMode::CachedOnly` read fails with `NotCached` if it needs a block that is not cached, or if a scan must skip
+  more than 4,096 deleted keys in one step. A job then continues it after its last row or event, on a thread that may block.
+
+```sh
+cargo run --release -p kuroshio-rocksdb --example store_benchmark
+```
+
+On the same machine, with four writers and sorted batches of 4,096 purchases, a purchase costs 3.4 to 4.2 µs of CPU
+including flushes and compaction, and a point read from files costs 4.4 to 6.9 µs. The tenant data is about 160 MB;
+a larger store compacts more.
+
+### The manifest
+
+RocksDB's `MANIFEST-N` lists the table and blob files. Each of its syncs also syncs its length to `N.synced`, and a start verifies every
+record before RocksDB reads one.
+
+| The first invalid or missing record is | Result |
+|---|---|
+| At or after the synced length | A torn tail, which is removed. The log still covers its flush |
+| Before the synced length | `StorageError::Corruption`. No file is changed |
+| In a manifest without a valid `N.synced`, as earlier versions left it | A torn tail if the record is short or ends in sectors of zeros, no other length matches its checksum, and no valid record follows. Otherwise corruption |
+
+A store without a valid `N.synced` is first opened read-only. If a shard's log is truncated beyond its applied index, the manifest has lost
+a flush: that is corruption, and every table file is kept. Otherwise the log replays what the store lacks.

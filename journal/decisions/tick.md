@@ -9,7 +9,7 @@ On Pinned-18 the packets per transaction were: 3.0 with data between peers, 0.7 
 
 ## Method
 
-The set-ups are in [Performance](../../docs/performance.md#small-machines). Builds had no link-time optimization. In a *sweep*, all nodes of
+The set-ups are in [Performance](../measurements/earlier-performance.md#small-machines). Builds had no link-time optimization. In a *sweep*, all nodes of
 one running cluster change a constant every 5 s by the wall clock, so the variants share machines and placement. A cell is then only
 4 to 8 s of one run, and its p99 is the median of the per-second p99 of `inventory`, in ms above the RTT.
 

@@ -34,3 +34,54 @@ a database that is created again may have lower sequence numbers, so those order
 
 In an edge runtime, the I/O of a call ends with its incoming request, so no call waits for another. `kuroshio verify` gives concurrent
 transactions different clients, because its checker expects one bundle for each.
+
+## Rules and parameters at `230ec7ec`
+
+Prefer one bundle where checks and counters can express the logic: it never conflicts. Otherwise:
+
+```rust
+let output = shop.transact(async |transaction| {
+    let values = transaction.get_values(&[key!["item", 1, "sword"], key!["item", 2, "sword"]]).await?;
+    let [Some(sword), None] = &values[..] else { anyhow::bail!("the trade is not possible") };
+    transaction.delete_key(key!["item", 1, "sword"]);
+    transaction.set_value(key!["item", 2, "sword"], sword.clone());
+    Ok(())
+}).await;
+```
+
+The function reads from the client's cache, which all reads and commits of the client update, and its writes are buffered.
+The SDK commits them with a check for each read. After a conflict it runs the function again with the values that the
+rejection carried. A run that writes nothing, or returns an error, has its reads validated first, so a stale cache never
+changes a result. The function is not run again while an earlier run can still commit. If a quota, a full disk or a read-only token refuses
+the commit of a run whose cached values were stale, the SDK runs it again once that commit cannot apply, which can take a `cancel`. Any other
+unknown outcome is returned, and removes the run's cached values.
+
+| Case | Round trips |
+|---|---|
+| All keys cached and current | 1 |
+| Keys not cached, read with one `get_values` | 2 |
+| Keys cached but stale | 2 |
+| No writes; keys all cached (even if stale) or all read with one `get_values` | 1 |
+| Any number of concurrent calls of one client on the same keys | 1 more, for each full bundle |
+| Each further read request, `list_values` page or conflict | 1 more |
+
+**Calls of one client do not fail each other.** A run that would conflict with a commit of another call waits for it. The waiting calls then run
+again in turn, each on the writes of those before it, and commit as one bundle.
+
+- They share its request id, versionstamp, feed event and any unknown outcome. `results` has only the call's own mutations.
+- A call that returns an error, is rejected or is dropped leaves the others unaffected. A dropped call that has had its turn can still commit.
+- A turn that lasts 1 s passes to the next call and counts as a conflict. The call's next turn may last twice as long.
+- A call without writes whose validation has failed twice takes a turn of its own, during which the others do not write what it has read.
+- A call that reads a range in which another has pushed needs the next bundle.
+
+The rules for every run:
+
+- A run may see stale or inconsistent values before it is discarded. It must not panic on them, or have other effects.
+  A run that loops on them is discarded at a read: the SDK validates after 256 reads, and whenever their number has doubled.
+- After a conflict, keys that the call has not read before are not taken from the cache.
+- Reads see the run's own writes, except those of `push_value`, whose key the commit generates.
+- `update_counter` takes the bounds and the TTL of `BundleBuilder`'s method. An update that fails rejects the commit.
+- Ranges are not cached between transactions. An insertion into the part that was read is a conflict.
+- A run that writes may read 100 keys and range pages in total. Its pages and range deletions may cover 10,000 keys.
+- A run that writes nothing may read any number. Beyond [one read](../../docs/concepts/limits.md), its validation also reads the change feed between the parts.
+- From the third conflict on, each run waits for a random backoff and reads its keys again.

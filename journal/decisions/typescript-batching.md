@@ -67,3 +67,60 @@ What remains is flat: garbage collection, `JSON.parse`, the socket write, and on
 In one run on that machine, a Node.js process started 8,000 counts of 10,000 keys per second for 6 s, many times the capacity. The 37,559 calls caused 7,947 retries.
 Calls of the first second waited for up to 5.7 s, and few of the next four seconds succeeded; the cause was not examined. In the sixth second, refused calls
 ended within 0.6 s. No call was refused after the load fell.
+
+## Rules and parameters at `230ec7ec`
+
+### Batches and gateways
+
+Commits, cancellations, lookups and reads that start together, as in `Promise.all`, share one [batch request](../../docs/reference/api.md#batch), whatever
+their databases. They stay independent, and each completes when its own reply arrives. A lone call goes to its own route at once, as
+does one with more than 16,000 characters or a read that can return more than 32 entries.
+
+| Runtime | Behavior |
+|---|---|
+| Node.js, Deno, Bun | While more than 8 calls are in flight, batches leave at most once per millisecond, so the calls of different incoming requests share them |
+| Any other, such as Cloudflare Workers | A timer or a connection ends with the incoming request that created it. One client can serve all requests, but they share no batch, timer or feed poll. Await each call, or pass it to `waitUntil`: the outcome of an abandoned commit is unknown |
+
+Requests rotate over the gateways, and follow a database's [preferred gateway](../../docs/guides/retries.md#choice-of-the-gateway) within the same share as
+in the Rust SDK, for up to 100,000 databases. Calls that leave together are divided by preference only into groups of 8 or more.
+The polls of a change feed stay on the gateway that answered the previous one. On Node.js, Deno and Bun, new calls avoid a slow gateway as in the Rust SDK.
+
+### Retries and failover
+
+All attempts of a call carry the same request id, and a reply to any of them completes it.
+
+| Event | Reaction |
+|---|---|
+| A network error or a proxy's page | The request goes to another gateway at once. The failed one is avoided until it answers `/readyz`. A page with a status below 500, other than 408 and 429, ends the call once every gateway has sent one and no attempt is open |
+| A gateway that got a batch sends nothing for 15% of `attemptTimeoutMs`, and at least 300 ms | The same, but the attempts stay open |
+| No reply within `attemptTimeoutMs` | The same, but the attempt stays open. Feed polls get 5 s more, and administration calls 10 s |
+| The reply in a batch says that the database is [overloaded](../../docs/internals/overload.md) | Its calls of that class, new ones too, wait in the client for credits. Once that backlog has grown for `overloadTimeoutMs` and needs as long to drain, its excess fails with `overloaded`, or with `unavailable` if an earlier attempt may take effect. In an edge runtime only the refused calls wait, with backoffs, for that time |
+| Another retryable refusal | The request is sent again after a random backoff that doubles from 20 ms to 1 s |
+| `totalTimeoutMs` passes | `unknown`, with the reason of the last failure or `timeout` |
+
+Retries draw from a budget: a burst of 10,000, then `minRetriesPerS` plus one for every ten answered calls. A database leaves 5
+retries to the others for each of its unsuccessful ones, up to 500. A change to an untried gateway after a network error or a page needs none.
+
+A call is not sent again while its reply is arriving, or while its gateway answers `/readyz` and its upload could still be under way at
+256 kbit/s, unless a later upload was fast. That lasts for up to two thirds of `totalTimeoutMs`. The exception is another gateway that has carried
+a similar amount quickly in the last 30 s: it gets the call after `attemptTimeoutMs`. Raise `totalTimeoutMs` if your link needs longer for one call. A page of `watchChanges` may take any time.
+
+| `ClientConfig` field | Default |
+|---|---|
+| `allowPlaintext` | `false` |
+| `attemptTimeoutMs` | 2,000 |
+| `totalTimeoutMs` | 30,000 |
+| `overloadTimeoutMs` | 700 |
+| `minRetriesPerS` | 100 |
+| `maxPendingCallCount` | 20,000; further calls fail with `overloaded` |
+| `transactionCacheBytes` | 16 MiB |
+| `maxTransactionRunCount` | 20 |
+| `fetch` | `node:http` on Node.js 20.16 or later and on Bun, and otherwise the global `fetch`, which on Deno 2 is restricted to HTTP/1.1. A `fetch` that uses HTTP/2 can send every retry on one silent connection |
+
+After silence, the idle connections to a gateway are closed. With `fetch`, that takes one aborted `/readyz` request for each: at most 256
+per attempt, or 16 in an edge runtime. Bun's `fetch` queues the requests of a process beyond 256, so that an unavailable database delays
+all others. If you pass it as `fetch`, or use Bun before 1.4, set `BUN_CONFIG_MAX_HTTP_REQUESTS=60000`.
+
+Over HTTP/1.1, each request in flight holds one connection. Outside edge runtimes, the `watchChanges` iterators of one database that have
+caught up share one call per 200 or so keys and prefixes. For a private certificate
+authority, set `NODE_EXTRA_CA_CERTS` or `DENO_CERT`.

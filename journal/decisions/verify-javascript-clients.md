@@ -53,3 +53,32 @@ a sequence number, and include one per event of the SDK's subscribers.
 
 In the first two runs, 49% and 41% of the calls of `@deno/kv` were unknown, and in the third 8%. The cause was not established,
 because exceptions were logged only in the third.
+
+## Rules and parameters at `230ec7ec`
+
+Each of these flags adds a process with an unmodified client library. The last two need `node` on the `PATH`.
+
+```sh
+scripts/install-test-tools.sh && (cd sdk/typescript && npm ci && npm run build)
+kuroshio verify --deno .test-tools/node_modules/deno/deno \
+  --deno-kv-package .test-tools/node_modules/@deno/kv --typescript-sdk sdk/typescript
+```
+
+Each process makes one call in 12, on the same keys as the native clients, which also retry, look up and cancel its request ids.
+On each database, a stock client watches four keys and the SDK follows the feed. Databases with a 5 s feed or a reused name are
+left out. The history holds what the application passed to the library and got back, and the report counts the results of each
+library. A run fails if a process ends or commits nothing.
+
+| Result | Requirement |
+|---|---|
+| A stock write with `ok: true` | The model commits it at its versionstamp, in real-time order, and it explains no other event |
+| `ok: false` | It has no effect, and a check fails in a state that was current during the call |
+| An exception, or no reply in 10 s | It explains at most one event, and no change if the exception [promises no effect](../../docs/guides/deno-kv.md) |
+| A write with a `$request_id` | All results for the id agree, also with the outcome that the native API returns |
+| `get`, `getMany`, `list`, `listEntries` | It equals one state. If it is strong, that state was current during the call, and is not older than an earlier read's |
+| A watch frame | It equals one state, which is not older than the start of the watch or the previous frame |
+| `transact` | The values that its last run read are those at its commit, or one current state if it wrote nothing. Other runs have no effect |
+| The SDK's `commit`, `cancel`, `lookup`, `read` and `watchChanges` | Those of the native clients |
+
+Where an answer names no sequence number, the checker assigns the lowest one that satisfies these rules. Stock writes use no
+`expireIn`, `commitVersionstamp`, V8 value or sum of numbers, and no frame is required within any time.

@@ -194,3 +194,152 @@ and in 0 of 20 with the statement split. Review, a 15-minute run on one machine 
 The simulator has no gateway, and the feed's other tests use one thread.
 
 Nothing restarts a node whose asynchronous workers are all blocked. Only a supervisor that probes `/healthz` would.
+
+## Workload and checker at `230ec7ec`
+
+### Workload
+
+About 66% of the operations are new bundles, with every kind of check and mutation on 2 to 200 contended keys. 20% are
+strong and eventual reads. 13% retry, look up, cancel or reuse a request id, often one that is still in flight. 1% read
+the feed from a random position, and one subscriber per database follows it live.
+
+Clients of every region call every database. One call in ten has an attempt timeout of 70 ms and a total timeout of 400 ms,
+which produces duplicates and unknown outcomes. Half of the databases use TTLs, one in six keeps request ids for only
+5 s, one in six keeps its feed for only 5 s, and one in six has `survive = "region"`. One in three has some
+values of up to 256 KiB.
+
+One call in ten goes through HTTP/JSON if it has no range read and no operation that only KV Connect offers, so a retry often
+uses another API than its original. One database in five also has a filtered long poll and two subscribers to server-sent events, one of them filtered. Each resumes on a random
+node every 3 s.
+
+| In each round, also with `--no-faults` | Requirement |
+|---|---|
+| One database in six moves to a random region | The move ends, and the history does not show it |
+| One is backed up under load, extended, and restored to a random sequence number | The backup holds every number that was shown before it began. The restored keys, values and deadlines equal the model's, and 100 retries of included requests are refused |
+| One takes the name of a deleted database, in a random region | Its numbers continue, it starts empty, and 100 retries of old requests are refused. Those under string ids name the old incarnation, or none |
+
+The cluster that `verify` starts has a `placement.repair_delay_ms` of 5 s and a `balance_delay_ms` of 1 s, and calls a database hot at 16% of `--rate`. So its
+controllers keep moving databases between shared shards, and give the busiest ones dedicated shards. One database of each long
+round is hot for 6 s in every 40 s, and moves back in between. Most databases are read from followers, and with more than 3 nodes per region from read replicas. The report counts `read replicas`, `dedicated shards`, `released shards`,
+`replica moves` and `adopted shards`.
+
+Every 3 s, a further database is created, found in the list, filled to its size quota and moved. It must then refuse growth,
+accept a deletion and grow again, and leave the list when it is deleted.
+
+At the end of a round, unresolved ids are cancelled, the final state and the feed are read, and the history is checked
+while the next round runs. Memory therefore depends on `--rate` and `--round-s`, and not on the duration. 2% of the load
+goes to rounds that are 30 times longer, whose data must survive many faults.
+
+### The checker
+
+`kuroshio-checker` has its own serial model, written from the specification, and shares no evaluation code with the
+server. The simulator and the real-process tests use it too. Every native answer names a sequence number, so it verifies the
+order that the server claims and does not search for one.
+
+| Violation | Meaning |
+|---|---|
+| `RealTimeOrder` | A commit, strong read, lookup or empty feed page is ordered before an answer that had arrived when it began |
+| `SequenceGap` | A number is missing from the feed, or belongs to no request or move in a database that never had a TTL |
+| `SequenceReuse` | Two requests have the same number |
+| `UnstableOutcome` | Two answers for one id differ, or `request_id_conflict` or `request_id_expired` has no cause |
+| `UnexplainedEffect` | A change belongs to no request: a bundle applied twice or despite `not_committed`, `overloaded` or `rate_limited`, or a key expired early |
+| `WrongOutcome` | Status, reason, failed checks, returned values or versionstamp differ from the model |
+| `WrongRead` | Entries, count, continuation or range token differ from the model at the read's sequence number |
+| `WrongFeed` | A page has a gap, or an event differs from the model or from another copy |
+| `CommitTime` | A commit time decreased or is ahead of the correct clocks or over 1 s behind them, or a strong read returned a key that long overdue |
+| `EarlyExpiry` | A TTL counts from before its request was sent, or an answer showed a key as expired before its deadline |
+| `WrongResponse` | A valid request was called invalid, or the reverse |
+| `WrongRestore` | A restored database differs from the model at the restored number |
+
+A request without an outcome may explain one event of the feed, or none. After a violation, the temporary directory is
+kept. It holds that database's calls in `NAME.history`, and the data and logs of a cluster that `verify` started.
+
+The model omits quotas and the limits on the size of results and ranges; `kuroshio-pipeline` tests those. It does
+not require the feed to show an expiry within any time. How far commit times may trail is checked only in runs with
+faults but without `clock-jump`. Each move in a database's `move_count` may explain one empty event, also if it was
+aborted. A rejection whose event is trimmed must have the term of the commits around it, if those agree and no move can lie between them.
+
+A TTL may start after its commit time by twice `--max-clock-error-ms`, plus the largest forward and the largest backward
+offset of `clock-jump` between the creation and the check of that database.
+
+## Tests of each promise at `230ec7ec`
+
+These tests check the [guarantees](../../docs/concepts/guarantees.md). (P) marks real processes, and (S) the simulator. `cargo test NAME` runs one.
+
+| Promise | Tests |
+|---|---|
+| 1. An acknowledged commit is durable | `hot_counter_is_exact_through_repeated_failovers`, `whole_cluster_recovers_from_sigkill_under_load` (P); `acknowledged_commits_survive_power_loss_on_one_replica_and_on_all` (S) |
+| 2. Each database is strictly serializable | `mixed_faults_break_no_promise`, `resumed_leader_serves_no_stale_read` (P); `fixed_seeds_pass_and_reach_every_fault_and_rare_path` (S) |
+| 3. Nothing is visible before it is durable | `sequencer_failure_exposes_none_of_40000_speculated_bundles`, `writer_failure_exposes_none_of_40000_speculated_bundles` (P); `isolated_leader_exposes_none_of_40_000_speculated_bundles` (S) |
+| 4. A request id takes effect at most once | `retry_storm_applies_each_addition_once` (P); `outcomes_survive_state_changes_a_restart_and_a_snapshot` (S) |
+| 5. An answer is never false | `mixed_faults_break_no_promise` (P); `refused_retry_of_a_committed_bundle_waits_for_its_outcome` (S) |
+| Time | `wrong_leader_clock_neither_expires_nor_retains_a_key` and `corrected_clocks.rs` (P); the scenarios of `clocks.rs` (S); the check `EarlyExpiry` in every simulator seed and in `kuroshio verify` |
+| A bundle applies completely or not at all | `concurrent_transfers_keep_the_total_in_every_read` (S) |
+| A [move](../../docs/operating/moves.md) keeps numbers, outcomes, deadlines and feed positions | `move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers` (P), `stale_route_is_served_by_the_source_while_the_database_moves_back` (S) |
+| A name that is created again continues the numbers, starts empty, and returns no old outcome | `deletion_and_recreation_at_every_step_reach_the_target` (S), `kuroshio verify` |
+| A [restore](../../docs/operating/backup.md) equals the source at its point, and executes no included request again | `every_restore_point_equals_the_model_under_concurrent_writes`, `retry_of_a_restored_request_is_never_executed_again` (P) |
+| A damaged backup or an interrupted restore serves no client | `damage_to_any_file_is_refused_and_leaves_no_database`, `interrupted_restore_serves_no_client_and_is_fenced_by_the_next` (P) |
+| A stock Deno KV client's write applies at most once | `deno_never_applies_a_sum_twice`, `npm_client_never_applies_a_sum_twice`, `write_that_could_be_resent_requires_a_request_id` (P) |
+| `survive = "region"` outlives the home region | `region_survivable_databases_outlive_their_home_region` (P) |
+| Existing databases commit without the catalog | `databases_commit_without_the_catalog_across_a_node_restart` (P) |
+| An id has one outcome through HTTP and gRPC, and event streams equal the feed | `mixed_faults_break_no_promise`, `event_stream_is_gapless_across_a_failover` (P) |
+| `transact` returns no result from a stale cache, and never runs again while an earlier run can commit | `run_without_writes_never_returns_a_stale_value`, `unknown_outcome_is_not_run_again` (SDK) |
+| A token reaches only its databases, and a revocation ends its streams | `tokens_work_through_a_url_until_rotated_or_revoked` (P), `revocation_and_deletion_end_open_streams` (gateway) |
+| A token of one name never reaches a later database of that name | `token_of_one_name_does_not_reach_a_later_database` (gateway), the simulator's `catalog` check |
+| A revocation succeeds only once no node serves the token, and needs no answer from a dead node. **A region that is cut off** accepts the token until it is revoked there or expires, and the revocation answers 202 | `commands_name_the_nodes_that_have_not_confirmed`, `revocation_is_confirmed_beside_a_dead_node_and_its_id_is_never_issued_again`, `revocation_inside_a_cut_off_region_fences_its_shards_and_reaches_the_catalog_later` (P) |
+| After a confirmed revocation, no request of the token starts to take effect | `commit_that_an_ingress_holds_for_a_restarted_gateway_has_no_effect_after_a_revocation`, `revocation_waits_for_an_entry_in_a_log_without_a_quorum` (S) |
+| After `cluster confirm`, no machine image revives a retired admin token. While such a node reaches no other, that token still gets its status and metrics, and `force-recovery` | `machine_image_does_not_revive_a_retired_admin_token` (P) |
+| A rolling restart or a rotation of certificates gives no client an error | `rolling_restart_gives_no_client_an_error`, `certificates_and_authorities_rotate_under_load` (P) |
+| An unknown format version stops the start and loses nothing | `unknown_format_version_stops_the_start_and_loses_nothing` (P) |
+| A cold or overloaded database does not exclude another | `cold_database_does_not_delay_another_or_exceed_its_job_limit`, `overloaded_database_leaves_room_for_another` (pipeline) |
+| A destroyed node is replaced | `replication_is_restored_after_a_destroyed_node_and_a_destroyed_zone` (P) |
+| A full disk or quota refuses growth, accepts deletions and loses nothing | `growth_stops_at_the_reserve_and_resumes_after_a_deletion`, `node_without_any_space_stops_and_recovers_every_commit`, `quotas_refuse_growth_and_deletion_frees_the_disk` (P) |
+
+### Restarts
+
+| Situation | Behavior | Test (P) |
+|---|---|---|
+| Old disk | It catches up, and forms no majority that lacks a commit | `old_disk_forms_no_quorum_without_the_newest_commit` |
+| Empty disk | It returns as a learner | `empty_disk_forms_no_quorum_without_the_newest_commit` |
+| Corrupt disk | The content moves to `corrupt-TIME`, and it returns as a learner. Corruption that is found while running stops the process first | `corrupt_disk_forms_no_quorum_without_the_newest_commit`, `leader_repairs_each_type_of_corrupt_file` |
+| Disk of another node or cluster | The node refuses to start, and keeps the content | `installation_over_another_cluster_is_refused`, `installation_over_another_node_of_the_cluster_is_refused` |
+| All nodes restart | The cluster recovers unaided once all are up | `whole_cluster_recovers_from_sigkill_under_load` |
+| All nodes lose power, and their unsynced writes | The same, also during a flush, and just after an installation or a reload | `commits_survive_power_losses_under_load`, and the others in `operations/power_loss.rs` |
+| A second replica crashes 5 s after a node died, or 13 s after it fell silent | The shard resumes when the second has restarted | `each_voter_restarts_beside_a_dead_or_silent_leader` |
+| The same, with an empty or old disk | The same, once it has caught up | `one_of_two_voters_returns_with_an_empty_or_old_disk` |
+| A graceful restart at any time after a death | The same | `graceful_restart_immediately_after_a_death_needs_no_operator`, `graceful_restart_without_the_home_region_needs_no_operator` |
+| [Other double failures](../../docs/internals/replication.md#when-a-shard-waits) | The shard waits, and `/readyz` names the node | `restart_at_the_time_of_a_death_stops_until_the_operator_overrides`, `operator_continues_with_one_survivor_of_two` |
+| The disks of all running voters lack commits | The shard waits, also after the override, unless the operator accepts the loss | `empty_and_old_disk_wait_for_the_disk_that_has_the_commits`, `override_resumes_from_an_old_disk_only_if_the_operator_accepts_the_loss` |
+| The survivor runs on an image of its whole machine | The same, if a remote watermark shows its age | `override_refuses_a_machine_image_whose_age_another_region_knows` |
+| One of two voters restarts beside a new machine | The shard waits until the operator confirms the disk | `restarted_survivor_beside_a_new_machine_waits_for_the_operator` |
+| A replica lags after its start | `/readyz` is 503 until it has caught up | `node_is_ready_only_after_it_has_caught_up` |
+
+### Failures known from other systems
+
+Each row is a kind of bug that has been reported in a replicated store, and the tests that look for it here.
+
+| Area | Bug | Tests |
+|---|---|---|
+| Retries | A request is sent again after a lost reply, and applies twice | `retry_after_a_lost_reply_and_a_failover_applies_once` (S), `retry_storm_applies_each_addition_once` (P) |
+| | The retry is refused, and a committed write is reported as failed | `refused_retry_of_a_committed_bundle_waits_for_its_outcome` (S) |
+| | A retry is evaluated against newer state, or its outcome is incomplete | `outcomes_survive_state_changes_a_restart_and_a_snapshot` (S) |
+| | A delayed first attempt takes effect after its retry or its retention | `attempt_that_arrives_after_its_retry_or_after_the_retention_has_no_effect` (S) |
+| Reads | A paused leader resumes and serves stale data | `resumed_leader_serves_no_stale_read_from_delayed_heartbeat_replies` (S), `resumed_leader_serves_no_stale_read` (P) |
+| | A new leader reads before it has committed in its term | `new_leader_serves_no_read_before_its_first_entry_commits` (S) |
+| | An isolated leader exposes uncommitted writes | `isolated_leader_exposes_none_of_40_000_speculated_bundles` (S) |
+| | Concurrent transactions lose updates or are seen in part | `concurrent_transfers_keep_the_total_in_every_read` (S), `mixed_faults_break_no_promise` (P) |
+| Feed | A subscriber resumes on a lagging replica and receives old events | `feed_resumes_on_a_lagging_replica_without_old_or_missing_events` (S), `event_stream_is_gapless_across_a_failover` (P) |
+| | A subscriber reconnects before its first event, and starts at a later position | `stream_after_now_that_reconnects_before_its_first_event_misses_none` (gateway) |
+| | Trimming drops a slow subscriber's events without an error | `stalled_subscriber_receives_every_event_or_a_trimming_error` (S) |
+| | A position is announced before the events that it covers | `no_event_at_or_below_a_position_follows_it_under_overload` (S) |
+| Membership | A change during a partition or on a new leader loses commits | `changes_on_an_isolated_and_on_a_new_leader_keep_one_history` (S) |
+| | Data is lost or briefly absent while it migrates | `move_completes_after_a_fault_at_every_step` (S), `repeated_moves_with_killed_leaders_lose_and_double_nothing` (P) |
+| Snapshots | A crash during an install leaves the log and the state inconsistent | `replica_converges_after_a_crash_at_every_step_of_an_install` (S) |
+| Apply | The applied index is saved without its changes | `adds_apply_once_after_a_crash_between_any_two_events` (S) |
+| | Versions decrease after a compaction or a restore | `versionstamps_increase_after_the_newest_key_and_all_its_records_are_removed` (S), `every_restore_point_equals_the_model_under_concurrent_writes` (P) |
+| Disk | A write is acknowledged before its fsync | `acknowledged_commits_survive_power_loss_on_one_replica_and_on_all` (S) |
+| | A replica with a damaged file becomes the leader and spreads the damage | `replica_with_a_damaged_file_repairs_itself_and_harms_no_other` (S), `leader_repairs_each_type_of_corrupt_file` (P) |
+| | A replica that lost its disk votes as if it had not | `replica_that_lost_a_commit_forms_no_quorum_with_one_that_never_had_it` (S), `empty_disk_forms_no_quorum_without_the_newest_commit` (P) |
+| | A failed fsync is followed by a successful one, and taken for it | `nothing_acknowledged_depends_on_a_failed_write_or_fsync` (S) |
+| | A leader with a stalled disk blocks commits or acts after its term | `commits_resume_in_a_new_epoch_while_the_old_leader_has_a_stalled_disk` (S), `leader_with_a_stalled_disk_is_replaced` (P) |
+| Clocks | A jump or a stopped clock expires keys wrongly or extends a lease | `one_wrong_clock_neither_expires_a_key_early_nor_keeps_it`, `expired_key_stays_absent_after_the_clocks_return_and_the_leader_stops` (S) |

@@ -74,7 +74,7 @@ the mostly empty shards that span regions: a heartbeat there has copies, a reply
 
 ### Changes
 
-They were measured only together. [The manual](../../docs/operating/placement.md#idle-cost-per-node) has the result.
+They were measured only together. [The manual](../decisions/placement.md#rules-and-measurements-at-230ec7ec) has the result.
 
 | Change | Effect |
 |---|---|

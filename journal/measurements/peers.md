@@ -3,7 +3,7 @@
 ## Problem
 
 The throughput targets come from one machine, and elsewhere only a ratio from one run counts. The latency claim had been
-compared only with a bare TCP echo, not with a database. [The method](../../docs/peer-comparison.md) is in the manual.
+compared only with a bare TCP echo, not with a database. [The method](peer-comparison.md) is in the manual.
 
 ## Remote commits against etcd
 

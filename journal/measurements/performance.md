@@ -2,7 +2,7 @@
 
 ## Problem
 
-Earlier figures were single runs on busy machines. [The manual](../../docs/performance.md) needed alternating runs on a quiet one,
+Earlier figures were single runs on busy machines. [The manual](earlier-performance.md) needed alternating runs on a quiet one,
 from a script that works with both versions. The plot's data is in `performance-current.txt` and `performance-baseline.txt`
 ([the last series](#the-series-on-a-contended-host)). The other sections describe the first series, whose headline runs are in
 `performance-earlier.txt` and `performance-earlier-baseline.txt`.
@@ -131,6 +131,6 @@ An earlier pairing of `40d4ca5` with `4895910`, with runs of 5 or 6 s and up to 
 
 ## The cost of the fixes since `46e4bfa`
 
-[The manual](../../docs/performance.md#cost-of-the-fixes) has the three alternating runs. Without steal time, the p50 rose by 0.5 ms and the p99 by 2 ms.
+[The manual](earlier-performance.md#cost-of-the-fixes) has the three alternating runs. Without steal time, the p50 rose by 0.5 ms and the p99 by 2 ms.
 The p50 of `rate_limiter` rose by about 3 ms, which fits the further round trip of a bundle with `ttl_ms`. With steal time the p99 was 85 and 157 ms,
 against 41 and 49 ms. No run had an election. We did not separate the fixes or look for that cause.

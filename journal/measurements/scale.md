@@ -2,7 +2,7 @@
 
 ## Problem
 
-Until now the 27 nodes shared one machine. [The manual](../../docs/scale.md) has the method and the current figures. All
+Until now the 27 nodes shared one machine. [The manual](earlier-scale.md) has the method and the current figures. All
 figures here are single runs, and none had a violation.
 
 ## Collapse at 375,000/s, and the retry budget

@@ -13,5 +13,25 @@ Single runs of `kuroshio verify`. Those before `d479c2da` had 1% loss between re
 | The same | 9 nodes that share 2 cores, for 280 s | 23 of all 15 kinds; the slowest recovery took 15.3 s | 3,377,383 |
 | `ab59a71` | 4 regions of 3 nodes on one machine, for 900 s | 140 of all 15 kinds | 13,838,640 |
 
-[`kuroshio verify`](../../docs/internals/verify.md#measured-run) has the details of a longer run. [Three further runs](../decisions/verify-javascript-clients.md#runs) added
+[`kuroshio verify`](#a-run-of-20-minutes) has the details of a longer run. [Three further runs](../decisions/verify-javascript-clients.md#runs) added
 394,370 calls of stock Deno KV clients and the TypeScript SDK under 109 faults, and found no violation.
+
+## A run of 20 minutes
+
+```sh
+kuroshio verify --duration-s 1200 --rate 15000 -- --regions 4 --fsync-delay-ms 8 --loss-percent 1
+```
+
+One run of commit `41aa056`, with 4 regions of 3 nodes at 150 ms, on 10 cores of an AMD EPYC VM that ran other work.
+The [journal](verify-runs.md) lists the later runs. Nodes that are starved of CPU
+[recover more slowly](../decisions/verify.md#cpu-starvation).
+
+| Figure | Value |
+|---|---|
+| Violations | 0 |
+| Answered calls | 18,120,831, including subscribers' pages; 945,704 unknown |
+| Committed bundles | 7,165,412 |
+| Compared | 3,547,924 reads, 1,781,539 repeated outcomes, 17,419,040 feed events |
+| Faults | 183 of all 15 kinds in 151 episodes |
+| Other operations | 376 completed moves, 18 adopted shards, 62 restores, 58 recreated names |
+| From the end of an episode until all nodes were ready and all regions committed | Median 1.4 s, maximum 6.8 s |

@@ -1,4 +1,4 @@
-//! Starts calls at a fixed rate on one thread, and checks every reply (`docs/interface-performance.md`). It is the
+//! Starts calls at a fixed rate on one thread, and checks every reply (`docs/performance.md`). It is the
 //! counterpart of `generate-load.ts` in the TypeScript SDK.
 //!
 //! Usage: `generate_load purchase|read|VALUE_BYTES RATE DURATION_S DATABASE URL,...`, with the token in

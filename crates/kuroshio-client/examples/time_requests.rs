@@ -1,4 +1,4 @@
-//! Times the Rust SDK against a running cluster, and checks every reply (`docs/interface-performance.md`).
+//! Times the Rust SDK against a running cluster, and checks every reply (`docs/performance.md`).
 //!
 //! Usage: `time_requests commit|requests|feed GATEWAY_URL DATABASE`, with the token in `KUROSHIO_TOKEN`. The
 //! database's keys are overwritten.

@@ -1,5 +1,5 @@
 /**
- * Starts calls at a fixed rate, and checks every reply (docs/interface-performance.md).
+ * Starts calls at a fixed rate, and checks every reply (docs/performance.md).
  *
  * Usage: `generate-load.js purchase|read|VALUE_BYTES RATE DURATION_S DATABASE URL,... [fetch]`, with the token in
  * `KUROSHIO_TOKEN`. It prints the number of calls, the calls per second, and the p50 and p99 in milliseconds.

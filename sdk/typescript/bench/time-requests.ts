@@ -1,5 +1,5 @@
 /**
- * Times the TypeScript SDK against a running cluster, and checks every reply (docs/interface-performance.md).
+ * Times the TypeScript SDK against a running cluster, and checks every reply (docs/performance.md).
  *
  * Usage: `time-requests.js commit|requests|feed GATEWAY_URL DATABASE [fetch]`, with the token in `KUROSHIO_TOKEN`.
  * The database's keys are overwritten.

@@ -1,5 +1,5 @@
 //! Runs the transactions of `workloads/purchase.toml`, `hot-counter.toml` or `leaderboard.toml` on another database,
-//! and prints one JSON object. `docs/peer-comparison.md` describes the method.
+//! and prints one JSON object. `journal/measurements/peer-comparison.md` describes the method.
 //!
 //! Every counter is read before and after the load. The program fails unless each one changed by exactly the
 //! sum of its acknowledged transactions.

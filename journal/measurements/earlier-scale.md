@@ -1,6 +1,6 @@
-# Scale
+# Results on separate machines, up to `46e4bfa`
 
-Measurements with one node per virtual machine. [The journal](../journal/measurements/scale.md) has the runs that failed.
+Measurements with one node per virtual machine. [The journal](scale.md) has the runs that failed.
 
 | Measure | Target | Result |
 |---|---|---|
@@ -21,7 +21,7 @@ No run had a violation. The runs under [Large state](#large-state) were verified
   node on small ones. A bare UDP echo runs beside each node. A commit needs up to three round trips of that kind.
 - The tunnels add the round trips of `regions.toml`, and 1% loss each way. `[testing.network]` is off. Japan and Korea share
   one location, without delay or loss between them. `testing.fsync_delay_ms` is 8.
-- `kuroshio bench` runs [split](reference/bench.md#split-runs) with TLS, and verifies every answer.
+- `kuroshio bench` runs [split](../../docs/reference/bench.md#split-runs) with TLS, and verifies every answer.
 - Server CPU is that of the node processes, from `/proc`. Latency is remote latency minus the RTT.
 
 ## 250,000 transactions/s
@@ -57,8 +57,8 @@ commit takes 28 / 92 / 198 ms in the third row. That run's tenant classes:
 
 - Each node is pinned to 4 of its VM's 8 vCPUs, 216 in all. **Its clients run on the other 4, and reach it over loopback.**
 - At MTU 1,500 each region had 7 VMs, of which the slowest stayed idle. TCP uses CUBIC.
-- Nodes have `worker_thread_count = 2`, and fixed windows of 2 to 3 ms in place of [ticks](concepts/architecture.md#ticks). Where packets
-  and wake-ups are as expensive as here, such settings [save about a third of the CPU](../journal/measurements/scale.md#from-600000s-to-1000000s) at 250,000/s.
+- Nodes have `worker_thread_count = 2`, and fixed windows of 2 to 3 ms in place of [ticks](../../docs/concepts/architecture.md#ticks). Where packets
+  and wake-ups are as expensive as here, such settings [save about a third of the CPU](scale.md#from-600000s-to-1000000s) at 250,000/s.
 
 The rate rose in steps in runs A, B and D; C started at the full rate. A p99 is the median of the per-second p99 of commits, in ms, and
 "none" means that over 1% had no outcome within 10 s.
@@ -99,9 +99,9 @@ one after the other on the same VMs, once at each commit.
 The peak of 270 nodes is 1,230,000/s in all. Neighboring steps differ by more than the margin to the target. At 2,000/s the p99 is about 250 ms with 27
 nodes and 510 to 590 ms with 270, where the echo's is 40 to 65 ms. From 3,000 to 5,000/s, over 1% of the transactions get no outcome within 5 s.
 
-Both sizes leave the node about 0.3 vCPU. Without [gateway affinity](guides/rust-sdk.md#choice-of-the-gateway), a node in a region of 30
+Both sizes leave the node about 0.3 vCPU. Without [gateway affinity](../../docs/guides/retries.md#choice-of-the-gateway), a node in a region of 30
 forwards requests over 29 connections, nearly each in a packet of its own. On one machine, at 2,000/s per node, a node of such a region
-handles 5.2 to 5.7 packets per transaction with affinity, and one in a region of 3 handles 4.8 to 5.2 ([journal](../journal/measurements/node-count.md)).
+handles 5.2 to 5.7 packets per transaction with affinity, and one in a region of 3 handles 4.8 to 5.2 ([journal](node-count.md)).
 Clients other than the Rust SDK cause about 8.5.
 
 ## Start and bulk creation
@@ -122,7 +122,7 @@ is one run, on VMs whose speed varies and whose traffic passes through tunnels.
 ## Small machines
 
 Nodes have 1 vCPU and 4 GiB, in one region, with an MTU of 60,000 and no added delay. Each figure is from a single run.
-[The journal](../journal/decisions/memory.md#on-small-machines) has the commits, and what failed on the way.
+[The journal](../decisions/memory.md#on-small-machines) has the commits, and what failed on the way.
 
 ### Memory and disk under steady load
 
@@ -175,13 +175,13 @@ One node was killed, and after its repair a zone of 4. All 1.6 million answers w
 | A zone | 5,706 MiB in 54 s, of which the last 35 came after the load | 25 | 34 | 41 (+63%) |
 
 The target of 100 MiB/s is **missed**: the three receivers took 21, 26 and 47 MiB/s, and the slowest decides. A second run reached 50 MiB/s. One bare
-TCP stream between these VMs carries 51 MiB/s. `scripts/measure-repair.py` runs this experiment on one machine; [the journal](../journal/decisions/repair.md) compares versions.
+TCP stream between these VMs carries 51 MiB/s. `scripts/measure-repair.py` runs this experiment on one machine; [the journal](../decisions/repair.md) compares versions.
 
 ## Known limits
 
-- On a saturated link, a repair gets the share of one TCP connection, and [slows the writes](internals/replication.md#log-truncation-and-snapshots) of its shard.
-- `memory_mib` is kept by admission and has [exceptions](reference/configuration.md#memory).
+- On a saturated link, a repair gets the share of one TCP connection, and [slows the writes](../../docs/internals/replication.md#log-truncation-and-snapshots) of its shard.
+- `memory_mib` is kept by admission and has [exceptions](../../docs/reference/configuration.md#memory).
 - The controller kept moving replicas for balance in the 10 minutes after the large load, and moved some shards twice.
 - A node that is slower than its load delays every request that passes through it, as a gateway, an ingress or a leader
-  ([measurements](../journal/decisions/overload-control.md#result)).
+  ([measurements](../decisions/overload-control.md#result)).
 - A gateway's shared poll of a feed takes 10,000 events per round trip, so a distant stream falls behind a database that commits faster.

@@ -78,7 +78,7 @@ the range of three runs of 6 s, on an idle 32-core AMD EPYC virtual machine with
 | 1,000 writes/s of 32 KB, which are not batched | Rust | 2.6-2.7 | 6-7 | 1,650-1,910 | 140-166 |
 | | Node.js | 3.0-3.3 | 6-7 | 1,960-2,100 | 476-528 |
 
-Runs of the TypeScript SDK without batches alternated with those. An edge runtime [batches only within one incoming request](guides/typescript-sdk.md#batches-and-gateways),
+Runs of the TypeScript SDK without batches alternated with those. An edge runtime [batches only within one incoming request](../../docs/guides/typescript-sdk.md#batches),
 so requests that make one call at a time have the server cost of the first column.
 
 | Node.js | One HTTP request per call | Batches |
@@ -97,3 +97,32 @@ A purchase is a read and a checked write. The servers alternated in each of thre
 | Kuroshio, 3 replicas, 1,536 clients on 3 gateways | 30,000-40,000 | |
 | One `denokv` 0.14.0, default options | 860-1,600 | 22-43 |
 | One `denokv` 0.14.0, 1 ms write batching and 4 workers | 4,300-5,400 | 5.6-8.5 |
+
+## HTTP/JSON and KV Connect on a follower
+
+Ranges of three runs on a shared 32-core AMD EPYC virtual machine that was running other jobs. The cluster is
+`kuroshio dev --regions 1` (3 replicas, 4 threads per node), and the client is a Rust program that connects to a follower.
+
+```sh
+KUROSHIO_TOKEN=... cargo run --release -p kuroshio-gateway --example time_interfaces -- URL/v1/databases/game latency
+# Or: `purchases 1536`, `feed 10000`; `URL/kv/game`, with `--http2` as Deno uses it.
+```
+
+| Median latency, ms | HTTP/JSON | KV Connect, HTTP/2 | KV Connect, HTTP/1.1 |
+|---|---|---|---|
+| Write 1 key | 1.6-1.9 | 2.1-2.6 | 1.8-2.2 |
+| Write 1 key from a region 150 ms away | 152.9-154.3 | 152.8-155.1 | 152.9-153.8 |
+| Read 1 key | 0.5-0.7 | 0.7-0.9 | 0.6-0.7 |
+| Write 1,000 x 100 B | 5.3-6.5 | 5.6-6.8 | 5.2-6.5 |
+| List 1,000 x 100 B | 2.1-3.1 | 4.2-4.4 | 3.9-4.8 |
+| Write 16 x 64 KB | 9.5-11.1 | 9.7-11.5 | 9.0-9.2 |
+| Write 1,000 x 1 KB (`json` values; opaque for KV Connect) | 19.6-26.2 | 11.4-13.6 | 11.5-14.3 |
+| List 1,000 x 1 KB | 6.2-7.0 | 9.4-11.1 | 8.9-11.9 |
+
+| Load | Result |
+|---|---|
+| Purchases per second through 3 nodes, HTTP/JSON (one commit each) | 59,000-102,000 |
+| Purchases per second through 3 nodes, KV Connect (a read and a checked write each) | 30,000-40,000 |
+| The same against one `denokv` 0.14.0 server: default; with write batching and 4 workers | 860-1,600; 4,300-5,400 |
+| From a commit until all of 10,000 event streams on one node have it | 60-82 ms |
+| Catching up on an event stream | 420,000-790,000 events/s |

@@ -19,7 +19,7 @@ peers from conda-forge into `.peers/`. The default CPU lists need at least 16 co
   which most helps the systems that serialize commits on a hot key.
 - Server CPU is the user and system time of all server processes in the measured time, divided by the commits.
 - The peers run a closed loop at the concurrency in the table below, so their latency is mostly queueing. Kuroshio runs
-  an [open loop](reference/bench.md) at a given rate, so its row shows what it completed of that rate, not its capacity.
+  an [open loop](../../docs/reference/bench.md) at a given rate, so its row shows what it completed of that rate, not its capacity.
 - Each peer's counters are read before and after the load, and must differ by exactly the acknowledged transactions.
   `kuroshio bench` verifies every answer. Any mismatch ends the script with an error.
 
