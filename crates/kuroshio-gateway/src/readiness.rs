@@ -5,9 +5,24 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::NodeInspector;
-
 const READINESS_TTL: Duration = Duration::from_millis(250);
+
+/// The node's view of itself, for `/readyz` and `/metrics`.
+pub trait NodeInspector: Send + Sync {
+    /// Returns the cause if the node is not ready to serve.
+    fn get_readiness(&self) -> Result<(), String>;
+
+    /// Returns whether neither the node nor any of its replicas is ready, so that its clients should use another node.
+    fn is_cut_off(&self) -> bool;
+
+    /// Returns the time that the SDKs add to this gateway's measured latency. They avoid one that is 20 ms slower than others.
+    fn get_client_penalty_ms(&self) -> u32 {
+        0
+    }
+
+    /// Returns the node's metrics in the Prometheus text format.
+    fn render_metrics(&self) -> String;
+}
 
 pub struct ReadinessCache {
     inspector: Arc<dyn NodeInspector>,

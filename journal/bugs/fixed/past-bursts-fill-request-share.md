@@ -6,5 +6,4 @@ Found by model-run tests of the clients.
 - **Cause.** The stream tables of `h2` never shrink, so their peak stays reserved. Only a connection without any stream was closed to free them.
 - **Fix.** Each connection counts its unused entries toward a limit of the node every second. Beyond it, the connection is retired with its watches.
 - **Cost.** Those watches pause for about 1 s, and a table is freed after 5 to 15 s instead of at once.
-- **What remains.** A connection with an event stream or a gRPC stream [keeps its table](../open/permanent-streams-keep-tables.md), because those streams must not end.
-- **Test.** `only_tables_beyond_their_limit_retire_a_connection_even_with_a_watch`.
+- **Later.** Connections with an event stream or a gRPC stream [are retired too](permanent-streams-keep-tables.md). That entry names the test.

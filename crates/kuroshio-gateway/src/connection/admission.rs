@@ -7,7 +7,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{Method, Request};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::{BoxError, Router};
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -17,12 +17,9 @@ use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
 use super::refusal_pacer::{RefusalPacer, is_refusal};
-use crate::grpc::EXCHANGE_PATH;
-use crate::http::accepts_event_stream;
-use crate::kv_connect::KvError;
+use crate::limits::{GatewayMemory, compute_feed_limit};
 use crate::service::Service;
 use crate::service::exchange::describe_discarded_result;
-use crate::{GatewayMemory, HttpError};
 
 /// The task of a request, the future of its handler and a reply of up to `MAX_UNRESERVED_REPLY_BYTES`.
 const REQUEST_BYTES: usize = 4096;
@@ -32,8 +29,6 @@ const HEADER_OVERHEAD_BYTES: usize = 112;
 /// first request of a new token.
 const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
 pub const MAX_UNRESERVED_REPLY_BYTES: usize = 2048;
-/// New feed requests leave one part in this many of their budget to the input and the replies of admitted ones.
-const HEADROOM_DIVISOR: usize = 10;
 /// Unused stream tables may keep one part in this many of the budget of open requests.
 const UNUSED_TABLE_DIVISOR: usize = 4;
 
@@ -41,8 +36,11 @@ const UNUSED_TABLE_DIVISOR: usize = 4;
 #[derive(Clone)]
 pub struct ReservedReply;
 
+type RefusalBuilder = fn(Protocol, Unknown) -> Response;
+
 pub struct RequestHandler {
     router: Router,
+    pub(super) build_refusal: RefusalBuilder,
     pub service: Arc<Service>,
     /// Limits the part of the other budgets that the unused tables of HTTP/2 connections hold.
     pub(super) unused_stream_tables: Arc<ByteBudget>,
@@ -51,7 +49,7 @@ pub struct RequestHandler {
 
 /// Decides the form of a refusal.
 #[derive(Clone, Copy)]
-pub(super) enum Protocol {
+pub enum Protocol {
     Json,
     Grpc,
     KvConnect,
@@ -71,14 +69,6 @@ impl Protocol {
             Self::Json
         }
     }
-
-    pub fn build_refusal(self, refusal: Unknown) -> Response {
-        match self {
-            Self::Json => HttpError::from(refusal).into_response(),
-            Self::Grpc => kuroshio_grpc::convert_to_status(refusal).into_http(),
-            Self::KvConnect => KvError::from(refusal).into_response(),
-        }
-    }
 }
 
 /// Returns whether `path` serves event streams, watches or long polls.
@@ -91,24 +81,16 @@ pub fn is_feed_route(path: &str) -> bool {
     }
 }
 
-/// Returns the bytes of the `budget` of feed requests within which a new one is admitted.
-pub fn compute_feed_limit(budget: &ByteBudget) -> usize {
-    budget.get_max_bytes() - budget.get_max_bytes() / HEADROOM_DIVISOR
-}
-
-/// Returns whether the request of `head` can stay open indefinitely, even if its connection is retired.
-pub(super) fn is_permanent_stream(head: &Parts) -> bool {
-    match head.uri.path() {
-        EXCHANGE_PATH | "/kuroshio.v1.Kuroshio/WatchChanges" => true,
-        path => path.ends_with("/changes") && accepts_event_stream(&head.headers),
-    }
-}
-
 impl RequestHandler {
-    pub fn new(router: Router, service: Arc<Service>, memory: &GatewayMemory) -> Self {
+    pub fn new(
+        router: Router,
+        build_refusal: RefusalBuilder,
+        service: Arc<Service>,
+        memory: &GatewayMemory,
+    ) -> Self {
         let max_bytes = memory.open_requests.get_max_bytes() / UNUSED_TABLE_DIVISOR;
         let unused_stream_tables = ByteBudget::new("the unused stream tables", max_bytes);
-        Self { router, service, unused_stream_tables, refusal_pacer: RefusalPacer::default() }
+        Self { router, build_refusal, service, unused_stream_tables, refusal_pacer: RefusalPacer::default() }
     }
 
     /// Returns the reservation to hold until the response to `head` ends.
@@ -143,7 +125,7 @@ impl RequestHandler {
         body: B,
         mut reservation: Reservation,
     ) -> impl Future<Output = Response> + use<B> {
-        let protocol = Protocol::from_head(&head);
+        let (protocol, build_refusal) = (Protocol::from_head(&head), self.build_refusal);
         let can_have_effect = head.method != Method::GET;
         let routed_request = self.router.clone().call(Request::from_parts(head, body));
         let (refusal_pacer, deadline) =
@@ -161,7 +143,7 @@ impl RequestHandler {
                 return response;
             }
             if let Err(refusal) = reservation.resize_by_size_class(size_bytes) {
-                return protocol.build_refusal(describe_discarded_result(refusal, can_have_effect));
+                return build_refusal(protocol, describe_discarded_result(refusal, can_have_effect));
             }
             let (head, body) = response.into_parts();
             let content = body.collect().await.expect("a body of known size is in memory").to_bytes();

@@ -51,7 +51,7 @@ pub async fn serve_http1(
             Ok(reservation) => {
                 Ok((handler.handle_request(head, body, reservation.create_sibling()), reservation))
             }
-            Err(refusal) => Err(Protocol::from_head(&head).build_refusal(refusal)),
+            Err(refusal) => Err((handler.build_refusal)(Protocol::from_head(&head), refusal)),
         };
         let (shutdown, state) = (&shutdown, &state);
         async move {

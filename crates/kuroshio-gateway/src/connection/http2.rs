@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::admission::{Protocol, is_feed_route, is_permanent_stream};
+use super::admission::{Protocol, is_feed_route};
 use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
@@ -48,6 +48,7 @@ const YIELD_BYTES: usize = 256 << 10;
 
 type AcceptedStream = (Request<RecvStream>, SendResponse<Bytes>);
 
+/// `shutdown` belongs to this connection alone, whose retirement cancels it too.
 pub async fn serve_http2(
     mut reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
@@ -59,7 +60,7 @@ pub async fn serve_http2(
     let (settings, preface) = timeout(HANDSHAKE_TIMEOUT, ClientSettings::read_preface(&mut reader)).await??;
     let reader = io::Cursor::new(preface).chain(reader);
     let tracker = ReceiptTracker::new();
-    let window = SendWindow::new();
+    let window = SendWindow::new(shutdown);
     let writer = tracker.observe_writer(writer, window.clone());
     let counters = Mutex::default();
     let mut table = StreamTable::new(
@@ -84,7 +85,6 @@ pub async fn serve_http2(
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
     let mut exhaustion = pin!(window.retire_when_exhausted(&tracker).fuse());
     let mut retirement = pin!(window.get_retirement_token().cancelled_owned().fuse());
-    let mut shutdown = pin!(shutdown.cancelled().fuse());
     loop {
         tokio::select! {
             biased;
@@ -104,7 +104,6 @@ pub async fn serve_http2(
             result = &mut confirmations => result.map_err(io::Error::other)?,
             () = &mut retirement => connection.graceful_shutdown(),
             () = &mut exhaustion => {}
-            () = &mut shutdown => connection.graceful_shutdown(),
         }
     }
 }
@@ -158,13 +157,17 @@ fn start_stream(
     if !matches!(head.uri.path(), "/healthz" | "/readyz") {
         needs_quick_ack.store(!matches!(Protocol::from_head(&head), Protocol::Grpc), Ordering::Relaxed);
     }
-    let admission = handler.admit_request(&head, table.count_open_streams() == 0).and_then(|reservation| {
-        Ok((table.add_stream(&reservation, is_permanent_stream(&head))?, reservation))
-    });
+    let admission = handler
+        .admit_request(&head, table.count_open_streams() == 0)
+        .and_then(|reservation| Ok((table.add_stream(&reservation)?, reservation)));
     let (table_entry, reservation) = match admission {
         Ok(admission) => admission,
         Err(refusal) => {
-            drop(send_refusal(responder, table, Protocol::from_head(&head).build_refusal(refusal)));
+            drop(send_refusal(
+                responder,
+                table,
+                (handler.build_refusal)(Protocol::from_head(&head), refusal),
+            ));
             return false;
         }
     };
@@ -318,7 +321,7 @@ mod tests {
             (tokio::io::duplex(input.len()), tokio::io::duplex(100));
         client_writer.write_all(&input).await.unwrap();
         let counters = Mutex::default();
-        let window = SendWindow::new();
+        let window = SendWindow::new(CancellationToken::new());
         let socket = FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window);
         let mut connection = h2::server::handshake(socket).await.unwrap();
         let share = ByteBudget::new("tests", 100 << 10).create_reservation(None);

@@ -17,7 +17,6 @@ mod quick_ack;
 mod refusal_pacer;
 mod request_body;
 mod send_window;
-mod slots;
 mod stream_table;
 
 use std::io;
@@ -26,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use axum::http::HeaderName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -35,16 +35,17 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub use self::admission::{
-    MAX_UNRESERVED_REPLY_BYTES, RequestHandler, ReservedReply, compute_feed_limit, is_feed_route,
+    MAX_UNRESERVED_REPLY_BYTES, Protocol, RequestHandler, ReservedReply, is_feed_route,
 };
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
 use self::quick_ack::QuickAckReader;
 pub use self::send_window::SendWindow;
-pub use self::slots::ConnectionSlot;
-use self::slots::SlotTable;
-use crate::GatewayLimits;
+use crate::connection_slots::{ConnectionSlot, SlotTable};
+use crate::limits::GatewayLimits;
 
+/// The header of every response that streams events. Without it, nginx holds them until its buffer is full.
+pub const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 /// The time that a new connection may take for each of its TLS and HTTP/2 handshakes.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which a connection that sends no request head is closed.

@@ -49,13 +49,13 @@ impl WindowState {
 }
 
 impl SendWindow {
-    pub(super) fn new() -> Arc<Self> {
+    pub(super) fn new(retirement: CancellationToken) -> Arc<Self> {
         let (free_bytes, size_bytes) = (INITIAL_WINDOW_BYTES, INITIAL_WINDOW_BYTES);
         Arc::new(Self {
             state: Mutex::new(WindowState { free_bytes, size_bytes, queued_bytes: 0, released_count: 0 }),
             capacity_signal: Notify::new(),
             exhaustion_signal: Notify::new(),
-            retirement: CancellationToken::new(),
+            retirement,
         })
     }
 
@@ -82,7 +82,7 @@ impl SendWindow {
         }
     }
 
-    /// Returns a token that is cancelled when the watches of the connection must end. The client then gets a GOAWAY.
+    /// Returns a token that is cancelled when the long-lived streams of the connection must end. The client then gets a GOAWAY.
     pub fn get_retirement_token(&self) -> CancellationToken {
         self.retirement.clone()
     }

@@ -1,6 +1,6 @@
 //! The memory of the tables in which `h2` keeps the streams and the queued frames of one connection. They never
 //! shrink, so their peak size stays reserved until the connection closes. Once the unused parts of all tables exceed their
-//! limit, a connection is retired. That must be rare: its watches pause, and Node.js fails a request that it is just starting.
+//! limit, a connection is retired. That must be rare: its streams reconnect, and Node.js fails a request that it is just starting.
 //!
 //! A stream that is reset while it waits for the connection's window stays in a FIFO queue of `h2`. If its handles are
 //! gone when `h2` dequeues it, its entry is never freed. So the table keeps a handle until the stream has left the queue.
@@ -61,8 +61,6 @@ pub struct StreamTable {
     /// Counts the unused blocks toward the limit of the node.
     unused_blocks: Reservation,
     retirement: CancellationToken,
-    /// Has a clone for each stream that a retirement would not end.
-    permanent_streams: Arc<()>,
     check_timer: Option<Pin<Box<Sleep>>>,
     /// The highest entry count at the arrival of a request since the latest check.
     peak_entry_count: usize,
@@ -78,7 +76,6 @@ pub struct TableEntry {
     is_waiting: bool,
     /// The total count of abandoned streams at the stream's first request for capacity. They precede it in the queue.
     predecessor_count: Option<usize>,
-    _permanent_stream: Option<Arc<()>>,
 }
 
 impl TableEntry {
@@ -127,7 +124,6 @@ impl StreamTable {
             latest_share: anonymous_share,
             unused_blocks,
             retirement,
-            permanent_streams: Arc::default(),
             check_timer: None,
             peak_entry_count: 0,
             idle_check_count: 0,
@@ -144,17 +140,10 @@ impl StreamTable {
     }
 
     /// Adds a stream of the holder of `reservation`. It is open until the result is dropped.
-    pub fn add_stream(
-        &mut self,
-        reservation: &Reservation,
-        is_permanent: bool,
-    ) -> Result<TableEntry, Unknown> {
+    pub fn add_stream(&mut self, reservation: &Reservation) -> Result<TableEntry, Unknown> {
         self.latest_share = reservation.create_sibling();
         self.reserve_entries(1)?;
-        Ok(TableEntry {
-            _permanent_stream: is_permanent.then(|| self.permanent_streams.clone()),
-            ..self.create_entry()
-        })
+        Ok(self.create_entry())
     }
 
     /// Adds a stream for a refusal, unless an abandoned stream can still be queued for the client's window.
@@ -163,12 +152,7 @@ impl StreamTable {
     }
 
     fn create_entry(&self) -> TableEntry {
-        TableEntry {
-            abandoned: self.abandoned.clone(),
-            is_waiting: false,
-            predecessor_count: None,
-            _permanent_stream: None,
-        }
+        TableEntry { abandoned: self.abandoned.clone(), is_waiting: false, predecessor_count: None }
     }
 
     /// Returns whether further frames may be read after `frame_count` whose answers could not be written.
@@ -176,7 +160,7 @@ impl StreamTable {
         frame_count < MAX_BACKLOG_FRAME_COUNT && self.reserve_entries(frame_count).is_ok()
     }
 
-    /// Ends the watches and is ready, at most once, if the connection should close to free its tables.
+    /// Ends the long-lived streams and is ready, at most once, if the connection should close to free its tables.
     pub fn poll_retirement(&mut self, has_streams: bool, context: &mut Context<'_>) -> Poll<()> {
         if has_streams || self.count_abandoned_streams() < BLOCK_ENTRY_COUNT {
             ready!(self.poll_excess(context));
@@ -197,7 +181,7 @@ impl StreamTable {
                     .poll(context)
             );
             self.check_timer = None;
-            if self.check_unused_blocks() && Arc::strong_count(&self.permanent_streams) == 1 {
+            if self.check_unused_blocks() {
                 return Poll::Ready(());
             }
         }

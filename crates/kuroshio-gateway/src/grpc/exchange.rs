@@ -10,6 +10,7 @@ use kuroshio_grpc::{HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_
 use kuroshio_proto::{Response, Unknown};
 use parking_lot::Mutex;
 use prost::Message;
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::page_message::{PageMessage, encode_with_pages};
@@ -65,6 +66,7 @@ pub fn open_exchange(
     readiness: Arc<ReadinessCache>,
     session: Session,
     body: RequestBody,
+    shutdown: CancellationToken,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
     let reservation = service.create_request_reservation(&session);
     let upload_duration = Arc::<Mutex<Duration>>::default();
@@ -72,7 +74,7 @@ pub fn open_exchange(
     let report_readiness = readiness.clone();
     let parts = batches.map_ok(|message| split_message(message).map(Ok)).try_flatten();
     let batches = limit_decoding(parts, StreamLimiter::new(service.clone(), &session));
-    let mut messages = Exchange::new(service, session, batches.boxed())
+    let mut messages = Exchange::new(service, session, batches.boxed(), shutdown)
         .and_then(move |batch| {
             let is_unready = !readiness.is_ready();
             convert_result(batch.get_conversion_bytes(), move || encode_batch(batch, is_unready)).map(Ok)

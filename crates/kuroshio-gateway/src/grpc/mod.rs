@@ -18,6 +18,7 @@ use futures::stream::{self, StreamExt};
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
 use kuroshio_proto::{InvalidRequest, OutcomeReply, RequestError, Unknown};
+use tokio_util::sync::CancellationToken;
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -28,7 +29,7 @@ use self::reply_body::{
     reply_with_parts, reply_with_stream, take_large_read,
 };
 use self::request_batches::RequestBody;
-use crate::connection::is_feed_route;
+use crate::connection::{SendWindow, is_feed_route};
 use crate::readiness::ReadinessCache;
 use crate::service::{
     MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
@@ -36,7 +37,7 @@ use crate::service::{
 };
 
 /// The only call with a stream of requests, which it admits in batches.
-pub const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
+const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
 type CallResult<T> = Result<Response<T>, Status>;
 
@@ -108,6 +109,12 @@ fn reply_with_outcome(
 struct GrpcApi(Arc<Service>, String, Arc<ReadinessCache>);
 
 impl GrpcApi {
+    /// Returns the token that ends the stream of `request`.
+    fn get_shutdown_token<M>(&self, request: &Request<M>) -> CancellationToken {
+        let window = request.extensions().get::<Arc<SendWindow>>();
+        window.map_or_else(|| self.0.shutdown.clone(), |window| window.get_retirement_token())
+    }
+
     async fn handle_call<M, T, Reply: Future<Output = Result<T, RequestError>>>(
         &self,
         request: Request<M>,
@@ -200,13 +207,15 @@ impl Kuroshio for GrpcApi {
         &self,
         request: Request<v1::ChangesRequest>,
     ) -> CallResult<Self::WatchChangesStream> {
+        let shutdown = self.get_shutdown_token(&request);
         let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
             let (first_page, subscription) = self.0.open_subscription(session, &name, changes).await?;
             let later_pages = stream::try_unfold(subscription, |mut subscription| async move {
                 let Some(page) = subscription.receive_page().await else { return Ok(None) };
                 Ok(Some((encode_page(page.map_err(convert_to_status)?).await, subscription)))
-            });
+            })
+            .take_until(shutdown.cancelled_owned());
             Ok(reply_with_stream(stream::iter([Ok(encode_page(first_page).await)]).chain(later_pages)))
         });
         response.await.map(Response::into_inner)
@@ -214,8 +223,8 @@ impl Kuroshio for GrpcApi {
 
     async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Self::ExchangeStream> {
         let body = request.extensions().get::<RequestBody>().expect("admit_call precedes every call").clone();
-        let (session, _) = split_request(request);
-        Ok(reply_with_stream(open_exchange(self.0.clone(), self.2.clone(), session, body)))
+        let (shutdown, (session, _)) = (self.get_shutdown_token(&request), split_request(request));
+        Ok(reply_with_stream(open_exchange(self.0.clone(), self.2.clone(), session, body, shutdown)))
     }
 
     async fn create_database(

@@ -25,7 +25,7 @@ use super::data::{IncarnationReply, OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
-use crate::UNBUFFERED_HEADER;
+use crate::connection::UNBUFFERED_HEADER;
 use crate::service::exchange::{
     Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
 };
@@ -56,10 +56,12 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
             .map_err(HttpError::into_unknown)?;
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
+    let shutdown = service.shutdown.clone();
     let mut exchange = Exchange::<Call>::new(
         service,
         session,
         stream::iter([Ok(CallBatch { calls, timeout: None })]).boxed(),
+        shutdown,
     );
     // The head waits for the first replies or the first heartbeat, so that they share a packet.
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;

@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::future::{Ready, ready};
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -27,7 +28,7 @@ use serde::Deserialize;
 use super::extract::{PathParameters, QueryParameters};
 use super::page_text::{PageFormat, PageText, format_page};
 use super::reply::{HttpResult, reply_within_budget};
-use crate::UNBUFFERED_HEADER;
+use crate::connection::{SendWindow, UNBUFFERED_HEADER};
 use crate::service::{FeedPage, PageStream, Service, Session};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
@@ -50,6 +51,7 @@ pub struct ChangesParameters {
 pub async fn get_changes(
     State(service): State<Arc<Service>>,
     session: Session,
+    window: Option<Extension<Arc<SendWindow>>>,
     PathParameters(name): PathParameters<String>,
     QueryParameters(parameters): QueryParameters<ChangesParameters>,
     headers: HeaderMap,
@@ -81,7 +83,9 @@ pub async fn get_changes(
         let (first_page, subscription) = service.open_subscription(session, &name, request).await?;
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
         let known_sequence = after.filter(|_| last_event_id.is_none()).map(|position| position.sequence);
-        return Ok((headers, stream_events(first_page, known_sequence, subscription).await).into_response());
+        return Ok(
+            (headers, stream_events(first_page, known_sequence, subscription, window).await).into_response()
+        );
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
     let wait_ms = parameters.wait_ms.unwrap_or(0);
@@ -131,6 +135,7 @@ async fn stream_events(
     first_page: FeedPage,
     mut known_sequence: Option<u64>,
     subscription: PageStream,
+    window: Option<Extension<Arc<SendWindow>>>,
 ) -> Body {
     let first_chunks = format_events(first_page, &mut known_sequence).await;
     let later_chunks = stream::unfold(Some((subscription, known_sequence)), |state| async {
@@ -142,6 +147,8 @@ async fn stream_events(
             Err(error) => (wrap_chunk(format_error(error)), None),
         })
     });
+    let retirement = window.map(|window| window.get_retirement_token()).unwrap_or_default();
+    let later_chunks = later_chunks.take_until(retirement.cancelled_owned());
     Body::from_stream(first_chunks.chain(later_chunks.flatten()).map(Ok::<_, Infallible>))
 }
 
@@ -175,7 +182,7 @@ fn format_error(error: RequestError) -> Bytes {
     chunk.into()
 }
 
-pub fn accepts_event_stream(headers: &HeaderMap) -> bool {
+fn accepts_event_stream(headers: &HeaderMap) -> bool {
     headers
         .get(ACCEPT)
         .is_some_and(|types| String::from_utf8_lossy(types.as_bytes()).contains(EVENT_STREAM_TYPE))

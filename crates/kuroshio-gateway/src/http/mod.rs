@@ -25,11 +25,10 @@ use kuroshio_grpc::PENALTY_HEADER;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
-pub use self::changes::accepts_event_stream;
 use self::extract::require_empty_query;
 pub use self::reply::{HttpError, reply_with_confirmation};
 use self::reply::{HttpResult, reply_with_object};
-use crate::NodeInspector;
+use crate::readiness::NodeInspector;
 use crate::service::{Service, Session};
 
 const METRICS_PATH: &str = "/metrics";

@@ -1,19 +1,15 @@
 //! Converts an atomic write to a bundle.
 
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
 
 use denokv_proto::datapath::{self, KvValue, MutationType, ValueEncoding};
 use kuroshio_proto::limits::MAX_KV_CONNECT_VALUE_BYTES;
 use kuroshio_proto::{
-    Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyPart, Mutation, RequestId, Value,
-    Versionstamp,
+    Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, RequestId, Value, Versionstamp,
 };
 
 use super::v8_sum::{V8Sum, V8Sums};
-
-/// The first part of the key whose must-be-absent check carries a request id in its second part.
-const REQUEST_ID_KEY_PART: &str = "$request_id";
+use crate::retry_hash::{REQUEST_ID_KEY_PART, find_request_id};
 
 /// A [`datapath::AtomicWrite`] that skips the fields of its enqueues, which can occupy 24 times their size once decoded.
 #[derive(prost::Message)]
@@ -81,21 +77,6 @@ fn remove_replaced_expiries(mutations: &mut [Mutation]) {
         {
             *expiry = None;
         }
-    }
-}
-
-pub fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidRequest> {
-    static PREFIX: LazyLock<Key> = LazyLock::new(|| kuroshio_proto::key![REQUEST_ID_KEY_PART]);
-    let mut id_checks = checks.iter().filter_map(|check| match check {
-        Check::Versionstamp { key, expected } if key.starts_with(&PREFIX) => Some((key, expected)),
-        _ => None,
-    });
-    let Some((key, expected)) = id_checks.next() else { return Ok(None) };
-    match (&key.decode_parts()?[..], expected, id_checks.next()) {
-        ([_, KeyPart::String(request_id)], None, None) => request_id.parse().map(Some),
-        _ => Err(InvalidRequest::new(format!(
-            "expected one check with the key [\"{REQUEST_ID_KEY_PART}\", STRING] and the versionstamp null"
-        ))),
     }
 }
 

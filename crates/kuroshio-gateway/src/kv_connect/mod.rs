@@ -7,9 +7,7 @@ mod bundle;
 mod metadata;
 mod read;
 mod resend_guard;
-mod retry_hash;
 mod type_check;
-mod v8;
 mod v8_sum;
 mod watch;
 mod write;
@@ -32,10 +30,10 @@ use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 pub use self::resend_guard::KvWritePolicy;
-pub(crate) use self::retry_hash::{has_request_id_check, switch_bundle_hash};
-use crate::UNBUFFERED_HEADER;
+use crate::connection::UNBUFFERED_HEADER;
 use crate::readiness::ReadinessCache;
 use crate::service::{DatabaseCharge, Reservation, Service, Session, convert_result};
+use crate::v8;
 
 /// The elements of the largest valid request.
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;

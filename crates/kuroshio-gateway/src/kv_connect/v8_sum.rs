@@ -12,7 +12,7 @@ use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, MAX_CHECK_COUNT};
 use kuroshio_proto::{Bundle, Check, CounterOperation, Entry, Expiry, InvalidRequest, Key, Mutation, Value};
 
 use super::encode_value;
-use super::v8::Numeric;
+use crate::v8::Numeric;
 
 /// One sum with a V8 operand. Its bounds have the operand's type.
 pub struct V8Sum {

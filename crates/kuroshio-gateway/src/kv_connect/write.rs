@@ -31,10 +31,10 @@ use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bundle::{AtomicWrite, KvWrite};
-use super::retry_hash::compute_retry_hash;
 use super::type_check::find_type_error;
 use super::{AdmittedRequest, EndpointPath, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
+use crate::retry_hash::compute_retry_hash;
 use crate::service::{Service, Session, measure_bundle_excess};
 
 /// The time after which a write starts no further attempt.

@@ -16,9 +16,9 @@ impl Service {
         &self,
         share_index: Option<usize>,
         overhead_bytes: usize,
-        has_surplus_connection: bool,
+        exceeds_connection_share: bool,
     ) -> CallerMemory {
-        if has_surplus_connection {
+        if exceeds_connection_share {
             return CallerMemory { overhead_bytes, free_bytes: 0, free_request_count: 0 };
         }
         let get_free_bytes = |budget: &ByteBudget| {
@@ -35,6 +35,6 @@ impl Service {
     /// Like [`Self::measure_share_memory`], for the token of `session`.
     pub(super) fn measure_session_memory(&self, session: &Session, overhead_bytes: usize) -> CallerMemory {
         let share_index = self.identify_holder(&session.grant).map(compute_share_index);
-        self.measure_share_memory(share_index, overhead_bytes, session.has_surplus_connection)
+        self.measure_share_memory(share_index, overhead_bytes, session.exceeds_connection_share)
     }
 }

@@ -27,7 +27,7 @@ use kuroshio_proto::{
 };
 use kuroshio_routing::{Delivery, ResultSink, Submission};
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
-use tokio_util::sync::WaitForCancellationFutureOwned;
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::authorization::deliver_error;
 use super::query::{
@@ -38,8 +38,8 @@ use super::task_set::TaskSet;
 use super::{
     MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access, measure_commit_excess,
 };
-use crate::connection::compute_feed_limit;
-use crate::kv_connect::has_request_id_check;
+use crate::limits::compute_feed_limit;
+use crate::retry_hash::has_request_id_check;
 
 /// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
 pub const MIN_REPLY_BYTES: usize = 256;
@@ -206,7 +206,7 @@ pub struct Exchange<C: EncodedCall> {
     authentication_timer: Interval,
     /// Runs while `queue` has deferred outcomes.
     deferral_timer: Option<Pin<Box<Sleep>>>,
-    /// `None` once the node is shutting down.
+    /// `None` once the node or the connection is shutting down.
     shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     work_count: usize,
     /// This node, while its replies name preferred gateways.
@@ -214,7 +214,13 @@ pub struct Exchange<C: EncodedCall> {
 }
 
 impl<C: EncodedCall> Exchange<C> {
-    pub fn new(service: Arc<Service>, session: Session, batches: CallBatches<C>) -> Self {
+    /// Once `shutdown` is cancelled, the stream admits no call, and ends after its last reply.
+    pub fn new(
+        service: Arc<Service>,
+        session: Session,
+        batches: CallBatches<C>,
+        shutdown: CancellationToken,
+    ) -> Self {
         let deferral_share =
             service.deferred_writes.create_reservation(service.identify_holder(&session.grant));
         Self {
@@ -228,7 +234,7 @@ impl<C: EncodedCall> Exchange<C> {
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
             authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
             deferral_timer: None,
-            shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
+            shutdown_signal: Some(Box::pin(shutdown.cancelled_owned())),
             work_count: 0,
             local_gateway: None,
             service,
@@ -338,7 +344,11 @@ impl<C: EncodedCall> Exchange<C> {
         previous_database: &mut Option<(Arc<DatabaseRecord>, AuthorizedDatabase)>,
     ) -> Result<(Dispatch, bool), RequestError> {
         if self.shutdown_signal.is_none() {
-            return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
+            return Err(Unknown::new(
+                UnknownReason::Unavailable,
+                "the gateway or its connection is shutting down",
+            )
+            .into());
         }
         let DatabaseOperation { database, incarnation, operation } = request;
         let (catalog, access) = (&self.service.catalog, get_required_access(&operation));
@@ -471,7 +481,7 @@ impl<C: EncodedCall> Exchange<C> {
                 Err(error) => return queue.deliver_result(tag, Err(error), None, reservation),
             };
             let mut attempts = QueryAttempts::new(database.route, timeout);
-            attempts.has_surplus_connection = session.has_surplus_connection;
+            attempts.exceeds_connection_share = session.exceeds_connection_share;
             let result = service
                 .run_query(
                     &mut attempts,

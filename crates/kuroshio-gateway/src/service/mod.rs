@@ -55,7 +55,7 @@ use self::query::WaitQueues;
 pub use self::session::Session;
 use self::stream_pages::StreamMemory;
 pub use self::subscription::FeedPage;
-use crate::GatewayLimits;
+use crate::limits::GatewayLimits;
 
 /// The writes whose outcomes wait for memory hold at most one part in this many of it, so that they do not block each other.
 const DEFERRED_WRITE_DIVISOR: usize = 8;

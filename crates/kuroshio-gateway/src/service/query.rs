@@ -63,7 +63,7 @@ impl WaitQueues {
 pub struct QueryAttempts {
     route: FencedRoute,
     timeout: Duration,
-    pub(super) has_surplus_connection: bool,
+    pub(super) exceeds_connection_share: bool,
     /// Whether the result of the next attempt is reserved in advance.
     is_reserved: bool,
     /// The credits that the latest attempt returned.
@@ -73,7 +73,7 @@ pub struct QueryAttempts {
 impl QueryAttempts {
     /// Each attempt goes to `route`, and may take `timeout`.
     pub fn new(route: FencedRoute, timeout: Duration) -> Self {
-        Self { route, timeout, has_surplus_connection: false, is_reserved: false, credit_count: None }
+        Self { route, timeout, exceeds_connection_share: false, is_reserved: false, credit_count: None }
     }
 }
 
@@ -134,7 +134,7 @@ impl Service {
         request.validate_limits()?;
         let _charge = self.charge_decoded_read(session, database.route, &request)?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
-        attempts.has_surplus_connection = session.has_surplus_connection;
+        attempts.exceeds_connection_share = session.exceeds_connection_share;
         let operation = build_read_operation(&self.catalog, database, request);
         let result = self.run_query(&mut attempts, operation, reservation).await;
         self.verify_session(session)?;
@@ -171,7 +171,7 @@ impl Service {
             _ => self.measure_share_memory(
                 reservation.get_share_index(),
                 REQUEST_OVERHEAD_BYTES,
-                attempts.has_surplus_connection,
+                attempts.exceeds_connection_share,
             ),
         };
         let Delivery { result, credit_count, .. } =

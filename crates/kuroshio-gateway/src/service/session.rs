@@ -8,7 +8,7 @@ use kuroshio_catalog::{Access, Credential, Grant};
 use kuroshio_proto::{Authentication, Unknown, UnknownReason};
 
 use super::Service;
-use crate::connection::ConnectionSlot;
+use crate::connection_slots::ConnectionSlot;
 
 /// An authenticated token.
 #[derive(Clone)]
@@ -21,8 +21,8 @@ pub struct Session {
     token_revision: u64,
     /// The monotonic time at which the gateway began to handle the request.
     pub(crate) received_us: u64,
-    /// See [`ConnectionSlot::is_surplus`].
-    pub(super) has_surplus_connection: bool,
+    /// See [`ConnectionSlot::exceeds_share`].
+    pub(super) exceeds_connection_share: bool,
 }
 
 pub(super) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -56,7 +56,7 @@ impl Service {
         }
         Ok(Session {
             received_us,
-            has_surplus_connection: slot.is_some_and(|slot| slot.is_surplus()),
+            exceeds_connection_share: slot.is_some_and(|slot| slot.exceeds_share()),
             ..session
         })
     }
@@ -88,7 +88,7 @@ impl Service {
             token: token.into(),
             token_revision,
             received_us: 0,
-            has_surplus_connection: false,
+            exceeds_connection_share: false,
         })
     }
 }

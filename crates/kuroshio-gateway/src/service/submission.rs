@@ -7,7 +7,7 @@ use kuroshio_routing::{Delivery, Submission, create_oneshot_sink, decode_result}
 
 use super::body::REQUEST_OVERHEAD_BYTES;
 use super::{Service, Session};
-use crate::kv_connect::{has_request_id_check, switch_bundle_hash};
+use crate::retry_hash::{has_request_id_check, switch_bundle_hash};
 
 /// A larger result is not a `RequestIdConflict`, whose message contains only the request id.
 const MAX_CONFLICT_BYTES: usize = 1024;

@@ -5,17 +5,21 @@ use std::time::Duration;
 use denokv_proto::datapath::{Watch, WatchKey};
 use futures::future::join_all;
 use kuroshio_gateway::GatewayLimits;
+use kuroshio_grpc::v1;
 use kuroshio_proto::key;
 use prost::Message;
 use reqwest::Method;
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::decoding::encode_grpc_message;
+use crate::delayed_input::EXCHANGE_PATH;
 use crate::harness::*;
 use crate::open_requests::{Http2Client, start_gateway};
 use crate::shared_connections::read_to_end;
 
 const WATCH_PATH: &str = "/kv/game/watch";
+const GRPC_WATCH_PATH: &str = "/kuroshio.v1.Kuroshio/WatchChanges";
 
 fn encode_watch() -> Vec<u8> {
     Watch { keys: vec![WatchKey { key: key!["a"].to_vec() }] }.encode_to_vec()
@@ -87,18 +91,28 @@ async fn run_burst(gateway: &TestGateway, client: &Http2Client, call_count: usiz
 }
 
 #[tokio::test]
-async fn only_tables_beyond_their_limit_retire_a_connection_even_with_a_watch() {
+async fn only_tables_beyond_their_limit_retire_a_connection_with_all_its_streams() {
     let (gateway, memory) = start_gateway().await;
+    let changes = encode_grpc_message(&v1::ChangesRequest { database: "game".into(), ..Default::default() });
     let mut clients = Vec::new();
     for _ in 0..3 {
         let client = Http2Client::connect(&gateway, 1 << 20).await;
-        let watch = client.send_post(WATCH_PATH, ADMIN_TOKEN, encode_watch().into(), true).await.0.await;
+        let exchange = client.send_post(EXCHANGE_PATH, ADMIN_TOKEN, Default::default(), false).await;
+        let responses = [
+            client.send_post(WATCH_PATH, ADMIN_TOKEN, encode_watch().into(), true).await.0,
+            client.send_post(GRPC_WATCH_PATH, ADMIN_TOKEN, changes.clone().into(), true).await.0,
+            client.send_get("/v1/databases/game/changes?after=now", ADMIN_TOKEN, 0).await,
+            exchange.0,
+        ];
+        let bodies = join_all(responses).await.into_iter().map(|response| response.unwrap().into_body());
+        let streams: Vec<_> = bodies.map(|body| tokio::spawn(read_to_end(body))).collect();
         run_burst(&gateway, &client, 3000).await;
-        clients.push((client, tokio::spawn(read_to_end(watch.unwrap().into_body()))));
+        clients.push((streams, client, exchange.1));
     }
-    let count_ended_watches = || clients.iter().filter(|(_, watch)| watch.is_finished()).count();
+    let count_ended_streams =
+        || clients.iter().flat_map(|(streams, ..)| streams).filter(|stream| stream.is_finished()).count();
     wait_until("one table is released", async || {
-        memory.open_requests.get_reserved_bytes() < 8 << 20 && count_ended_watches() == 1
+        memory.open_requests.get_reserved_bytes() < 8 << 20 && count_ended_streams() == 4
     })
     .await;
 }

@@ -3,10 +3,31 @@
 //! Stock clients encode the same arguments differently on each call: V8 has several serializations of a value, and
 //! `expireIn` becomes a Unix time. Request records store the hash, so its definition is a stored format.
 
-use kuroshio_proto::{Bundle, BundleHash, Expiry, Mutation, Operation, Value};
+use std::sync::LazyLock;
 
-use super::bundle::find_request_id;
-use super::v8::canonicalize_value;
+use kuroshio_proto::{
+    Bundle, BundleHash, Check, Expiry, InvalidRequest, Key, KeyPart, Mutation, Operation, RequestId, Value,
+};
+
+use crate::v8::canonicalize_value;
+
+/// The first part of the key whose must-be-absent check carries a request id in its second part.
+pub const REQUEST_ID_KEY_PART: &str = "$request_id";
+
+pub fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidRequest> {
+    static PREFIX: LazyLock<Key> = LazyLock::new(|| kuroshio_proto::key![REQUEST_ID_KEY_PART]);
+    let mut id_checks = checks.iter().filter_map(|check| match check {
+        Check::Versionstamp { key, expected } if key.starts_with(&PREFIX) => Some((key, expected)),
+        _ => None,
+    });
+    let Some((key, expected)) = id_checks.next() else { return Ok(None) };
+    match (&key.decode_parts()?[..], expected, id_checks.next()) {
+        ([_, KeyPart::String(request_id)], None, None) => request_id.parse().map(Some),
+        _ => Err(InvalidRequest::new(format!(
+            "expected one check with the key [\"{REQUEST_ID_KEY_PART}\", STRING] and the versionstamp null"
+        ))),
+    }
+}
 
 /// Returns the hash of `bundle` with canonical V8 values, and with only the presence of each expiry.
 pub fn compute_retry_hash(mut bundle: Bundle) -> BundleHash {

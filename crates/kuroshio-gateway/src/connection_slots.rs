@@ -5,7 +5,7 @@
 //! admin token protects at most twice as many connections as can still be protected, and its further ones stay evictable.
 //!
 //! Each HTTP/1.1 call to a silent shard holds a connection, so its client's pool grows until every new connection ends a call
-//! in flight. Such a connection is surplus. Its calls to silent shards are refused, so that the pool reuses it and stops growing.
+//! in flight. Such a connection exceeds its share. Its calls to silent shards are refused, so that the pool reuses it and stops growing.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ const EVICTABLE_DIVISOR: usize = 16;
 type Connections = BTreeMap<u64, AbortHandle>;
 
 /// The open connections of a gateway.
-pub(super) struct SlotTable {
+pub struct SlotTable {
     catalog: Arc<Catalog>,
     max_connection_count: usize,
     max_protected_count: usize,
@@ -53,7 +53,7 @@ pub struct ConnectionSlot {
 }
 
 /// An unanswered HTTP/1.1 request, other than a feed request.
-pub(super) struct OpenCall(Arc<ConnectionSlot>);
+pub struct OpenCall(Arc<ConnectionSlot>);
 
 impl Drop for OpenCall {
     fn drop(&mut self) {
@@ -123,7 +123,7 @@ impl SlotTable {
 impl ConnectionSlot {
     /// Adds the slot to the `extensions` of a request for its authentication, unless the connection is protected and
     /// no token has changed since.
-    pub(super) fn attach_to_request(self: &Arc<Self>, extensions: &mut Extensions) {
+    pub fn attach_to_request(self: &Arc<Self>, extensions: &mut Extensions) {
         if self
             .protection
             .lock()
@@ -134,14 +134,14 @@ impl ConnectionSlot {
     }
 
     /// Counts an evictable connection as busy until the result is dropped.
-    pub(super) fn track_call(self: &Arc<Self>) -> Option<OpenCall> {
+    pub fn track_call(self: &Arc<Self>) -> Option<OpenCall> {
         let mut state = self.table.state.lock();
         (state.evictable_connections.contains_key(&self.id) && state.busy_connections.insert(self.id))
             .then(|| OpenCall(self.clone()))
     }
 
     /// Returns whether the current call must not wait for a silent shard. That ends once most evictable connections are idle.
-    pub fn is_surplus(&self) -> bool {
+    pub fn exceeds_share(&self) -> bool {
         self.has_evicted_call && {
             let SlotState { busy_connections, protected_count, .. } = &*self.table.state.lock();
             busy_connections.contains(&self.id)
