@@ -116,6 +116,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [400,000 purchases/s on one database](measurements/hot-database.md)
 - [The cost of a transaction's messages](measurements/message-cost.md)
 - [Feed relays and filters](measurements/feed.md)
+- [The peak on 81 small machines](measurements/fleet-81.md)
 - [Node count, and the cost of an idle node](measurements/node-count.md)
 - [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
 - [Measuring the targets against the baseline](measurements/performance.md)

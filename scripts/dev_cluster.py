@@ -2,8 +2,10 @@
 
 import collections
 import contextlib
+import functools
 import json
 import os
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -17,7 +19,6 @@ from typing import Any
 
 CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 Json = dict[str, Any]
 
@@ -55,21 +56,36 @@ def evict_tables(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def send_request(url: str, token: str, body: object = None, method: str | None = None, timeout_s: float = 15) -> str:
+@functools.cache
+def get_opener(authority_pem: str | None) -> urllib.request.OpenerDirector:
+    """Returns an opener that uses no proxy, and trusts `authority_pem` or else the system's authorities."""
+    https_handler = urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=authority_pem))
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), https_handler)
+
+
+def send_request(
+    url: str,
+    token: str,
+    body: object = None,
+    method: str | None = None,
+    timeout_s: float = 15,
+    authority_pem: str | None = None,
+) -> str:
     """Sends `body` as JSON and returns the text of the response. Raises `OSError` unless the status is 2xx."""
     data = None if body is None else json.dumps(body).encode()
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    request = urllib.request.Request(url, data, headers, method=method)
     try:
-        with OPENER.open(urllib.request.Request(url, data, headers, method=method), timeout=timeout_s) as response:
+        with get_opener(authority_pem).open(request, timeout=timeout_s) as response:
             return response.read().decode()
     except urllib.error.HTTPError as error:
         raise OSError(f"{url} returned status {error.code}: {error.read().decode()}") from None
 
 
-def read_metrics(node_url: str, token: str) -> dict[str, float]:
+def read_metrics(node_url: str, token: str, authority_pem: str | None = None) -> dict[str, float]:
     """Returns the sum of the samples of each metric, without the `kuroshio_` prefix. A missing metric is 0."""
     sums: dict[str, float] = collections.defaultdict(float)
-    for line in send_request(f"{node_url}/metrics", token).splitlines():
+    for line in send_request(f"{node_url}/metrics", token, authority_pem=authority_pem).splitlines():
         if not line.startswith("#"):
             sums[line.split("{")[0].split()[0].removeprefix("kuroshio_")] += float(line.split()[-1])
     return sums
