@@ -398,6 +398,25 @@ paths:
         "202": {$ref: "#/components/responses/Confirmation"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Enables the protocol version that every node has, or names the other nodes in a 409. It requires the admin token.
+      responses:
+        "200":
+          description: The two versions are equal if no node reports a later one.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [previous_version, cluster_version, unconfirmed_nodes]
+                properties:
+                  previous_version: {type: integer}
+                  cluster_version: {type: integer}
+                  unconfirmed_nodes: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/cluster/regions/{region}/databases:
     get:
       operationId: listRegionDatabases
@@ -624,10 +643,11 @@ components:
         application/json:
           schema:
             type: object
-            required: [problems, notices, regions, nodes]
+            required: [problems, notices, cluster_version, regions, nodes]
             properties:
               problems: {type: array}
               notices: {type: array, items: {type: string}}
+              cluster_version: {type: [integer, "null"]}
               regions: {type: array, items: {type: object, required: [name, rtt_ms]}}
               nodes:
                 type: array
@@ -639,7 +659,8 @@ components:
   schemas:
     NodeStatus:
       type: object
-      required: [name, zone, version, is_serving, problems, warnings, used_cores, memory_bytes, disk, replicas, links, detours, latencies, databases]
+      required: [name, zone, version, protocol_version, min_protocol_version, cluster_version, is_serving, problems, warnings,
+        used_cores, memory_bytes, disk, replicas, links, detours, latencies, databases]
     DatabaseName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
     RequestId: {type: string, minLength: 1, maxLength: 128, description: At most 128 bytes; preferably a UUIDv7.}
     Versionstamp: {type: string, pattern: "^[0-9a-f]{20}$"}

@@ -8,7 +8,7 @@
 //! So the catalog's leader performs one commit and one read, a control shard one commit per node of its region, and
 //! the requester addresses one shard per region.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::channel::mpsc;
@@ -154,46 +154,64 @@ impl Catalog {
 
     /// Performs step 3 for the request at `position`, and returns the names of the unconfirmed nodes.
     pub(crate) async fn collect_confirmations(&self, position: CopyPosition) -> Result<Vec<String>, Unknown> {
-        let deadline_us =
-            self.client.cluster.read_clock().monotonic_us + CONFIRMATION_TIMEOUT.as_micros() as u64;
+        let deadline_us = self.compute_report_deadline_us();
         // A node that joins after this read starts with a later copy.
         let topology = self.fetch_topology().await?;
-        let mut regions = BTreeMap::<_, BTreeSet<_>>::new();
-        for &node in topology.nodes.keys() {
-            regions.entry(node.get_region()).or_default().insert(node);
-        }
-        let polls =
-            regions.into_iter().map(|(region, nodes)| self.poll_region(region, nodes, position, deadline_us));
-        let unconfirmed_nodes = future::join_all(polls).await.into_iter().flatten();
-        Ok(unconfirmed_nodes.map(|node| topology.get_node_name(node)).collect())
+        let build_keys = |node| [build_confirmation_key(node), build_time_key(node)];
+        let parse_report = |[sequence, time_ms]: [u64; 2]| {
+            (sequence >= position.sequence && time_ms >= position.time_ms).then_some(())
+        };
+        let nodes = topology.nodes.keys().copied().collect();
+        let reports = self.collect_reports(nodes, build_keys, parse_report, deadline_us).await;
+        let unconfirmed_nodes = topology.nodes.keys().filter(|node| !reports.contains_key(node));
+        Ok(unconfirmed_nodes.map(|&node| topology.get_node_name(node)).collect())
     }
 
-    /// Returns those `nodes` of `region` that have not reported `position` by `deadline_us`.
-    async fn poll_region(
+    pub(crate) fn compute_report_deadline_us(&self) -> u64 {
+        self.client.cluster.read_clock().monotonic_us + CONFIRMATION_TIMEOUT.as_micros() as u64
+    }
+
+    /// Reads the counters of each of `nodes` in its region, until `parse_report` accepts them or `deadline_us` has passed.
+    pub(crate) async fn collect_reports<const N: usize, T>(
+        &self,
+        nodes: Vec<NodeId>,
+        build_keys: impl Fn(NodeId) -> [Key; N],
+        parse_report: impl Fn([u64; N]) -> Option<T>,
+        deadline_us: u64,
+    ) -> BTreeMap<NodeId, T> {
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for node in nodes {
+            regions.entry(node.get_region()).or_default().push(node);
+        }
+        let polls = (regions.into_iter())
+            .map(|(region, nodes)| self.poll_region(region, nodes, &build_keys, &parse_report, deadline_us));
+        future::join_all(polls).await.into_iter().flatten().collect()
+    }
+
+    /// Performs [`Self::collect_reports`] for the `nodes` of `region`.
+    async fn poll_region<const N: usize, T>(
         &self,
         region: RegionId,
-        mut nodes: BTreeSet<NodeId>,
-        position: CopyPosition,
+        mut nodes: Vec<NodeId>,
+        build_keys: &impl Fn(NodeId) -> [Key; N],
+        parse_report: &impl Fn([u64; N]) -> Option<T>,
         deadline_us: u64,
-    ) -> BTreeSet<NodeId> {
+    ) -> BTreeMap<NodeId, T> {
+        let mut reports = BTreeMap::new();
         for attempt_index in 0.. {
-            for chunk in Vec::from_iter(nodes.iter().copied()).chunks(MAX_READ_KEY_COUNT / 2) {
-                let keys = chunk
-                    .iter()
-                    .flat_map(|&node| [build_confirmation_key(node), build_time_key(node)])
-                    .collect();
+            for chunk in nodes.chunks(MAX_READ_KEY_COUNT / N) {
+                let keys = chunk.iter().copied().flat_map(build_keys).collect();
                 let Ok(counters) = self.read_regional_counters(region, keys).await else { break };
-                for (node, &[sequence, time_ms]) in chunk.iter().zip(counters.as_chunks().0) {
-                    if sequence >= position.sequence && time_ms >= position.time_ms {
-                        nodes.remove(node);
-                    }
+                for (&node, &counters) in chunk.iter().zip(counters.as_chunks().0) {
+                    reports.extend(parse_report(counters).map(|report| (node, report)));
                 }
             }
+            nodes.retain(|node| !reports.contains_key(node));
             if nodes.is_empty() || self.client.cluster.read_clock().monotonic_us >= deadline_us {
                 break;
             }
             self.client.sleep_backoff(attempt_index).await;
         }
-        nodes
+        reports
     }
 }

@@ -70,7 +70,7 @@ fn is_history_lost(
         || !undelivered_sequences.iter().all(|sequence| later_sequences.contains(sequence))
 }
 
-/// Returns whether the `copied` record describes a node, shard or region that the catalog's `current` one lacks.
+/// Returns whether the `copied` record describes a node, shard, region or cluster version that the catalog's `current` one lacks.
 fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
     match (copied, current) {
         (_, None) => true,
@@ -81,6 +81,9 @@ fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
             let [copied_version, current_version] =
                 [copied, current].map(|shard| (shard.revision, shard.state != ShardState::Founding));
             copied.founders == current.founders && copied_version > current_version
+        }
+        (Record::ClusterVersion(copied), Some(Record::ClusterVersion(current))) => {
+            copied.active > current.active
         }
         _ => false,
     }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_proto::{NodeId, RegionId, ShardId};
+use kuroshio_proto::{NodeId, ProtocolVersion, RegionId, ShardId};
 
 use crate::spec::{require, validate_founding_nodes, validate_new_rtts, validate_regions};
 use crate::topology::{group_by_zone, validate_zone_name};
@@ -91,6 +91,7 @@ impl ClusterSpec {
             standby_admin_token_hash: None,
             retired_admin_token_hashes: Vec::new(),
             shards_per_node,
+            cluster_version: ProtocolVersion::LATEST,
             later_topology: None,
         })
     }

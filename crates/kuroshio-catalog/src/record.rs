@@ -12,7 +12,9 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseRecord, Incarnation, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
+use crate::{
+    DatabaseRecord, Incarnation, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord, VersionRecord,
+};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -30,6 +32,7 @@ pub(crate) enum Table {
     Deletion = b'e',
     /// The versions that guard writes to the topology.
     Fence = b'f',
+    ClusterVersion = b'g',
     HotLeaders = b'h',
     /// The number of database ids allocated.
     IdCounter = b'i',
@@ -103,6 +106,8 @@ pub enum Record {
     RetiredAdminToken(SecretId),
     /// The hot shards of the region, each with the node that leads it.
     HotLeaders(RegionId, BTreeMap<ShardId, NodeId>),
+    /// The cluster version. Its absence means [`VersionRecord::default`].
+    ClusterVersion(VersionRecord),
 }
 
 impl Record {
@@ -124,6 +129,7 @@ impl Record {
             Self::Shard(shard) => build_shard_key(shard.id),
             Self::RemovedNode(id) => Table::Node.build_key(id.0.to_be_bytes()),
             Self::HotLeaders(region, _) => Table::HotLeaders.build_key(region.0.to_be_bytes()),
+            Self::ClusterVersion(_) => Table::ClusterVersion.build_key([]),
             Self::Fence(scope, _) => Table::Fence.build_key(codec::encode(scope)),
         }
     }

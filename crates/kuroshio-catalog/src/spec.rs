@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+use kuroshio_proto::{DiskId, NodeId, ProtocolVersion, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{TokenHash, Topology};
@@ -94,6 +94,9 @@ pub struct ClusterSpec {
     pub retired_admin_token_hashes: Vec<TokenHash>,
     /// The number of zone-survivable shards that a region has for each of its nodes.
     pub shards_per_node: usize,
+    /// The cluster version at the founding.
+    #[serde(default)]
+    pub cluster_version: ProtocolVersion,
     /// For a node that joins later, the topology at that time. It lists the node, and leads it to the catalog
     /// even if no founding node remains.
     #[serde(default, skip_serializing_if = "Option::is_none")]

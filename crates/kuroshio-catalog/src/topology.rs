@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::domains::*;
 use crate::record::Record;
-use crate::{ClusterSpec, NodeSpec, RegionSpec, Survive};
+use crate::{ClusterSpec, NodeSpec, RegionSpec, Survive, VersionRecord};
 
 /// What the catalog stores about one node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,13 +146,16 @@ pub struct Topology {
     pub removed_nodes: BTreeSet<NodeId>,
     /// The shards.
     pub shards: BTreeMap<ShardId, ShardRecord>,
-    /// The number of changes that operators have made to the regions and nodes.
+    /// The number of changes that operators have made to the regions, the nodes and the cluster version.
     pub membership_version: u64,
     /// The number of changes that the controllers of each region have made.
     pub placement_versions: BTreeMap<RegionId, u64>,
     /// The hot shards, each with the node that leads it. See [`Self::is_hot_leader`].
     #[serde(default)]
     pub hot_leaders: BTreeMap<ShardId, NodeId>,
+    /// The cluster version.
+    #[serde(default)]
+    pub cluster_version: VersionRecord,
 }
 
 /// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
@@ -191,6 +194,7 @@ impl Topology {
                 self.hot_leaders.retain(|shard, _| shard.get_region() != *region);
                 self.hot_leaders.extend(leaders);
             }
+            Record::ClusterVersion(record) => self.cluster_version = *record,
             Record::Database(_)
             | Record::Token(_)
             | Record::RevokedToken(_)
@@ -325,5 +329,7 @@ pub(crate) fn list_founding_records(spec: &ClusterSpec) -> Vec<Record> {
         let record = ShardRecord::from_founders(shard.id, shard.survive, purpose, founders);
         Record::Shard(Box::new(ShardRecord { state: ShardState::Stable, ..record }))
     });
-    regions.chain(nodes).chain(shards).collect()
+    let version = Some(VersionRecord::from_founding_version(spec.cluster_version));
+    let version = version.filter(|&record| record != VersionRecord::default()).map(Record::ClusterVersion);
+    regions.chain(nodes).chain(shards).chain(version).collect()
 }

@@ -59,10 +59,10 @@ impl Schema {
         while !input.is_empty() {
             let (field_number, wire_type) = decode_key(&mut input).map_err(convert_decode_error)?;
             let Some(field) = self.fields.iter().find(|field| field.number == field_number) else {
-                return Err(InvalidRequest::new(format!(
-                    "{} has the unknown field {field_number}",
-                    self.name
-                )));
+                let error =
+                    InvalidRequest::new(format!("{} has the unknown field {field_number}", self.name));
+                let is_mutation = self.name == v1::Mutation::SCHEMA.name;
+                return Err(if is_mutation { error.mark_unknown_mutation() } else { error });
             };
             if field.is_in_oneof
                 && let Some(earlier_number) = oneof_number.replace(field_number)

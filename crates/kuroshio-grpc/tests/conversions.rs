@@ -238,6 +238,16 @@ fn unknown_field_is_refused_at_any_depth() {
 }
 
 #[test]
+fn unknown_kind_of_mutation_gets_no_final_refusal() {
+    // Field 100 with the value 1.
+    let mutation = wrap_field(4, &[0xa0, 0x06, 1]);
+    let commit = [build_commit(Bundle::default()).encode_to_vec(), mutation].concat();
+    let error = decode_stream_request(wrap_field(2, &commit).into()).unwrap().1.unwrap_err();
+    assert_eq!(error.message, "Mutation has the unknown field 100");
+    assert!(matches!(error.into(), RequestError::Unknown(_)));
+}
+
+#[test]
 fn fields_that_protobuf_would_skip_are_refused() {
     let decode_request = |bytes: Vec<u8>| decode_stream_request(bytes.into()).unwrap().1.unwrap_err().message;
     let commit = encode_request(stream_request::Operation::Commit(build_commit(Bundle::default())));

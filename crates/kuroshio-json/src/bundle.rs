@@ -191,7 +191,7 @@ Ok(Self::Pop { prefix, count, min_count,
             }
             _ => Err(operation_name.describe_mismatch(
                 "set, delete, delete_range, purge_range, add, min, max, push, pop, claim, patch, set_score or remove_score",
-            )),
+            ).mark_unknown_mutation()),
         }
     }
 }

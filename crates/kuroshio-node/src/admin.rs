@@ -7,7 +7,7 @@ use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
-use kuroshio_catalog::RegionDatabases;
+use kuroshio_catalog::{Finalization, RegionDatabases};
 use kuroshio_core::ShardInput;
 use kuroshio_gateway::{HttpError, reply_with_confirmation};
 use kuroshio_json::convert_to_exact_json;
@@ -49,6 +49,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/node/faults", put(inject_faults))
         .route("/v1/cluster", get(get_topology).post(change_membership))
         .route("/v1/cluster/confirm", post(confirm_copies))
+        .route("/v1/cluster/finalize", post(finalize_upgrade))
         .route("/v1/cluster/regions/{name}/databases", get(get_region_databases))
         .route("/v1/cluster/select-copy", post(select_copy))
         .route("/v1/cluster/status", get(get_cluster_status))
@@ -102,6 +103,10 @@ async fn get_topology(node: State<Arc<Node>>) -> TopologyResult {
 
 async fn confirm_copies(node: State<Arc<Node>>) -> Result<Response, HttpError> {
     Ok(reply_with_confirmation(node.get_catalog().confirm_copies().await?, |_| ()))
+}
+
+async fn finalize_upgrade(node: State<Arc<Node>>) -> Result<Json<Finalization>, HttpError> {
+    Ok(Json(node.get_catalog().finalize_upgrade().await?))
 }
 
 async fn get_region_databases(

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::ClusterSpec;
 use kuroshio_gateway::KvWritePolicy;
 use kuroshio_placement::PlacementConfig;
+use kuroshio_proto::ProtocolVersion;
 use kuroshio_routing::{ReadOffloadConfig, RouterConfig};
 use kuroshio_transport::{Emulation, RedundancyConfig};
 use serde::{Deserialize, Serialize};
@@ -175,6 +176,10 @@ pub struct TestingConfig {
     /// Serves `/metrics` without a token. It is off because the metrics show the version, the topology and the
     /// load of tenants with a dedicated shard; turn it on only on loopback (`journal/decisions/safe-defaults.md`).
     pub allow_anonymous_metrics: bool,
+    /// Makes the node state the next protocol version, so that one program can test a rolling upgrade. It is off because a
+    /// cluster that is finalized with it can never run without it; turn it on only in tests (`journal/decisions/rolling-upgrades.md`).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub emulate_next_version: bool,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,
 }
@@ -201,6 +206,14 @@ impl NodeConfig {
     /// Reads and syncs `spec_file`.
     pub(crate) fn load_spec(&self) -> Result<ClusterSpec> {
         parse_versioned_file(&self.spec_file, &read_synced_file(&self.spec_file)?)
+    }
+
+    pub(crate) fn get_protocol_version(&self) -> ProtocolVersion {
+        if self.testing.emulate_next_version {
+            ProtocolVersion::LATEST.get_next()
+        } else {
+            ProtocolVersion::LATEST
+        }
     }
 
     pub(crate) fn get_kv_write_policy(&self) -> KvWritePolicy {

@@ -25,6 +25,7 @@ impl Node {
             self.get_catalog().record_own_removal();
         }
         transport.set_revoked_peers(removed_nodes.clone());
+        transport.set_protocol_versions(self.list_protocol_versions(&view.topology));
         for (id, address) in self.get_catalog().list_contacts(&view.topology) {
             transport.set_peer_address(id, address);
         }

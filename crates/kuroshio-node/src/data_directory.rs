@@ -6,14 +6,17 @@
 
 mod ownership;
 mod read_errors;
+mod version_file;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
+use kuroshio_catalog::VersionRecord;
 use kuroshio_proto::{DiskId, NodeId, codec};
 use kuroshio_storage::{StorageError, create_directory, sync_directory};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64;
@@ -89,6 +92,7 @@ pub struct DataDirectory {
     path: PathBuf,
     identity: Identity,
     lock_file: File,
+    version_record: Mutex<Option<VersionRecord>>,
 }
 
 impl Drop for DataDirectory {
@@ -119,7 +123,8 @@ impl DataDirectory {
             .with_context(|| format!("another process uses data_directory {}", path.display()))?;
         sync_entries(path, &CONTENT_NAMES)?;
         let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
-        let mut directory = Self { path: path.to_owned(), identity, lock_file };
+        let mut directory =
+            Self { path: path.to_owned(), identity, lock_file, version_record: Mutex::default() };
         for file_path in directory.list_owner_paths().into_iter().chain([path.join(IDENTITY_FILE)]) {
             quarantine_unreadable_file(&file_path)?;
         }
@@ -167,6 +172,7 @@ impl DataDirectory {
             directory.reset_directory("an earlier quarantine was interrupted")?;
         }
         directory.resolve_read_error()?;
+        directory.load_version_record()?;
         Ok(directory)
     }
 

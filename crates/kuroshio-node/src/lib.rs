@@ -15,6 +15,7 @@ mod admin;
 mod capacity;
 mod catalog_file;
 mod clock;
+mod cluster_version;
 mod config;
 mod control;
 mod cpu_time;

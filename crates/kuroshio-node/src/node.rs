@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 use crate::activity::Activity;
 use crate::catalog_file::FileControlStorage;
 use crate::clock::Clock;
+use crate::cluster_version::require_supported_version;
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
@@ -108,7 +109,8 @@ impl Node {
     pub fn open(config: NodeConfig, ticker: Arc<Ticker>) -> Result<(Arc<Self>, RecoveredShards)> {
         let spec = Arc::new(config.load_spec()?);
         spec.validate_spec().with_context(|| format!("{} is invalid", config.spec_file.display()))?;
-        let id = Topology::from_spec(&spec)
+        let topology = Topology::from_spec(&spec);
+        let id = topology
             .find_node(&config.name)
             .with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?
             .spec
@@ -116,6 +118,7 @@ impl Node {
         let credentials = Credentials::load_files(&config, &spec)?;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner, Some(id))?;
+        require_supported_version(&config, &directory, &topology)?;
         let has_catalog_copy = directory.verify_catalog_copy(id, &spec)?;
         let disk_budget = Arc::new(DiskBudget::default());
         disk_budget.set_space(measure_file_system(&config, &directory, DiskSpace::default())?.0);

@@ -75,6 +75,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     node.load_watermarks()?;
     let view = TopologyView::from_catalog(node.get_catalog());
     let revoked_peers = node.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes);
+    let protocol_versions = node.list_protocol_versions(&view.topology);
     node.update_core(|core, _, outputs| core.restore_shards(recovered_shards, view, outputs));
     let credentials = node.credentials.get_peer_credentials();
     let transport_config = TransportConfig {
@@ -82,6 +83,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         listen_address: config.peer_listen_address,
         reset_secret: node.directory.load_reset_secret(&credentials.key_pem),
         credentials,
+        protocol_versions,
         revoked_peers,
         redundancy: config.redundancy.clone(),
         max_queued_bytes: node.memory.send_queue_bytes,
@@ -111,6 +113,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         .await
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
+    spawn_task(&node, |node| async move { node.follow_cluster_version().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
     spawn_task(&node, |node| async move { node.monitor_memory(release_freed_memory).await });
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });

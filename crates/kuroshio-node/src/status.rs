@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use kuroshio_catalog::{
     DeficitReport, RegionSpec, describe_domain_deficits, describe_region_limit, get_control_shard,
 };
-use kuroshio_proto::{RegionId, ShardId};
+use kuroshio_proto::{ProtocolVersion, RegionId, ShardId};
 use kuroshio_replica::MissingEvidence;
 use serde::{Deserialize, Serialize};
 
 use crate::capacity::{DatabaseSize, list_capacity_notices};
 use crate::clock::describe_lead;
+use crate::cluster_version::describe_upgrade;
 use crate::slow_nodes::list_slow_node_notices;
 
 /// It exceeds the time between the first and the last answer of 1,000 nodes, of which some time out.
@@ -30,6 +31,12 @@ pub struct NodeStatus {
     pub zone: String,
     /// The version of its program.
     pub version: String,
+    /// The protocol version of its program.
+    pub protocol_version: ProtocolVersion,
+    /// The lowest one to which the node can be downgraded.
+    pub min_protocol_version: ProtocolVersion,
+    /// The cluster version in its copy of the catalog.
+    pub cluster_version: ProtocolVersion,
     /// Whether `/readyz` succeeds, so that the node should get clients.
     pub is_serving: bool,
     /// The reasons for which the node is not ready. It may serve in spite of them.
@@ -209,9 +216,11 @@ impl NodeAnswer {
 pub struct ClusterStatus {
     /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
     pub problems: Vec<String>,
-    /// The failures that the cluster cannot survive by the operator's choice, the detours, the slow nodes, and the databases
-    /// that are about to outgrow a disk. They do not make it unhealthy.
+    /// The failures that the cluster cannot survive by the operator's choice, the detours, the slow nodes, the databases
+    /// that are about to outgrow a disk, and an unfinished upgrade. They do not make it unhealthy.
     pub notices: Vec<String>,
+    /// The highest cluster version that a node reports, unless none answers.
+    pub cluster_version: Option<ProtocolVersion>,
     /// The regions with their configured round-trip times.
     pub regions: Vec<RegionSpec>,
     /// The answer of each node.
@@ -338,6 +347,9 @@ impl ClusterStatus {
         }
         notices.extend(list_slow_node_notices(&nodes));
         notices.extend(list_capacity_notices(&nodes));
-        Self { problems, notices, regions, nodes }
+        let cluster_version =
+            nodes.iter().flat_map(|node| &node.status).map(|status| status.cluster_version).max();
+        notices.extend(cluster_version.and_then(|version| describe_upgrade(&nodes, version)));
+        Self { problems, notices, cluster_version, regions, nodes }
     }
 }

@@ -10,14 +10,14 @@ pub struct InvalidRequest {
     pub message: String,
     /// Whether the request exceeds a size limit (HTTP 413) and is not otherwise malformed (HTTP 400).
     pub is_too_large: bool,
-    /// Whether only the read of a commit is invalid. Another copy may commit, so the [`RequestError`] is `Unknown`.
-    pub is_outside_bundle: bool,
+    /// Whether another copy of the bundle may commit nevertheless, so that the [`RequestError`] is `Unknown`.
+    pub is_inconclusive: bool,
 }
 
 impl InvalidRequest {
     /// Describes a malformed request.
     pub fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into(), is_too_large: false, is_outside_bundle: false }
+        Self { message: message.into(), is_too_large: false, is_inconclusive: false }
     }
 
     /// Describes a request that exceeds a size limit.
@@ -27,7 +27,12 @@ impl InvalidRequest {
 
     /// Attributes this error to the read of a commit.
     pub fn mark_outside_bundle(self) -> Self {
-        Self { is_outside_bundle: true, ..self }
+        Self { is_inconclusive: true, ..self }
+    }
+
+    /// Attributes this error to an unknown kind of mutation, which a gateway of a later protocol version may accept.
+    pub fn mark_unknown_mutation(self) -> Self {
+        Self { is_inconclusive: true, ..self }
     }
 }
 
@@ -143,7 +148,7 @@ pub enum RequestError {
 
 impl From<InvalidRequest> for RequestError {
     fn from(error: InvalidRequest) -> Self {
-        match error.is_outside_bundle {
+        match error.is_inconclusive {
             true => Unknown::new(UnknownReason::InvalidRequest, error.message).into(),
             false => Self::Invalid(error),
         }

@@ -166,6 +166,7 @@ impl Mesh {
             credentials: self.authority.issue_node_credentials(node).expect("certificate generation failed"),
             redundancy: arguments.redundancy.clone(),
             max_queued_bytes: 128 << 20,
+            protocol_versions: vec![kuroshio_proto::ProtocolVersion::LATEST],
             reset_secret: rand::random(),
             revoked_peers: Default::default(),
             emulation: Some(Emulation {

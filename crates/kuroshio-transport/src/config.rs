@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::net::SocketAddr;
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{NodeId, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeCredentials, TransportError};
@@ -21,6 +21,8 @@ pub struct TransportConfig {
     pub listen_address: SocketAddr,
     /// The certificates and the private key.
     pub credentials: NodeCredentials,
+    /// The versions of which a peer must offer one, in the order of preference.
+    pub protocol_versions: Vec<ProtocolVersion>,
     /// A secret that is the same in every process of this node. Peers accept a stateless reset only with it.
     pub reset_secret: [u8; 32],
     /// The nodes that are refused from the start.

@@ -62,7 +62,7 @@ pub(crate) enum ConnectionError {
     QuicConnect(#[from] quinn_proto::ConnectError),
     #[error("the connection attempt timed out")]
     Timeout(#[from] tokio::time::error::Elapsed),
-    #[error("the peer does not support protocol version {}", crate::tls::PROTOCOL_VERSION)]
+    #[error("the peer has no protocol version in common with this node")]
     UnsupportedVersion,
     #[error("the peer's certificate is not valid for node {0}")]
     WrongNode(NodeId),

@@ -2,11 +2,11 @@
 //!
 //! The initiator verifies that the acceptor's certificate names the node that it dialed. It also states
 //! its own `NodeId`, which the acceptor verifies against the client certificate. ALPN carries the
-//! protocol version, so the handshake fails between nodes without a common version.
+//! protocol versions, so the handshake fails between nodes without a common version.
 
 use std::sync::Arc;
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{NodeId, ProtocolVersion};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
@@ -21,19 +21,21 @@ use crate::credentials::format_certificate_name;
 use crate::error::ConnectionError;
 use crate::{NodeCredentials, TransportError};
 
-/// The ALPN identifier. An incompatible change of the wire format requires a new one.
-pub(crate) const PROTOCOL_VERSION: &str = "kuroshio/7";
-
 /// The TLS configurations derived from one set of credentials.
 #[derive(Clone)]
 pub(crate) struct TlsConfigs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    pub protocol_versions: Vec<ProtocolVersion>,
 }
 
 impl TlsConfigs {
     /// Fails unless the certificate matches the key, was issued by the authority and names `node`.
-    pub fn new(node: NodeId, credentials: &NodeCredentials) -> Result<Self, TransportError> {
+    pub fn new(
+        node: NodeId,
+        credentials: &NodeCredentials,
+        protocol_versions: Vec<ProtocolVersion>,
+    ) -> Result<Self, TransportError> {
         let (provider, roots) = (create_provider(), parse_roots(&credentials.authority_pem)?);
         let chain = parse_certificates("certificate_pem", &credentials.certificate_pem)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())
@@ -59,12 +61,21 @@ impl TlsConfigs {
             .with_client_cert_verifier(client_verifier)
             .with_single_cert(chain, key)
             .map_err(TransportError::map_credentials_error("key_pem"))?;
-        client.alpn_protocols = vec![PROTOCOL_VERSION.into()];
-        server.alpn_protocols = vec![PROTOCOL_VERSION.into()];
         // Without resumption, every connection verifies the current certificates.
         client.resumption = Resumption::disabled();
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        let mut configs =
+            Self { client: Arc::new(client), server: Arc::new(server), protocol_versions: Vec::new() };
+        configs.set_protocol_versions(protocol_versions);
+        Ok(configs)
+    }
+
+    pub fn set_protocol_versions(&mut self, versions: Vec<ProtocolVersion>) {
+        let names: Vec<_> =
+            versions.iter().map(|version| format!("kuroshio/{version}").into_bytes()).collect();
+        Arc::make_mut(&mut self.client).alpn_protocols = names.clone();
+        Arc::make_mut(&mut self.server).alpn_protocols = names;
+        self.protocol_versions = versions;
     }
 }
 

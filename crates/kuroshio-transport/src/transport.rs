@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kuroshio_proto::{LivenessProbe, NodeId, PeerLiveness};
+use kuroshio_proto::{LivenessProbe, NodeId, PeerLiveness, ProtocolVersion};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -102,7 +102,7 @@ impl Transport {
     pub fn start(config: TransportConfig, handler: Arc<dyn MessageHandler>) -> Result<Self, TransportError> {
         config.redundancy.validate_ranges()?;
         config.emulation.as_ref().map_or(Ok(()), Emulation::validate_ranges)?;
-        let tls = TlsConfigs::new(config.node, &config.credentials)?;
+        let tls = TlsConfigs::new(config.node, &config.credentials, config.protocol_versions.clone())?;
         let map_listen_error = |source| TransportError::Listen { address: config.listen_address, source };
         let (listener, socket) = bind_sockets(config.listen_address).map_err(map_listen_error)?;
         let (wan_connect_requests, request_receiver) = mpsc::channel(CONNECT_REQUEST_CAPACITY);
@@ -252,9 +252,14 @@ impl Transport {
 
     /// Uses `credentials` for future handshakes. Established connections continue.
     pub fn set_credentials(&self, credentials: NodeCredentials) -> Result<(), TransportError> {
-        let tls = TlsConfigs::new(self.context.node, &credentials)?;
-        *self.context.tls.write() = tls;
+        let mut tls = self.context.tls.write();
+        *tls = TlsConfigs::new(self.context.node, &credentials, tls.protocol_versions.clone())?;
         Ok(())
+    }
+
+    /// Replaces [`TransportConfig::protocol_versions`] for future handshakes. Established connections continue.
+    pub fn set_protocol_versions(&self, versions: Vec<ProtocolVersion>) {
+        self.context.tls.write().set_protocol_versions(versions);
     }
 }
 
@@ -314,6 +319,7 @@ mod tests {
             redundancy: RedundancyConfig::default(),
             emulation: None,
             max_queued_bytes: 128 << 20,
+            protocol_versions: vec![ProtocolVersion::LATEST],
             reset_secret: rand::random(),
             revoked_peers: Default::default(),
         };
@@ -382,9 +388,9 @@ mod tests {
     async fn refuses_an_unknown_protocol_version() {
         for node in ACCEPTORS {
             let error = wait_for_refusal(node, |_, tls| {
-                Arc::make_mut(&mut tls.client).alpn_protocols = vec!["kuroshio/999".into()];
+                tls.set_protocol_versions(vec![ProtocolVersion::LATEST.get_next()]);
             });
-            assert_eq!(&*error.await, "the peer does not support protocol version kuroshio/7");
+            assert_eq!(&*error.await, "the peer has no protocol version in common with this node");
         }
     }
 
@@ -393,8 +399,8 @@ mod tests {
         let other_node = NodeId::new(RegionId(0), 7);
         for node in ACCEPTORS {
             let error = wait_for_refusal(node, |authority, tls| {
-                *tls = TlsConfigs::new(other_node, &authority.issue_node_credentials(other_node).unwrap())
-                    .unwrap();
+                let credentials = authority.issue_node_credentials(other_node).unwrap();
+                *tls = TlsConfigs::new(other_node, &credentials, tls.protocol_versions.clone()).unwrap();
             })
             .await;
             assert!(

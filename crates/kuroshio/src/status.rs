@@ -12,7 +12,7 @@ use kuroshio_node::{ClusterStatus, NodeAnswer};
 use crate::admin_client::{AdminClient, block_on, load_cluster_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const HEADINGS: [&str; 10] = [
+const HEADINGS: [&str; 11] = [
     "NODE",
     "REGION",
     "STATE",
@@ -23,6 +23,7 @@ const HEADINGS: [&str; 10] = [
     "MEMORY MiB",
     "DISK FREE GiB",
     "VERSION",
+    "PROTOCOL",
 ];
 const TEXT_COLUMN_COUNT: usize = 3;
 
@@ -56,6 +57,7 @@ fn build_row(node: &NodeAnswer) -> Vec<String> {
         (status.memory_bytes >> 20).to_string(),
         format!("{:.1}", status.disk.free_bytes as f64 / f64::from(1 << 30)),
         status.version.clone(),
+        status.protocol_version.to_string(),
     ]);
     row
 }
@@ -72,7 +74,11 @@ fn format_status(status: &ClusterStatus) -> String {
         problems => format!("The cluster is unhealthy:\n  {}", problems.join("\n  ")),
     };
     let notices: String = status.notices.iter().map(|notice| format!("Notice: {notice}\n")).collect();
-    format!("{}\n\n{notices}{verdict}", table.trim_fmt())
+    let version = status
+        .cluster_version
+        .map(|version| format!("The cluster version is {version}.\n"))
+        .unwrap_or_default();
+    format!("{}\n\n{version}{notices}{verdict}", table.trim_fmt())
 }
 
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitCode> {

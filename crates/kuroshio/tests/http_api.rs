@@ -412,6 +412,7 @@ async fn check_errors(client: &ValidatingClient) {
 
 async fn check_tokens(client: &ValidatingClient) {
     client.expect_reply("POST", "/v1/cluster/confirm", Json::Null, 200).await;
+    client.expect_reply("POST", "/v1/cluster/finalize", Json::Null, 200).await;
     client.expect_reply("POST", "/v1/tokens/a/rotate", json!({"access": "read"}), 400).await;
     let definition = json!({"databases": ["a*", "game"], "access": "read", "description": "dashboard"});
     let issued = client.expect_reply("POST", "/v1/tokens", definition, 201).await;

@@ -9,7 +9,7 @@ use kuroshio_feed::FeedConfig;
 use kuroshio_moves::MoveConfig;
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_placement::PlacementConfig;
-use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+use kuroshio_proto::{DiskId, NodeId, ProtocolVersion, RegionId, ShardId};
 use kuroshio_replica::ReplicaConfig;
 use kuroshio_routing::{ReadOffloadConfig, RouterConfig};
 use kuroshio_storage::LogOptions;
@@ -101,6 +101,7 @@ impl SimulationConfig {
         Self {
             spec: ClusterSpec {
                 shards_per_node: 1,
+                cluster_version: ProtocolVersion::LATEST,
                 later_topology: None,
                 regions: regions.collect(),
                 nodes: nodes.collect(),

@@ -34,6 +34,7 @@ mod network;
 mod node;
 mod placement;
 mod random;
+mod rolling_upgrade;
 mod run;
 mod simulation;
 mod slow_leader;

@@ -123,17 +123,14 @@ impl Simulation {
         };
         let topology =
             self.change_membership(MembershipChange::AddNode(definition)).expect("the node is new");
-        let node = Node::new(
-            &topology.find_node(&name).expect("the node is registered").spec,
-            &mut self.environment,
-        );
+        let node = &topology.find_node(&name).expect("the node is registered").spec;
         let spec = ClusterSpec {
             later_topology: Some(Topology::clone(&topology)),
             ..(*self.environment.spec).clone()
         };
         let id = node.id;
         self.environment.joined_specs.insert(id, Arc::new(spec));
-        self.nodes.insert(id, node);
+        self.nodes.insert(id, Node::new(node, &mut self.environment));
         id
     }
 

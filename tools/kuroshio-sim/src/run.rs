@@ -12,6 +12,7 @@ use crate::lasting_fault::simulate_lasting_fault;
 use crate::lost_history::simulate_lost_history;
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
+use crate::rolling_upgrade::simulate_rolling_upgrade;
 use crate::slow_leader::simulate_slow_leader;
 use crate::small_disks::simulate_small_disks;
 use crate::workload::{CatalogWorkload, LifecycleWorkload, MoveWorkload};
@@ -37,6 +38,8 @@ const SMALL_DISK_SEED_INTERVAL: u64 = 32;
 const LASTING_CUT_SEED_INTERVAL: u64 = 32;
 /// One seed in this many has a slow or silent leader.
 const SLOW_LEADER_SEED_INTERVAL: u64 = 32;
+/// One seed in this many upgrades the nodes.
+const ROLLING_UPGRADE_SEED_INTERVAL: u64 = 64;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
 /// With it, a node of one core commits about 500 bundles per second.
@@ -82,6 +85,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     if seed % LOST_HISTORY_SEED_INTERVAL == 11 {
         let (simulation, history) = simulate_lost_history(draw_settings(&mut random), &mut random);
+        return build_report(simulation, history);
+    }
+    if seed % ROLLING_UPGRADE_SEED_INTERVAL == 40 {
+        let (simulation, history) = simulate_rolling_upgrade(&mut random);
         return build_report(simulation, history);
     }
     if seed % SMALL_DISK_SEED_INTERVAL == 5 {

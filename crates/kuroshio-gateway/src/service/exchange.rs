@@ -353,6 +353,7 @@ impl<C: EncodedCall> Exchange<C> {
         let DatabaseOperation { database, incarnation, operation } = request;
         let (catalog, access) = (&self.service.catalog, get_required_access(&operation));
         self.session.authorize_access(&database, access)?;
+        catalog.require_cluster_version(operation.get_required_version())?;
         previous_database.take_if(|(record, _)| record.name != database);
         if previous_database.is_none()
             && let Some(record) = catalog.get_cached_database(&database)

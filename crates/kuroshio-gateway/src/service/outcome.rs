@@ -34,6 +34,7 @@ impl Service {
         operation: &Operation,
         convert: impl FnOnce(OutcomeReply, Option<Reservation>) -> Result<T, Unknown> + Send + 'static,
     ) -> Result<T, RequestError> {
+        self.catalog.require_cluster_version(operation.get_required_version())?;
         let deadline = Instant::now() + self.request_timeout;
         let is_write = get_required_access(operation) > Access::Read;
         let describe_refusal = move |refusal| describe_discarded_result(refusal, is_write);

@@ -62,6 +62,7 @@ pub fn build_config(authority: &ClusterAuthority, node: NodeId) -> TransportConf
         credentials: authority.issue_node_credentials(node).unwrap(),
         redundancy: RedundancyConfig::default(),
         max_queued_bytes: 128 << 20,
+        protocol_versions: vec![kuroshio_proto::ProtocolVersion::LATEST],
         reset_secret: rand::random(),
         revoked_peers: Default::default(),
         emulation: None,

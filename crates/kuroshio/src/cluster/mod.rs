@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_catalog::{MembershipChange, RegionSpec, ShardPurpose, Topology};
+use kuroshio_catalog::{Finalization, MembershipChange, RegionSpec, ShardPurpose, Topology};
 use kuroshio_progress::print_message;
 use kuroshio_proto::NodeId;
 
@@ -76,6 +76,8 @@ enum ClusterCommand {
     Rotate(rotation::RotationArguments),
     /// Verify that every node has the current catalog and rotated files, and every shard refuses the removed nodes and invalid tokens.
     Confirm,
+    /// End a rolling upgrade: enable the protocol version that every node has. No downgrade is possible afterwards.
+    Finalize,
 }
 
 fn print_topology(topology: &Topology) -> Result<()> {
@@ -137,6 +139,24 @@ async fn wait_until_drained(session: &Session, node: NodeId) -> Result<()> {
     }
 }
 
+async fn finalize_upgrade(session: &Session) -> Result<()> {
+    let Finalization { previous_version, cluster_version, unconfirmed_nodes } =
+        session.finalize_upgrade().await?;
+    if cluster_version == previous_version {
+        print_message!(
+            "The cluster version is already {cluster_version}, and no node reports a later protocol version."
+        );
+    } else {
+        print_message!(
+            "The cluster version is now {cluster_version}. Programs of protocol version {previous_version} no longer start."
+        );
+    }
+    if !unconfirmed_nodes.is_empty() {
+        print_message!("These nodes have not confirmed it: {}.", unconfirmed_nodes.join(", "));
+    }
+    Ok(())
+}
+
 async fn run_command(arguments: ClusterArguments) -> Result<()> {
     let mut session = Session::open(&arguments.directory)?;
     if !matches!(arguments.command, ClusterCommand::Show) {
@@ -187,6 +207,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             print_message!("Removed node {name}. Stop its process, and delete its directory.");
             session.confirm_fences().await?;
         }
+        ClusterCommand::Finalize => finalize_upgrade(&session).await?,
         ClusterCommand::Confirm => {
             session.refresh_topology().await?;
             session.save_files()?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_ok;
-use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
+use kuroshio_catalog::{Finalization, MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::files::write_json_file;
 use kuroshio_transport::list_external_authorities;
@@ -118,6 +118,10 @@ impl Session {
         self.call_any_node::<serde::de::IgnoredAny>(&path, None, |url| self.http.post(url).json(&body))
             .await
             .map(drop)
+    }
+
+    pub async fn finalize_upgrade(&self) -> Result<Finalization> {
+        self.call_any_node("/v1/cluster/finalize", None, |url| self.http.post(url)).await
     }
 
     /// Makes `change`, and records the resulting regions and nodes in the directory.

@@ -142,7 +142,7 @@ pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
     let parse_result: Result<CommitRequest, InvalidRequest> = parse_json(&read_input(bundle)?);
     let request = match parse_result {
         Ok(request) => request,
-        Err(error) if error.is_outside_bundle => return Err(error.into()),
+        Err(error) if error.is_inconclusive => return Err(error.into()),
         Err(error) => {
             let outcome = CommitOutcome::NotCommitted(NotCommitted::Invalid(error));
             return Ok(report_outcome(outcome, None, None, common.json));

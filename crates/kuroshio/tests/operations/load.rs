@@ -8,6 +8,7 @@ use serde_json::{Value as Json, json};
 use tokio::task::JoinSet;
 
 use crate::common::wait_until;
+use crate::deployment::Deployment;
 
 #[derive(Default)]
 struct Progress {
@@ -41,6 +42,22 @@ pub async fn read_counter(database: &Database) -> Value {
 }
 
 impl Load {
+    /// Starts `clients_per_node` clients of each kind on the database `game`.
+    pub async fn start_on_all_nodes(deployment: &Deployment, clients_per_node: usize) -> Self {
+        let (cluster, mut load) = (deployment.load_cluster_file(), Self::default());
+        for region in &cluster.regions {
+            let client = deployment.connect_client(region).await;
+            let urls = cluster.get_gateway_urls(region);
+            let mut urls: Vec<_> = urls.iter().map(|url| format!("{url}/v1/databases/game/commit")).collect();
+            for _ in 0..clients_per_node * urls.len() {
+                urls.rotate_left(1);
+                load.add_sdk_client(client.get_database("game"));
+                load.add_http_client(urls.clone(), cluster.admin_token.clone());
+            }
+        }
+        load
+    }
+
     pub fn add_sdk_client(&mut self, database: Database) {
         let progress = self.progress.clone();
         self.clients.spawn(async move {

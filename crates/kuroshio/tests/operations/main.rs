@@ -19,5 +19,6 @@ mod power_loss;
 mod restart;
 mod slow_streams;
 mod tls;
+mod upgrade;
 mod visibility;
 mod volatile_disk;

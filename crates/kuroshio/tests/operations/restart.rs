@@ -16,17 +16,8 @@ async fn rolling_restart_gives_no_client_an_error() {
         Deployment::found_cluster(&["east", "east", "east", "west", "west", "west"], PLAINTEXT);
     deployment.start_cluster().await;
     let database = deployment.create_database("game").await;
-    let (cluster, mut load) = (deployment.load_cluster_file(), Load::default());
-    for region in &cluster.regions {
-        let client = deployment.connect_client(region).await;
-        let urls = cluster.get_gateway_urls(region);
-        let mut urls: Vec<_> = urls.iter().map(|url| format!("{url}/v1/databases/game/commit")).collect();
-        for _ in 0..CLIENTS_PER_NODE * urls.len() {
-            urls.rotate_left(1);
-            load.add_sdk_client(client.get_database("game"));
-            load.add_http_client(urls.clone(), cluster.admin_token.clone());
-        }
-    }
+    let (cluster, mut load) =
+        (deployment.load_cluster_file(), Load::start_on_all_nodes(&deployment, CLIENTS_PER_NODE).await);
     for index in 0..cluster.nodes.len() {
         load.wait_for_commits().await;
         deployment.stop_node(index).await;

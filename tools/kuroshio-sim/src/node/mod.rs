@@ -7,13 +7,14 @@ mod feed_host;
 mod log_host;
 mod placement_host;
 mod process;
+mod program;
 mod replica_host;
 mod work;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kuroshio_catalog::NodeSpec;
+use kuroshio_catalog::{NodeSpec, Topology};
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_storage::StorageError;
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ pub(crate) use self::disk::Disk;
 pub use self::disk::{DiskImage, RollbackScope};
 pub use self::process::JobFault;
 pub(crate) use self::process::{Process, ProcessId, ProcessInput};
+use self::program::Program;
 use crate::environment::Environment;
 use crate::{RarePath, trace};
 
@@ -51,6 +53,7 @@ pub(crate) struct Node {
     /// The earlier contents of the disk, beginning with the one that was installed.
     pub images: Vec<DiskImage>,
     pub process: Option<Process>,
+    pub program: Program,
     pub start_count: u64,
     /// The factor by which the cores are slower than nominal.
     pub cpu_slowdown: u64,
@@ -72,12 +75,15 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(spec: &NodeSpec, environment: &mut Environment) -> Self {
         let disk = Disk::new(spec.disk, &mut environment.random);
+        let cluster_spec = environment.joined_specs.get(&spec.id).unwrap_or(&environment.spec);
+        let version = Topology::from_spec(cluster_spec).cluster_version.active;
         Self {
             id: spec.id,
             clock: Arc::new(Clock::new(spec.id).into()),
             images: vec![disk.take_image()],
             disk,
             process: None,
+            program: Program { version, stored_record: Default::default() },
             start_count: 0,
             cpu_slowdown: environment.config.cpu_slowdown,
             has_io_fault: false,
@@ -122,6 +128,9 @@ impl Node {
         let id = ProcessId { node: self.id, start_count: self.start_count };
         match Process::start(id, &self.disk, self.clock.clone(), environment) {
             Ok(process) => {
+                if let Some(catalog) = process.catalog.clone() {
+                    self.program.spawn_version_task(self.id, catalog, environment);
+                }
                 let damaged_shards = environment.fault_model.list_damaged_shards(self.id);
                 for shard in damaged_shards {
                     let audit = environment.auditor.get_shard(shard);

@@ -1,0 +1,71 @@
+//! The version of everything that nodes exchange or store. `docs/reference/formats.md` describes how to add one.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Mutation, Operation};
+
+/// A set of messages, stored formats and operations. A program supports its own version and the previous one, and uses
+/// only those of the *cluster version*, which the catalog holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProtocolVersion(pub u16);
+
+impl ProtocolVersion {
+    /// The first version from which a rolling upgrade works, and that of a cluster which has recorded none.
+    pub const FIRST: Self = Self(7);
+    /// The version of this program.
+    pub const LATEST: Self = Self::FIRST;
+
+    /// Returns the successor.
+    pub const fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    /// Returns the lowest cluster version under which a program of this version runs.
+    pub fn get_oldest_supported(self) -> Self {
+        Self(self.0 - 1).max(Self::FIRST)
+    }
+}
+
+impl Default for ProtocolVersion {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for ProtocolVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Operation {
+    /// Returns the cluster version below which a gateway must not submit this operation of a client.
+    #[inline]
+    pub fn get_required_version(&self) -> ProtocolVersion {
+        let Self::Commit { bundle, .. } = self else { return ProtocolVersion::FIRST };
+        bundle.mutations.iter().map(Mutation::get_required_version).max().unwrap_or_default()
+    }
+}
+
+impl Mutation {
+    /// The match has no wildcard, so that a new variant does not compile without a version.
+    #[inline]
+    fn get_required_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Set { .. }
+            | Self::Delete { .. }
+            | Self::DeleteRange { .. }
+            | Self::Counter { .. }
+            | Self::Push { .. }
+            | Self::Pop { .. }
+            | Self::SetVersionstamped { .. }
+            | Self::Patch { .. }
+            | Self::SetScore { .. }
+            | Self::RemoveScore { .. }
+            | Self::Claim { .. }
+            | Self::PurgeRange { .. } => ProtocolVersion::FIRST,
+        }
+    }
+}
