@@ -5,6 +5,8 @@ import contextlib
 import functools
 import json
 import os
+import select
+import signal
 import ssl
 import subprocess
 import sys
@@ -138,6 +140,7 @@ class DevCluster:
         self.pids: list[int] = [node["pid"] for node in self.nodes]
         self.token: str = description["admin_token"]
         self.load_cpus: list[int] = []
+        self.restarted_processes = contextlib.ExitStack()
 
     def pin_nodes(self, cores_per_node: int) -> None:
         """Gives each node its own cores, and the remaining ones to later calls of `run_bench`."""
@@ -148,6 +151,17 @@ class DevCluster:
         for index, pid in enumerate(self.pids):
             pin_process(pid, cpus[index * cores_per_node :][:cores_per_node])
         self.load_cpus = cpus[node_core_count:]
+
+    def restart_node(self, node: Json) -> None:
+        """Stops `node` gracefully, starts it on the same CPUs, and waits until the cluster is healthy."""
+        cpus = sorted(os.sched_getaffinity(node["pid"]))
+        with open(os.pidfd_open(node["pid"])) as exit_notification:
+            os.kill(node["pid"], signal.SIGTERM)
+            select.select([exit_notification], [], [])
+        log_path = self.cluster_path.parent / "nodes" / node["name"] / f"node-after-{node['pid']}.log"
+        node["pid"] = self.restarted_processes.enter_context(run_process(node["command"], log_path, cpus)).process.pid
+        self.pids[self.nodes.index(node)] = node["pid"]
+        subprocess.check_output([self.program, "status", "--cluster", self.cluster_path, "--wait-s=60"])
 
     def send_request(self, method: str, path: str, body: object = None) -> Json:
         """Sends a request to the first node."""
@@ -173,4 +187,6 @@ def run_dev_cluster(program: str, *flags: object, cpus: Sequence[int] = ()) -> I
         command = [program, "dev", "--data-dir", cluster_path.parent, *flags]
         with run_process(command, directory / "dev.log", cpus) as dev:
             dev.wait_until(cluster_path.exists)
-            yield DevCluster(program, directory, cluster_path)
+            cluster = DevCluster(program, directory, cluster_path)
+            with cluster.restarted_processes:
+                yield cluster

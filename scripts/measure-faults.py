@@ -13,13 +13,14 @@ import json
 import os
 import signal
 import statistics
+import subprocess
 import threading
 import time
 import tomllib
 import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from dev_cluster import DevCluster, Json, read_steal_s, run_dev_cluster, send_request
@@ -45,6 +46,7 @@ class Targets:
     leader_zone: list[Json]
     healthy_node: Json
     duration_s: int
+    stop_event: threading.Event = field(default_factory=threading.Event)
 
     def pause_nodes(self, nodes: list[Json], pause_s: float) -> None:
         """Lets `nodes` run only in every second interval of `pause_s`."""
@@ -73,6 +75,24 @@ class Targets:
             node_faults += [(node, faults) for node in list_region_nodes(self.cluster, sender)]
         self.hold_faults(node_faults)
 
+    def upgrade_nodes(self) -> None:
+        """Restarts one node after another with the next protocol version, and finalizes if `duration_s` suffices."""
+        cluster, start_s = self.cluster, time.monotonic()
+        nodes = sorted(cluster.nodes, key=lambda node: (node is not self.leader, node is self.healthy_node))
+        for index, node in enumerate(nodes):
+            if time.monotonic() - start_s > self.duration_s:
+                print(f"--fault-s has ended the rolling upgrade after {index} of {len(nodes)} nodes")
+                return
+            if node is self.healthy_node:
+                self.stop_event.set()
+            config_path = cluster.cluster_path.parent / "nodes" / node["name"] / "node.toml"
+            config_path.write_text(
+                config_path.read_text().replace("[testing]", "[testing]\nemulate_next_version = true")
+            )
+            cluster.restart_node(node)
+        subprocess.check_call([cluster.program, "cluster", "finalize", "--directory", cluster.cluster_path.parent])
+        print(f"The rolling upgrade took {time.monotonic() - start_s:.0f} s")
+
 
 FAULTS: dict[str, Callable[[Targets], None]] = {
     "none": lambda _: None,
@@ -89,6 +109,7 @@ FAULTS: dict[str, Callable[[Targets], None]] = {
     "leader-sends-late": lambda targets: targets.delay_messages(targets.leader),
     "leader-stopped": lambda targets: targets.pause_nodes([targets.leader], targets.duration_s),
     "zone-stopped": lambda targets: targets.pause_nodes(targets.leader_zone, targets.duration_s),
+    "rolling-upgrade": Targets.upgrade_nodes,
     # The node does not return, so this is the last fault.
     "leader-killed": lambda targets: os.kill(targets.leader["pid"], signal.SIGKILL),
 }
@@ -148,7 +169,7 @@ def measure_slowest_commit_ms(targets: Targets, database: str, stop_event: threa
 
 
 def count_elections(cluster: DevCluster) -> int:
-    return sum(path.read_text().count("became the leader") for path in cluster.directory.glob("data/nodes/*/node.log"))
+    return sum(path.read_text().count("became the leader") for path in cluster.directory.glob("data/nodes/*/node*.log"))
 
 
 def sleep_until(unix_time_s: float) -> None:
@@ -174,7 +195,7 @@ def inject_faults(arguments: argparse.Namespace, start_seconds: dict[str, int], 
         for name, second in start_seconds.items():
             sleep_until(start_time_s + second - 1)
             targets = choose_targets(cluster, database, arguments.fault_s)
-            election_count, stop_event = count_elections(cluster), threading.Event()
+            election_count, stop_event = count_elections(cluster), targets.stop_event
             stack.callback(stop_event.set)
             commits = executor.submit(measure_slowest_commit_ms, targets, database, stop_event)
             sleep_until(start_time_s + second)
