@@ -57,6 +57,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The disk space of outcome records](decisions/outcome-records.md)
 - [Overload control at the gateway](decisions/overload-control.md)
 - [One path table](decisions/path-table.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Slow nodes and silent leaders](decisions/slow-nodes.md)
 - [Evaluation: overlay, row cache and parallelism](decisions/pipeline-evaluation.md)
 - [Request, feed and expiry records](decisions/pipeline-records.md)

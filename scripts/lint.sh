@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs and runs the formatters and linters of shell, Python, C++ and Rust, and checks the links of the documentation.
+# Installs and runs the formatters and linters of shell, Python, C++ and Rust, and checks the links of the documentation and the formats.
 # test-typescript.sh runs ESLint.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -11,6 +11,8 @@ scripts/install-test-tools.sh
 .test-tools/python/bin/ruff format --no-cache --check
 .test-tools/python/bin/ruff check --no-cache
 scripts/check-links.py
+scripts/check-formats.py
+patch --dry-run --strip=1 --force --silent <scripts/next-version.patch
 
 for program in clang-format clang-tidy jq; do
     command -v "$program" >/dev/null || scripts/install-debian-packages.sh "$program"
