@@ -178,7 +178,6 @@ pub struct TestingConfig {
     pub allow_anonymous_metrics: bool,
     /// Makes the node state the next protocol version, so that one program can test a rolling upgrade. It is off because a
     /// cluster that is finalized with it can never run without it; turn it on only in tests (`journal/decisions/rolling-upgrades.md`).
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub emulate_next_version: bool,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,
