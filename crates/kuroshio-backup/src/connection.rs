@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, stream};
 use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription};
+use kuroshio_grpc::v1::{DatabaseHead, HeadPage, ListHeadsRequest};
 use kuroshio_progress::print_notice;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, ReadRequest, ReadResponse, RequestError, Unknown, UnknownReason,
@@ -30,10 +31,14 @@ type ConfigLister = dyn Fn(Option<&str>) -> Result<Vec<ClientConfig>> + Send + S
 
 /// A connection to one database, which need not exist. It is cheap to clone.
 #[derive(Clone)]
-pub struct Connection(Arc<SharedState>);
+pub struct Connection {
+    name: Arc<str>,
+    shared: Arc<SharedState>,
+}
 
 struct SharedState {
-    name: String,
+    /// The database whose description probes a region.
+    probed_name: String,
     request_timeout: Duration,
     client: watch::Sender<Client>,
     /// It is preferred, so that the data stays off the links between nodes.
@@ -59,7 +64,7 @@ fn build_timeout_error(name: &str, duration: Duration) -> RequestError {
         .into()
 }
 
-fn get_unknown_reason(error: &anyhow::Error) -> Option<UnknownReason> {
+pub(crate) fn get_unknown_reason(error: &anyhow::Error) -> Option<UnknownReason> {
     match error.downcast_ref()? {
         RequestError::Unknown(cause) => Some(cause.reason),
         RequestError::Invalid(_) => None,
@@ -155,27 +160,29 @@ impl Connection {
         };
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(home_region));
         let selector = Some(selector.into());
-        Ok(Self(Arc::new(SharedState { name: name.into(), request_timeout, client, home_region, selector })))
+        let shared = SharedState { probed_name: name.into(), request_timeout, client, home_region, selector };
+        Ok(Self { name: name.into(), shared: shared.into() })
     }
 
     /// Uses only `client`.
     pub fn from_client(client: Client, name: &str, request_timeout: Duration) -> Self {
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(None));
-        Self(Arc::new(SharedState {
-            name: name.into(),
-            request_timeout,
-            client,
-            home_region,
-            selector: None,
-        }))
+        let shared =
+            SharedState { probed_name: name.into(), request_timeout, client, home_region, selector: None };
+        Self { name: name.into(), shared: shared.into() }
+    }
+
+    /// Returns a connection to the database `name` that shares the client and its region.
+    pub(crate) fn with_name(&self, name: impl Into<Arc<str>>) -> Self {
+        Self { name: name.into(), shared: self.shared.clone() }
     }
 
     pub(crate) fn get_name(&self) -> &str {
-        &self.0.name
+        &self.name
     }
 
     pub(crate) fn get_request_timeout(&self) -> Duration {
-        self.0.request_timeout
+        self.shared.request_timeout
     }
 
     /// Calls `send`, which must be idempotent, again after each change of the region.
@@ -183,34 +190,35 @@ impl Connection {
         &self,
         send: impl Fn(Client) -> Call,
     ) -> Result<T, RequestError> {
-        let mut clients = self.0.client.subscribe();
+        let mut clients = self.shared.client.subscribe();
         // The allocation is made only for a slow request.
         let failover = async {
             sleep(FAILOVER_DELAY).await;
             Box::pin(self.run_failover()).await
         };
-        let mut failover = pin!(timeout(self.0.request_timeout, failover));
+        let mut failover = pin!(timeout(self.shared.request_timeout, failover));
         loop {
             let client = clients.borrow_and_update().clone();
             tokio::select! {
                 biased;
                 result = send(client) => return result,
                 _ = clients.changed() => {}
-                _ = &mut failover => return Err(build_timeout_error(&self.0.name, self.0.request_timeout)),
+                _ = &mut failover => return Err(build_timeout_error(&self.name, self.shared.request_timeout)),
             }
         }
     }
 
     /// Keeps the client at the first region that answers. It never returns.
     async fn run_failover(&self) {
-        let Some(selector) = &self.0.selector else { return std::future::pending().await };
+        let Some(selector) = &self.shared.selector else { return std::future::pending().await };
         let mut selector = selector.lock().await;
         loop {
-            let (previous, home_region) = (selector.selected.clone(), self.0.home_region.borrow().clone());
-            match selector.select_region(&self.0.name, home_region.as_deref()).await {
+            let (previous, home_region) =
+                (selector.selected.clone(), self.shared.home_region.borrow().clone());
+            match selector.select_region(&self.shared.probed_name, home_region.as_deref()).await {
                 Ok((client, _)) if selector.selected != previous => {
                     print_notice!("continuing through {}", selector.selected.gateway_urls.join(", "));
-                    self.0.client.send_replace(client);
+                    self.shared.client.send_replace(client);
                 }
                 Ok(_) => {}
                 Err(error) => print_notice!("retrying: {error:#}"),
@@ -225,21 +233,40 @@ impl Connection {
     }
 
     /// Describes the source of a backup, also during an outage of the catalog. The identity, sequence number and time
-    /// bound are the leader's. With `allows_stale_record`, which a call sets after it has waited too long for the
-    /// catalog, the settings and placement may be stale.
-    pub async fn describe_source(
-        &self,
-        allows_stale_record: &mut bool,
-    ) -> Result<DatabaseDescription, RequestError> {
-        if !*allows_stale_record {
-            match timeout(CATALOG_TIMEOUT, self.describe_database()).await {
-                Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => {}
-                Ok(result) => return result,
-                Err(_) => {}
-            }
-            *allows_stale_record = true;
+    /// bound are the leader's. The settings and placement may then be stale.
+    pub async fn describe_source(&self) -> Result<DatabaseDescription, RequestError> {
+        match timeout(CATALOG_TIMEOUT, self.describe_database()).await {
+            Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => {}
+            Ok(result) => return result,
+            Err(_) => {}
         }
         self.request_description(true).await
+    }
+
+    pub(crate) async fn list_heads(&self, request: &ListHeadsRequest) -> Result<HeadPage> {
+        let page =
+            self.send_request(|client| async move { client.list_heads(request.clone()).await }).await?;
+        if let [DatabaseHead { definition: Some(definition), .. }] = &page.databases[..] {
+            self.observe_home_region(&definition.name, &definition.home_region);
+        }
+        Ok(page)
+    }
+
+    /// Returns a page with the cluster's id and its tokens. Its partition is so small that it has almost no database.
+    pub(crate) async fn export_tokens(&self) -> Result<HeadPage> {
+        let request = ListHeadsRequest {
+            name: None,
+            partition_number: 1,
+            partition_count: u32::MAX,
+            token_checksum: Some(0),
+        };
+        self.list_heads(&request).await
+    }
+
+    fn observe_home_region(&self, name: &str, home_region: &str) {
+        if name == self.shared.probed_name {
+            self.shared.home_region.send_replace(Some(home_region.into()));
+        }
     }
 
     async fn request_description(
@@ -248,24 +275,22 @@ impl Connection {
     ) -> Result<DatabaseDescription, RequestError> {
         let description = self
             .send_request(|client| async move {
-                fetch_description(&client, &self.0.name, allows_stale_record).await
+                fetch_description(&client, &self.name, allows_stale_record).await
             })
             .await?;
-        self.0.home_region.send_replace(Some(description.record.home_region.clone()));
+        self.observe_home_region(&self.name, &description.record.home_region);
         Ok(description)
     }
 
     pub(crate) async fn send_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
-        self.send_request(
-            |client| async move { client.get_database(&self.0.name).read(request.clone()).await },
-        )
-        .await
+        self.send_request(|client| async move { client.get_database(&self.name).read(request.clone()).await })
+            .await
     }
 
     /// Reads one page of the change feed. `request.wait_ms` should be below [`FAILOVER_DELAY`].
     pub async fn get_changes(&self, request: &ChangesRequest) -> Result<ChangesResponse, RequestError> {
         self.send_request(|client| async move {
-            client.get_database(&self.0.name).get_changes(request.clone()).await
+            client.get_database(&self.name).get_changes(request.clone()).await
         })
         .await
     }

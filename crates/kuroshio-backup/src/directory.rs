@@ -4,7 +4,8 @@
 //! it fails if the location was unmounted, renamed or deleted, and never reaches another volume at that path.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -106,6 +107,14 @@ impl Directory {
             Ok(is_stored)
         })
     }
+}
+
+/// Reads the part of `range` that the file has, or all of it.
+pub(crate) fn read_file_range(path: &Path, range: Option<Range<u64>>) -> io::Result<Vec<u8>> {
+    let Some(range) = range else { return fs::read(path) };
+    let (mut file, mut content) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(range.end - range.start).read_to_end(&mut content).map(|_| content)
 }
 
 /// Renames `file` to `path`, which is in the directory `parent`, or fails with `AlreadyExists`.

@@ -339,6 +339,15 @@ impl Load {
             .min_next_time_ms)
     }
 
+    /// Returns the incarnation of the database that this load fills.
+    pub async fn fetch_incarnation(&self) -> Result<u64> {
+        let BundleSender { connection, load_id, .. } = &self.sender;
+        Ok(find_load(connection, *load_id)
+            .await?
+            .ok_or_else(|| build_replacement_error(connection))?
+            .incarnation)
+    }
+
     /// Returns the first page of `range` without the counter, and the commit time that it saw.
     pub async fn read_page(&self, range: KeyRange, limit: u32, reverse: bool) -> Result<(RangeResult, u64)> {
         let BundleSender { connection, load_id, count_key, .. } = &self.sender;

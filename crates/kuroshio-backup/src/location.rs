@@ -3,6 +3,7 @@
 
 use std::fmt;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -15,12 +16,10 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpError;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
-};
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError};
 use tokio::time::{Instant, sleep};
 
-use crate::directory::{Directory, MissingSubdirectory};
+use crate::directory::{Directory, MissingSubdirectory, read_file_range};
 use crate::upload_limiter::UploadLimiter;
 
 /// The longest retry timeout for a server that has never answered, whose address may be wrong.
@@ -143,9 +142,10 @@ impl Location {
         self.retry_request(format!("cannot read {self}/{name}"), || self.probe_object(name)).await
     }
 
-    /// Returns `None` if there is no such object.
-    pub(crate) async fn read_bytes(&self, name: &str) -> Result<Option<Bytes>> {
-        self.retry_request(format!("cannot read {self}/{name}"), || self.get_object(name)).await
+    /// Returns `None` if there is no such object. The result is shorter than `range` if the object ends within it.
+    pub(crate) async fn read_bytes(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+        self.retry_request(format!("cannot read {self}/{name}"), || self.get_object(name, range.clone()))
+            .await
     }
 
     /// Returns false, and changes nothing, if `mode` is `Create` and the object exists with another content.
@@ -174,16 +174,17 @@ impl Location {
         }
     }
 
-    async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
+    async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         match &self.store {
             Store::Directory(directory) => {
                 let content = access_directory(directory, name, |directory, name| {
-                    directory.read_file(name, std::fs::read)
+                    directory.read_file(name, |path| read_file_range(&path, range))
                 });
                 Ok(content.await?.map(Bytes::from))
             }
             Store::Bucket(bucket) => {
-                match async { bucket.reader.get(&name.into()).await?.bytes().await }.await {
+                let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+                match async { bucket.reader.get_opts(&name.into(), options).await?.bytes().await }.await {
                     Err(object_store::Error::NotFound { .. }) => Ok(None),
                     result => Ok(Some(result?)),
                 }
@@ -207,7 +208,7 @@ impl Location {
                 let probe = async { self.probe_object(name).await.is_ok() };
                 match bucket.upload_limiter.run_upload(content.len() as u64, upload, probe).await? {
                     Err(error @ object_store::Error::AlreadyExists { .. }) => {
-                        Ok(self.get_object(name).await?.ok_or(error)? == content)
+                        Ok(self.get_object(name, None).await?.ok_or(error)? == content)
                     }
                     result => Ok(result.map(|_| true)?),
                 }

@@ -1,109 +1,83 @@
-//! `manifest.json`, the only mutable object of a backup. It is written after the objects that it counts, so a
-//! backup without it is incomplete, and a missing object is detected.
+//! `manifest.json`, the only mutable object of a backup. It is a checkpoint of the log of feed objects. It is written after the
+//! objects that it counts, so a backup without it is incomplete, and a missing object is detected.
 //!
 //! A delayed write can replace it with any earlier manifest, also with that of a deleted backup. So it is only a lower
 //! bound. The backup is the one that `origin.json` names, an immutable copy of its first manifest, and it ends before
 //! the first object that does not exist.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
-use kuroshio_client::{DatabaseDefinition, DatabaseDescription};
-use kuroshio_proto::{FeedEvent, FeedPosition, HistoryId};
+use kuroshio_progress::ProgressBar;
+use kuroshio_proto::transfer::{HORIZON_MARGIN_MS, Partition};
 use object_store::PutMode;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::feed_reader::validate_succession;
-use crate::object::{Object, ObjectDirectory};
-use crate::restore::{MAX_CLOCK_WAIT_MS, compute_event_horizon_ms};
-use crate::settings::{SettingsChange, SourceSettings};
-use crate::{Location, RestorePoint};
+use crate::chain::{ChainId, ChainState};
+use crate::feed_object::FeedObject;
+use crate::object::{ObjectDirectory, ObjectName};
+use crate::record::{Progress, Record};
+use crate::settings::SettingsChange;
+use crate::tokens::StoredToken;
+use crate::{Chain, Location, ObjectSeries, RestorePoint};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const ORIGIN_NAME: &str = "origin.json";
 /// The version of the manifest and of all objects.
 const FORMAT_VERSION: u32 = 3;
 
-/// A position in the history of the source database.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Point {
-    /// The sequence number.
-    pub sequence: u64,
-    /// Its commit time.
-    pub time_ms: u64,
+/// The databases that a backup holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// One database, in one chain.
+    Database(String),
+    /// Every database that the token reaches.
+    All {
+        /// The id of their cluster.
+        cluster_id: String,
+        /// The names that this backup is limited to.
+        partition: Partition,
+    },
 }
 
-impl From<FeedPosition> for Point {
-    fn from(position: FeedPosition) -> Self {
-        Self { sequence: position.sequence, time_ms: position.history_id.time_ms }
+impl fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Database(name) => write!(formatter, "database {name:?}"),
+            Self::All { cluster_id, partition } => {
+                write!(formatter, "partition {partition} of cluster {cluster_id}")
+            }
+        }
     }
 }
 
-impl From<&FeedEvent> for Point {
-    fn from(event: &FeedEvent) -> Self {
-        event.get_position().into()
-    }
-}
-
-/// The objects of one kind, whose indexes start at 0.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub struct ObjectSeries {
-    /// Their number.
-    pub object_count: u64,
-    /// Their total size.
-    pub size_bytes: u64,
-}
-
-impl ObjectSeries {
-    pub(crate) fn add_object(&mut self, size_bytes: u64) {
-        self.object_count += 1;
-        self.size_bytes += size_bytes;
-    }
-}
-
-/// The description of a complete backup.
+/// The description of a backup.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Manifest {
     /// The random name of the directory that holds the objects.
     pub(crate) backup_id: String,
-    /// The name of the source database.
-    pub database: String,
-    /// The settings before the first of `settings_changes`.
-    settings: SourceSettings,
-    /// The content of the settings objects.
-    #[serde(default)]
-    pub(crate) settings_changes: Vec<SettingsChange>,
-    /// No page of the snapshot is older, and the feed objects hold every event after it.
-    pub(crate) start_sequence: u64,
-    /// The earliest point that can be restored, which is that of the newest page.
-    pub first_point: Point,
-    /// The latest point that can be restored.
-    pub last_point: Point,
-    /// It completes the feed position of `last_point`. It is 0 if an earlier release wrote the manifest.
-    #[serde(default)]
-    last_epoch_id: u16,
-    /// No event after `last_point` has an earlier commit time.
-    #[serde(default)]
-    pub(crate) min_next_time_ms: u64,
-    /// The commit time at the start, if it was ahead of the source's clocks. A restore waits for it only if a horizon
-    /// requires that.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) leading_time_ms: Option<u64>,
-    /// The snapshot omits only UUIDv7s with an earlier time. It is 0 if an earlier release served or wrote the backup.
-    #[serde(default)]
-    pub(crate) snapshot_horizon_ms: u64,
-    /// The same for the feed. Only [`Self::require_restorable_end`] uses it; a restore computes it from the events.
-    #[serde(default)]
-    feed_horizon_ms: u64,
-    /// The pages of keys and of permanent request ids.
-    pub snapshot: ObjectSeries,
-    /// The pages of the change feed.
+    /// Its databases.
+    pub scope: Scope,
+    /// The log.
     pub feed: ObjectSeries,
-    /// False for a new backup, and for one in format version 1.
+    pub(crate) progress: Progress,
+    pub(crate) chains: BTreeMap<ChainId, Chain>,
+    pub(crate) tokens: BTreeMap<String, StoredToken>,
+    /// That of the file that was loaded or stored last, or 0.
     #[serde(skip)]
-    has_origin: bool,
+    format_version: u32,
+}
+
+/// The fields of a manifest of format version 1 or 2 that are not those of its [`Chain`].
+#[derive(Deserialize)]
+struct LegacyFields {
+    backup_id: String,
+    feed: ObjectSeries,
 }
 
 #[derive(Deserialize)]
@@ -112,19 +86,28 @@ struct VersionField {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Envelope {
+struct Envelope<'a> {
     format_version: u32,
     checksum: String,
-    backup: Box<RawValue>,
+    #[serde(borrow)]
+    backup: &'a RawValue,
 }
 
 fn compute_checksum(content: &RawValue) -> String {
     format!("{:032x}", xxh3_128(content.get().as_bytes()))
 }
 
+fn parse_legacy_manifest(text: &str) -> serde_json::Result<Manifest> {
+    let LegacyFields { backup_id, feed } = serde_json::from_str(text)?;
+    let mut chain: Chain = serde_json::from_str(text)?;
+    chain.feed_indexes = 0..feed.object_count;
+    let manifest = Manifest::new(Scope::Database(chain.database.clone()));
+    Ok(Manifest { backup_id, feed, chains: [(ChainId::SOLE, chain)].into(), ..manifest })
+}
+
 /// Returns the manifest in the file `name`, if that exists.
 async fn read_manifest(location: &Location, name: &str) -> Result<Option<Manifest>> {
-    let Some(content) = location.read_bytes(name).await? else { return Ok(None) };
+    let Some(content) = location.read_bytes(name, None).await? else { return Ok(None) };
     let describe_damage = || format!("the backup is damaged: {location}/{name}");
     let VersionField { format_version } = serde_json::from_slice(&content).with_context(describe_damage)?;
     ensure!(
@@ -132,40 +115,25 @@ async fn read_manifest(location: &Location, name: &str) -> Result<Option<Manifes
         "{location}/{name} has format_version {format_version}, expected 1..={FORMAT_VERSION}"
     );
     let Envelope { checksum, backup, .. } = serde_json::from_slice(&content).with_context(describe_damage)?;
-    ensure!(checksum == compute_checksum(&backup), "{} does not match its checksum", describe_damage());
-    let manifest = serde_json::from_str(backup.get()).with_context(describe_damage)?;
-    Ok(Some(Manifest { has_origin: format_version > 1, ..manifest }))
+    ensure!(checksum == compute_checksum(backup), "{} does not match its checksum", describe_damage());
+    let manifest = match format_version {
+        1 | 2 => parse_legacy_manifest(backup.get()),
+        _ => serde_json::from_str(backup.get()),
+    };
+    Ok(Some(Manifest { format_version, ..manifest.with_context(describe_damage)? }))
 }
 
 impl Manifest {
-    /// Describes a new backup of `source`, whose scan begins at `start`.
-    pub(crate) fn new(source: DatabaseDescription, start: FeedPosition) -> Self {
+    pub(crate) fn new(scope: Scope) -> Self {
         Self {
             backup_id: format!("{:032x}", rand::random::<u128>()),
-            database: source.record.name.clone(),
-            settings: source.into(),
-            settings_changes: Vec::new(),
-            start_sequence: start.sequence,
-            first_point: start.into(),
-            last_point: start.into(),
-            last_epoch_id: start.history_id.epoch_id,
-            min_next_time_ms: 0,
-            leading_time_ms: None,
-            snapshot_horizon_ms: 0,
-            feed_horizon_ms: 0,
-            snapshot: ObjectSeries::default(),
+            scope,
             feed: ObjectSeries::default(),
-            has_origin: false,
+            progress: Progress::default(),
+            chains: BTreeMap::new(),
+            tokens: BTreeMap::new(),
+            format_version: 0,
         }
-    }
-
-    pub(crate) fn get_last_position(&self) -> FeedPosition {
-        let Point { sequence, time_ms } = self.last_point;
-        FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id: self.last_epoch_id } }
-    }
-
-    pub(crate) fn set_last_position(&mut self, position: FeedPosition) {
-        (self.last_point, self.last_epoch_id) = (position.into(), position.history_id.epoch_id);
     }
 
     /// Describes the backup at least up to `target`, or up to its end. Returns `None` if `location` holds no complete
@@ -185,10 +153,18 @@ impl Manifest {
         Ok(None)
     }
 
+    pub(crate) fn is_stored(&self) -> bool {
+        self.format_version > 0
+    }
+
+    fn has_origin(&self) -> bool {
+        self.format_version > 1
+    }
+
     async fn complete_manifest(self, location: &Location, target: Option<RestorePoint>) -> Result<Self> {
         let origin = read_manifest(location, ORIGIN_NAME).await?;
         ensure!(
-            origin.is_some() || !self.has_origin,
+            origin.is_some() || !self.has_origin(),
             "the backup is damaged: {location}/{ORIGIN_NAME} is missing"
         );
         let mut manifest = origin.filter(|origin| origin.backup_id != self.backup_id).unwrap_or(self);
@@ -200,84 +176,200 @@ impl Manifest {
 
     /// A backup without objects may lack its subdirectory: format version 1 has none, and a copy may omit an empty one.
     pub(crate) fn has_objects(&self) -> bool {
-        self.snapshot.object_count + self.count_appended_objects() > 0
+        self.iter_object_names().next().is_some()
+    }
+
+    pub(crate) fn iter_object_names(&self) -> impl Iterator<Item = ObjectName> {
+        let pages = (self.chains.values()).flat_map(|chain| {
+            (0..chain.snapshot.object_count).map(|index| ObjectName::Snapshot(chain.id, index))
+        });
+        pages.chain((0..self.feed.object_count).map(ObjectName::Feed))
+    }
+
+    /// Returns the total size of the objects.
+    pub fn measure_size_bytes(&self) -> u64 {
+        self.feed.size_bytes + self.chains.values().map(|chain| chain.snapshot.size_bytes).sum::<u64>()
     }
 
     pub(crate) fn open_objects(&self, location: &Location) -> ObjectDirectory {
-        ObjectDirectory { location: location.clone(), backup_id: self.backup_id.clone() }
+        ObjectDirectory {
+            location: location.clone(),
+            backup_id: self.backup_id.clone(),
+            progress: ProgressBar::hidden(),
+        }
     }
 
-    /// Counts the objects that follow the counted ones. Feed objects after `target` are not read.
+    /// Counts the objects that follow the counted ones. In the backup of one database, those after `target` are not read.
+    /// Returns whether one has begun or ended a chain.
     pub(crate) async fn adopt_objects(
         &mut self,
         directory: &ObjectDirectory,
         target: Option<RestorePoint>,
-    ) -> Result<()> {
-        while target
-            .is_none_or(|target| target.has_reached(self.last_point.sequence + 1, self.get_time_range().end))
-            && let Some(object) = directory.find_object(self.feed.object_count).await?
+    ) -> Result<bool> {
+        while (1..=2).contains(&self.format_version)
+            && let changes = &mut self.get_chain_mut(ChainId::SOLE)?.settings_changes
+            && let Some(object) =
+                directory.find_list::<SettingsChange>(ObjectName::Settings(changes.len() as u64)).await?
         {
+            changes.extend(object.elements);
+        }
+        let mut has_other_chains = false;
+        while (self.get_sole_chain().zip(target)).is_none_or(|(chain, target)| {
+            target.has_reached(chain.last_point.sequence + 1, chain.get_time_range().end)
+        }) && let Some(object) = directory.find_feed_object(self.feed.object_count).await?
+        {
+            has_other_chains |=
+                object.records.iter().any(|record| matches!(record, Record::Begin(..) | Record::End { .. }));
             self.add_feed_object(object)?;
         }
-        while let Some(object) =
-            directory.find_object::<SettingsChange>(self.settings_changes.len() as u64).await?
-        {
-            self.settings_changes.extend(object.elements);
-        }
-        Ok(())
+        Ok(has_other_chains)
     }
 
-    pub(crate) fn add_feed_object(&mut self, object: Object<FeedEvent>) -> Result<()> {
-        self.set_last_position(validate_succession(&object.elements, self.last_point.sequence)?);
-        self.min_next_time_ms = object.min_next_time_ms.unwrap_or(0);
+    pub(crate) fn add_feed_object(&mut self, object: FeedObject) -> Result<()> {
+        object.records.into_iter().try_for_each(|record| self.apply_record(record))?;
         self.feed.add_object(object.size_bytes);
-        self.raise_feed_horizon(&object.elements);
         Ok(())
     }
 
-    pub(crate) fn raise_feed_horizon(&mut self, events: &[FeedEvent]) {
-        self.feed_horizon_ms =
-            events.iter().map(compute_event_horizon_ms).fold(self.feed_horizon_ms, u64::max);
+    fn get_chain_mut(&mut self, id: ChainId) -> Result<&mut Chain> {
+        self.chains.get_mut(&id).with_context(|| format!("the backup is damaged: it has no chain {}", id.0))
     }
 
-    pub(crate) fn count_appended_objects(&self) -> u64 {
-        self.feed.object_count + self.settings_changes.len() as u64
-    }
-
-    /// Returns the times up to which the backup is known to have every commit.
-    pub(crate) fn get_time_range(&self) -> Range<u64> {
-        self.first_point.time_ms..self.last_point.time_ms.max(self.min_next_time_ms)
-    }
-
-    /// Returns how far `time_ms` is ahead of the source's clock, if a restore would not wait that long.
-    pub(crate) fn find_excessive_lead_ms(&self, time_ms: u64) -> Option<u64> {
-        let lead_ms = time_ms.saturating_sub(self.min_next_time_ms);
-        (self.min_next_time_ms > 0 && lead_ms > MAX_CLOCK_WAIT_MS).then_some(lead_ms)
-    }
-
-    /// Fails if a restore would refuse the end of the backup, because the source's clocks were set back since its start.
-    pub fn require_restorable_end(&self) -> Result<()> {
-        let is_leading = self.leading_time_ms == Some(self.last_point.time_ms);
-        let time_ms = if is_leading { self.feed_horizon_ms } else { self.last_point.time_ms };
-        if let Some(lead_ms) = self.find_excessive_lead_ms(time_ms) {
-            bail!(
-                "the backup's last commit time is {lead_ms} ms ahead of the cluster's clock, and cannot be restored before \
-                 then; back up to a new location"
-            );
+    pub(crate) fn apply_record(&mut self, record: Record) -> Result<()> {
+        match record {
+            Record::Begin(id, start) => {
+                self.end_chains(&start.name, ChainState::Ended);
+                let generation = self.list_chains(&start.name).last().map_or(0, |chain| chain.generation + 1);
+                self.chains.insert(id, Chain::new(id, generation, *start));
+            }
+            Record::Events { chain, events, min_next_time_ms } => {
+                let object_index = self.feed.object_count;
+                self.get_chain_mut(chain)?.add_events(object_index, &events, min_next_time_ms)?;
+            }
+            Record::Settings(chain, settings) => self.get_chain_mut(chain)?.add_settings(*settings),
+            Record::Complete { chain, snapshot, first_point, horizon_ms } => {
+                let chain = self.get_chain_mut(chain)?;
+                (chain.state, chain.snapshot) = (ChainState::Open, snapshot);
+                (chain.first_point, chain.snapshot_horizon_ms) = (first_point, horizon_ms);
+            }
+            Record::End { name, deleted_at_ms } => {
+                self.end_chains(&name, deleted_at_ms.map_or(ChainState::Ended, ChainState::DeletedAtMs));
+                self.progress
+                    .lagging_names
+                    .retain(|lagging_name| deleted_at_ms.is_none() || *lagging_name != name);
+            }
+            Record::Progress(progress) => self.apply_progress(progress),
+            Record::Token(id, token) => {
+                if self.tokens.get(&id).is_none_or(|stored| token.is_successor_of(stored)) {
+                    self.tokens.insert(id, token);
+                }
+            }
         }
         Ok(())
+    }
+
+    fn end_chains(&mut self, name: &str, state: ChainState) {
+        let end_chain = |_: &ChainId, chain: &mut Chain| {
+            if chain.database == name && matches!(chain.state, ChainState::Open | ChainState::Ended) {
+                chain.state = state;
+            }
+            chain.database == name && chain.state == ChainState::Scanning
+        };
+        self.chains.extract_if(self.get_id_range(name), end_chain).for_each(drop);
+    }
+
+    fn apply_progress(&mut self, progress: Progress) {
+        let time_ms = progress.min_next_time_ms;
+        for chain in self.chains.values_mut().filter(|chain| chain.state == ChainState::Open && time_ms > 0) {
+            // A bound decreases only after a correction of the clocks. A concurrent process may report a slightly earlier one.
+            if !(time_ms..time_ms + HORIZON_MARGIN_MS).contains(&chain.min_next_time_ms)
+                && progress.lagging_names.binary_search(&chain.database).is_err()
+            {
+                chain.min_next_time_ms = time_ms;
+            }
+        }
+        self.progress = progress;
+    }
+
+    fn get_id_range(&self, name: &str) -> RangeInclusive<ChainId> {
+        match self.scope {
+            Scope::Database(_) => ChainId::SOLE..=ChainId::SOLE,
+            Scope::All { .. } => ChainId::get_name_range(name),
+        }
+    }
+
+    /// Returns the chains of `name` that can be restored, from the earliest to the latest.
+    pub(crate) fn list_chains(&self, name: &str) -> Vec<&Chain> {
+        let chains = self.chains.range(self.get_id_range(name)).map(|(_, chain)| chain);
+        let mut chains: Vec<_> =
+            chains.filter(|chain| chain.database == name && chain.state != ChainState::Scanning).collect();
+        chains.sort_by_key(|chain| chain.generation);
+        chains
+    }
+
+    /// Returns whether a database has `name` at the end of the backup, and is lagging or being scanned.
+    pub(crate) fn has_unfinished_work(&self, name: &str) -> bool {
+        let mut chains = self.chains.range(self.get_id_range(name));
+        chains.any(|(_, chain)| chain.database == name && chain.state == ChainState::Scanning)
+            || self
+                .progress
+                .lagging_names
+                .binary_search_by(|lagging_name| lagging_name.as_str().cmp(name))
+                .is_ok()
+    }
+
+    /// Returns the chains that the backup extends.
+    pub fn iter_open_chains(&self) -> impl Iterator<Item = &Chain> {
+        self.chains.values().filter(|chain| chain.state == ChainState::Open)
+    }
+
+    /// Returns the time before which all open chains have every commit, if there is one.
+    pub fn get_end_time_ms(&self) -> Option<u64> {
+        self.iter_open_chains().map(|chain| chain.get_time_range().end).min()
+    }
+
+    /// Returns the number of tokens that are not revoked.
+    pub fn count_tokens(&self) -> usize {
+        self.tokens.values().filter(|token| !token.is_revoked()).count()
+    }
+
+    /// Returns the chain of a backup of one database, once it can be restored.
+    pub fn get_sole_chain(&self) -> Option<&Chain> {
+        let Scope::Database(name) = &self.scope else { return None };
+        self.list_chains(name).pop()
+    }
+
+    /// Returns the latest chain of the database `name` that does not start after `target`, or else its first.
+    pub fn find_chain(&self, name: &str, target: Option<RestorePoint>) -> Result<&Chain> {
+        let chains = self.list_chains(name);
+        let has_started = |chain: &&&Chain| {
+            let time_ms = chain.first_point.time_ms.max(chain.absent_at_ms);
+            target.is_none_or(|target| target.has_reached(chain.first_point.sequence, time_ms))
+        };
+        match (chains.iter().rfind(has_started).or(chains.first()), &self.scope) {
+            (Some(chain), _) => Ok(chain),
+            (None, Scope::All { partition, .. }) if !partition.contains_name(name) => bail!(
+                "database {name:?} belongs to partition {}, but the backup holds partition {partition}",
+                Partition::from_name(name, partition.count)
+            ),
+            (None, scope) => bail!("the backup of {scope} has no complete scan of database {name:?}"),
+        }
     }
 
     /// Refuses a location that has lost this backup, or that holds another.
     pub(crate) async fn store_manifest(&mut self, location: &Location) -> Result<()> {
-        let backup = serde_json::value::to_raw_value(self)?;
-        let envelope =
-            Envelope { format_version: FORMAT_VERSION, checksum: compute_checksum(&backup), backup };
-        let content = serde_json::to_vec(&envelope)?;
-        if !self.has_origin {
+        let content = {
+            let backup = &serde_json::value::to_raw_value(self)?;
+            serde_json::to_vec(&Envelope {
+                format_version: FORMAT_VERSION,
+                checksum: compute_checksum(backup),
+                backup,
+            })?
+        };
+        if !self.has_origin() {
             location.write_bytes(ORIGIN_NAME, content.clone(), PutMode::Create).await?;
-            self.has_origin = true;
         }
+        self.format_version = FORMAT_VERSION;
         let origin = read_manifest(location, ORIGIN_NAME).await?;
         let origin =
             origin.with_context(|| format!("the backup was deleted: {location}/{ORIGIN_NAME} is missing"))?;
@@ -286,18 +378,5 @@ impl Manifest {
             "another process has written a backup to {location} meanwhile"
         );
         location.write_bytes(MANIFEST_NAME, content, PutMode::Overwrite).await.map(drop)
-    }
-
-    /// Returns the source's settings at `target`, or at the end of the backup.
-    pub(crate) fn get_settings(&self, target: Option<RestorePoint>) -> &SourceSettings {
-        let change = (self.settings_changes.iter()).rfind(|change| {
-            target.is_none_or(|target| target.has_reached(change.first_sequence, change.first_time_ms))
-        });
-        change.map_or(&self.settings, |change| &change.settings)
-    }
-
-    /// Defines the database `name` with the source's placement and settings at `target`, or at the end of the backup.
-    pub fn build_definition(&self, name: &str, target: Option<RestorePoint>) -> DatabaseDefinition {
-        self.get_settings(target).build_definition(name)
     }
 }

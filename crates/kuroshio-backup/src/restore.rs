@@ -8,19 +8,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
-use kuroshio_progress::{ProgressBar, start_byte_progress};
 use kuroshio_proto::transfer::{ExportedOutcome, HORIZON_MARGIN_MS, parse_purge_change, parse_request_key};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
+use tokio::sync::mpsc;
 
-use crate::feed_reader::validate_succession;
+use crate::chain::validate_succession;
 use crate::load::Load;
-use crate::object::{Element, ObjectDirectory};
-use crate::{Connection, Location, Manifest, ObjectSeries, Point};
+use crate::object::ObjectName;
+use crate::{Chain, Point, Restorer};
 
-const PREFETCHED_OBJECT_COUNT: usize = 8;
-const WINDOW_BYTES: usize = 64 << 20;
+pub(crate) const PREFETCHED_OBJECT_COUNT: usize = 8;
+/// The memory that the prefetched pages and the bundles of a large snapshot take.
+const MAX_SNAPSHOT_MEMORY_BYTES: u64 = 48 << 20;
 /// The longest wait for the cluster's clock to pass [`HORIZON_MARGIN_MS`].
 pub(crate) const MAX_CLOCK_WAIT_MS: u64 = 60_000;
 
@@ -34,9 +35,9 @@ pub enum RestorePoint {
 }
 
 impl RestorePoint {
-    fn validate_range(self, manifest: &Manifest) -> Result<()> {
+    fn validate_range(self, chain: &Chain) -> Result<()> {
         let (sequences, times) =
-            (manifest.first_point.sequence..=manifest.last_point.sequence, manifest.get_time_range());
+            (chain.first_point.sequence..=chain.last_point.sequence, chain.get_time_range());
         match self {
             Self::Sequence(sequence) => {
                 ensure!(
@@ -68,44 +69,45 @@ impl RestorePoint {
     }
 }
 
-/// Creates the database of `definition` with the source's state at `target`, or at the end of the backup, and
-/// returns that point. After an error the database is absent or incomplete.
-pub async fn restore_database(
-    connection: &Connection,
-    location: &Location,
-    manifest: &Manifest,
-    target: Option<RestorePoint>,
+/// See [`Restorer::restore_database`]. `events` yields those of `chain`, and `window_bytes` of them are merged at a time.
+pub(crate) async fn restore_chain(
+    restorer: Restorer,
+    chain: Chain,
     definition: DatabaseDefinition,
+    events: mpsc::Receiver<Result<Vec<FeedEvent>>>,
+    window_bytes: usize,
 ) -> Result<Point> {
-    let target = target.unwrap_or(RestorePoint::Sequence(manifest.last_point.sequence));
-    target.validate_range(manifest)?;
+    let target = restorer.target.unwrap_or(RestorePoint::Sequence(chain.last_point.sequence));
+    target.validate_range(&chain)?;
+    ensure!(
+        restorer.tokens.is_none() || definition.name == chain.database,
+        "--keep-tokens requires the name of the source, {:?}, which its tokens have as their scope",
+        chain.database
+    );
+    let connection = restorer.connection.with_name(definition.name.as_str());
     let load = Load::begin_load(
-        connection,
+        &connection,
         &definition,
         rand::random(),
-        manifest.first_point,
-        manifest.last_point.sequence,
+        chain.first_point,
+        chain.last_point.sequence,
     )
     .await?;
-    let mut restore = Restore {
-        load,
-        directory: ObjectDirectory { location: location.clone(), backup_id: manifest.backup_id.clone() },
-        progress: start_byte_progress(
-            "restoring",
-            Some(manifest.snapshot.size_bytes + manifest.feed.size_bytes),
-        ),
-    };
+    let mut restore = Restore { load };
     let fill_database = async {
-        restore.load_snapshot(manifest).await?;
-        let (point, feed_horizon_ms) = restore.replay_feed(manifest, target).await?;
-        let time_ms =
-            match manifest.leading_time_ms == Some(point.time_ms) && manifest.snapshot_horizon_ms > 0 {
-                true => point.time_ms.min(restore.load.get_start_time_ms()),
-                false => point.time_ms,
-            };
-        let horizon_ms = (time_ms + HORIZON_MARGIN_MS).max(manifest.snapshot_horizon_ms).max(feed_horizon_ms);
+        restore.load_snapshot(&restorer, &chain).await?;
+        let (point, feed_horizon_ms) = restore.replay_feed(&chain, target, events, window_bytes).await?;
+        let time_ms = match chain.leading_time_ms == Some(point.time_ms) && chain.snapshot_horizon_ms > 0 {
+            true => point.time_ms.min(restore.load.get_start_time_ms()),
+            false => point.time_ms,
+        };
+        let horizon_ms = (time_ms + HORIZON_MARGIN_MS).max(chain.snapshot_horizon_ms).max(feed_horizon_ms);
         let horizon_s = horizon_ms.div_ceil(1000);
         restore.wait_for_clock(horizon_s * 1000).await?;
+        // A later run skips a complete database, and could not tell it from that of another tenant.
+        if let Some(tokens) = &restorer.tokens {
+            tokens.rebind_tokens(&connection, &chain, restore.load.fetch_incarnation().await?).await?;
+        }
         anyhow::Ok((point, horizon_s.try_into()?))
     };
     match fill_database.await {
@@ -125,28 +127,9 @@ pub(crate) fn compute_event_horizon_ms(event: &FeedEvent) -> u64 {
 
 struct Restore {
     load: Load,
-    directory: ObjectDirectory,
-    progress: ProgressBar,
 }
 
 impl Restore {
-    /// Streams the elements of each object of `series`, in order.
-    fn read_objects<T: Element>(
-        &self,
-        series: ObjectSeries,
-    ) -> impl Stream<Item = Result<Vec<T>>> + Unpin + use<T> {
-        let (directory, progress) = (self.directory.clone(), self.progress.clone());
-        let reads = stream::iter(0..series.object_count).map(move |index| {
-            let directory = directory.clone();
-            tokio::spawn(async move { directory.read_object(index).await })
-        });
-        reads.buffered(PREFETCHED_OBJECT_COUNT).map(move |result| {
-            let object = result??;
-            progress.inc(object.size_bytes);
-            Ok(object.elements)
-        })
-    }
-
     async fn write_change(&mut self, Change { key, value, expires_at_ms }: Change) -> Result<()> {
         match parse_request_key(&key) {
             Some(id_text) => {
@@ -161,24 +144,38 @@ impl Restore {
         }
     }
 
-    async fn load_snapshot(&mut self, manifest: &Manifest) -> Result<()> {
-        let mut pages = self.read_objects(manifest.snapshot);
-        while let Some(entries) = pages.try_next().await? {
-            for Entry { key, value, expires_at_ms, .. } in entries {
+    async fn load_snapshot(&mut self, restorer: &Restorer, chain: &Chain) -> Result<()> {
+        let memory_bytes = chain.snapshot.size_bytes.min(MAX_SNAPSHOT_MEMORY_BYTES);
+        let _memory = restorer.snapshot_memory.acquire_many(memory_bytes as u32).await?;
+        let read_page = |index| {
+            let (directory, name) = (restorer.directory.clone(), ObjectName::Snapshot(chain.id, index));
+            tokio::spawn(async move { directory.read_page(name).await })
+        };
+        let mut pages =
+            stream::iter(0..chain.snapshot.object_count).map(read_page).buffered(PREFETCHED_OBJECT_COUNT);
+        while let Some(result) = pages.next().await {
+            let page = result??;
+            restorer.directory.progress.inc(page.size_bytes);
+            for Entry { key, value, expires_at_ms, .. } in page.elements {
                 self.write_change(Change { key, value: Some(value), expires_at_ms }).await?;
             }
         }
-        Ok(())
+        self.load.flush_writes().await
     }
 
     /// Returns the restored point, and the horizon that the events up to it require.
-    async fn replay_feed(&mut self, manifest: &Manifest, target: RestorePoint) -> Result<(Point, u64)> {
-        let mut pages = self.read_objects::<FeedEvent>(manifest.feed);
-        let (mut sequence, mut point) = (manifest.start_sequence, manifest.first_point);
+    async fn replay_feed(
+        &mut self,
+        chain: &Chain,
+        target: RestorePoint,
+        mut pages: mpsc::Receiver<Result<Vec<FeedEvent>>>,
+        max_window_bytes: usize,
+    ) -> Result<(Point, u64)> {
+        let (mut sequence, mut point) = (chain.start_sequence, chain.first_point);
         let (mut window, mut window_bytes, mut horizon_ms) = (BTreeMap::new(), 0, 0);
         // Objects after the target are not used, so their damage does not prevent the restore.
         let mut has_reached_target = matches!(target, RestorePoint::Sequence(last) if last == sequence);
-        while !has_reached_target && let Some(events) = pages.try_next().await? {
+        while !has_reached_target && let Some(events) = pages.recv().await.transpose()? {
             sequence = validate_succession(&events, sequence)?.sequence;
             has_reached_target = match target {
                 RestorePoint::Sequence(last) => sequence >= last,
@@ -203,12 +200,13 @@ impl Restore {
                         window.insert(change.key.clone(), change).as_ref().map_or(0, measure_change);
                 }
             }
-            if window_bytes >= WINDOW_BYTES {
+            if window_bytes >= max_window_bytes {
                 self.write_window(std::mem::take(&mut window)).await?;
                 window_bytes = 0;
             }
         }
-        let last_sequence = manifest.last_point.sequence;
+        drop(pages);
+        let last_sequence = chain.last_point.sequence;
         ensure!(
             has_reached_target || sequence == last_sequence,
             "the backup is damaged: its feed ends at sequence {sequence}, expected {last_sequence}"

@@ -2,6 +2,8 @@
 //! reads them again.
 
 use kuroshio_client::{DatabaseDefinition, DatabaseDescription, DatabaseRecord, SettingsUpdate, Survive};
+use kuroshio_grpc::v1::DatabaseHead;
+use kuroshio_proto::REVISIONS_PER_INCARNATION;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,12 +33,22 @@ pub(crate) struct SettingsChange {
 
 impl From<DatabaseDescription> for SourceSettings {
     fn from(source: DatabaseDescription) -> Self {
-        let DatabaseRecord { home_region, survive, settings, .. } = source.record;
+        Self::new(
+            &source.record,
+            source.instance_id,
+            (source.revision, source.move_count, source.moving_to.is_none()),
+        )
+    }
+}
+
+impl SourceSettings {
+    fn new(record: &DatabaseRecord, instance_id: String, version: (u64, u64, bool)) -> Self {
+        let DatabaseRecord { home_region, survive, settings, .. } = record;
         Self {
-            instance_id: source.instance_id,
-            version: (source.revision, source.move_count, source.moving_to.is_none()),
-            home_region,
-            survives_region: survive == Survive::Region,
+            instance_id,
+            version,
+            home_region: home_region.clone(),
+            survives_region: *survive == Survive::Region,
             max_size_bytes: settings.max_size_bytes,
             max_commits_per_s: settings.max_commits_per_s,
             request_retention_ms: settings.request_retention_ms,
@@ -44,9 +56,18 @@ impl From<DatabaseDescription> for SourceSettings {
             max_feed_bytes: settings.max_feed_bytes,
         }
     }
-}
 
-impl SourceSettings {
+    pub fn from_head(head: DatabaseHead) -> (DatabaseRecord, Self) {
+        let record = head.definition.unwrap_or_default().into();
+        let settings =
+            Self::new(&record, head.instance_id, (head.revision, head.move_count, !head.is_moving));
+        (record, settings)
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        self.version.0 / REVISIONS_PER_INCARNATION
+    }
+
     pub fn is_successor_of(&self, stored: &Self) -> bool {
         self.version >= stored.version && self != stored
     }

@@ -8,16 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use kuroshio_progress::ProgressBar;
+use anyhow::Result;
 use kuroshio_proto::limits::{MAX_BOUND_BYTES, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::transfer::{REQUEST_KEY_RANGE, parse_request_key};
-use kuroshio_proto::{FeedEvent, Key, KeyRange, RangeRead, ReadRequest};
-use object_store::PutMode;
+use kuroshio_proto::{FeedPosition, Key, KeyRange, RangeRead, ReadRequest};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-use crate::object::ObjectDirectory;
-use crate::{Connection, ObjectSeries, Point};
+use crate::chain::ChainId;
+use crate::object::{ObjectDirectory, ObjectName};
+use crate::{Connection, ObjectSeries};
 
 /// Each holds one page of at most 4 MiB.
 const MAX_SCANNER_COUNT: usize = 8;
@@ -26,12 +27,14 @@ const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 struct Scan {
     connection: Connection,
     directory: ObjectDirectory,
-    start: Point,
+    chain: ChainId,
+    start_sequence: u64,
+    page_permits: Arc<Semaphore>,
     next_index: AtomicU64,
 }
 
 struct ScannedPage {
-    point: Point,
+    position: FeedPosition,
     /// `None` if the page is empty and was not stored.
     size_bytes: Option<u64>,
     remainder: Option<KeyRange>,
@@ -41,36 +44,41 @@ struct ScannedPage {
     horizon_ms: u64,
 }
 
-#[derive(Default)]
 pub(crate) struct Snapshot {
     pub series: ObjectSeries,
-    /// The points of the pages, except that of the start.
-    pub points: BTreeSet<Point>,
-    /// See [`crate::Manifest::snapshot_horizon_ms`].
+    /// The positions that the pages have seen.
+    pub positions: BTreeSet<FeedPosition>,
+    /// See [`crate::Chain::snapshot_horizon_ms`].
     pub horizon_ms: u64,
+    pub end_time: Instant,
 }
 
-/// Stores every key and exported request id as of `start` or later.
+/// Stores every key and exported request id as of `start_sequence` or later. Each page takes one of `page_permits`.
 pub(crate) async fn write_snapshot(
     connection: Connection,
     directory: ObjectDirectory,
-    start: Point,
-    progress: ProgressBar,
+    chain: ChainId,
+    start_sequence: u64,
+    page_permits: Arc<Semaphore>,
 ) -> Result<Snapshot> {
-    let scan = Arc::new(Scan { connection, directory, start, next_index: AtomicU64::new(0) });
-    let mut snapshot = Snapshot::default();
+    let scan = Arc::new(Scan {
+        connection,
+        directory,
+        chain,
+        start_sequence,
+        page_permits,
+        next_index: AtomicU64::new(0),
+    });
+    let (mut series, mut positions, mut horizon_ms) = (ObjectSeries::default(), BTreeSet::new(), 0);
     let mut scanners = JoinSet::new();
     for range in [KeyRange::from_prefix(&Key::default()), REQUEST_KEY_RANGE] {
         scanners.spawn(scan.clone().copy_page(range));
     }
     while let Some(result) = scanners.join_next().await {
         let page = result??;
-        snapshot.horizon_ms = snapshot.horizon_ms.max(page.horizon_ms);
-        snapshot.points.extend((page.point != start).then_some(page.point));
-        if let Some(size_bytes) = page.size_bytes {
-            snapshot.series.add_object(size_bytes);
-            progress.inc(size_bytes);
-        }
+        horizon_ms = horizon_ms.max(page.horizon_ms);
+        positions.insert(page.position);
+        page.size_bytes.inspect(|&size_bytes| series.add_object(size_bytes));
         let Some(mut range) = page.remainder else { continue };
         if scanners.len() + 2 <= MAX_SCANNER_COUNT
             && let Some(middle) = page.last_key.and_then(|last_key| find_middle_key(&range.start, &last_key))
@@ -80,32 +88,12 @@ pub(crate) async fn write_snapshot(
         }
         scanners.spawn(scan.clone().copy_page(range));
     }
-    Ok(snapshot)
-}
-
-/// Fails unless each of `points` is that of an event in `feed`. Otherwise a page has commits that the source has lost.
-pub(crate) async fn validate_page_points(
-    directory: &ObjectDirectory,
-    feed: ObjectSeries,
-    mut points: BTreeSet<Point>,
-) -> Result<()> {
-    let mut indexes = 0..feed.object_count;
-    while let Some(&Point { sequence, time_ms }) = points.first() {
-        let Some(index) = indexes.next() else {
-            bail!(
-                "the source has lost commits during the scan: it lacks the event {sequence} with time_ms {time_ms}; run \
-                 the command again"
-            )
-        };
-        for event in directory.read_object::<FeedEvent>(index).await?.elements {
-            points.remove(&Point::from(&event));
-        }
-    }
-    Ok(())
+    Ok(Snapshot { series, positions, horizon_ms, end_time: Instant::now() })
 }
 
 impl Scan {
     async fn copy_page(self: Arc<Self>, range: KeyRange) -> Result<ScannedPage> {
+        let _permit = self.page_permits.acquire().await?;
         let page_read = RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false };
         let mut request = ReadRequest { ranges: vec![page_read.clone()], ..ReadRequest::default() };
         let has_request_ids = parse_request_key(&page_read.range.start).is_some();
@@ -114,7 +102,7 @@ impl Scan {
         }
         let mut response = self.connection.send_read(&request).await?;
         // Request ids are read from the applied state.
-        while response.sequence < self.start.sequence {
+        while response.sequence < self.start_sequence {
             tokio::time::sleep(APPLY_POLL_INTERVAL).await;
             response = self.connection.send_read(&request).await?;
         }
@@ -122,10 +110,11 @@ impl Scan {
         let mut size_bytes = None;
         if !page.entries.is_empty() {
             let index = self.next_index.fetch_add(1, Ordering::Relaxed);
-            size_bytes = self.directory.write_object(index, page.entries, None, PutMode::Overwrite).await?;
+            size_bytes =
+                Some(self.directory.write_page(ObjectName::Snapshot(self.chain, index), page.entries).await?);
         }
         Ok(ScannedPage {
-            point: Point { sequence: response.sequence, time_ms: response.time_ms },
+            position: response.position,
             size_bytes,
             remainder: page.remainder,
             horizon_ms: if has_request_ids { u128::from_be_bytes(page.token.digest).try_into()? } else { 0 },

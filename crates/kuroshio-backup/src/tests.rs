@@ -1,14 +1,15 @@
-//! Every flipped bit and every truncation of a backup's files is detected, and so is a page from a lost history.
+//! Every flipped bit and every truncation of a backup's files is detected.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kuroshio_proto::{Entry, FeedEvent};
+use kuroshio_progress::ProgressBar;
 use tempfile::TempDir;
 
-use crate::object::ObjectDirectory;
-use crate::snapshot::validate_page_points;
-use crate::{Location, Manifest, Point};
+use crate::chain::ChainId;
+use crate::object::{ObjectDirectory, ObjectName};
+use crate::record::{Progress, Record};
+use crate::{Location, Manifest};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../kuroshio/tests/fixtures/backup-v1");
 const FIXTURE_BACKUP_ID: &str = "529ca68aca888bb98fe63317697bcb78";
@@ -52,22 +53,21 @@ async fn every_bit_flip_and_truncation_is_detected() {
         Manifest::load(&location, None).await.is_ok()
     })
     .await;
-    let directory = ObjectDirectory { location, backup_id: FIXTURE_BACKUP_ID.into() };
-    check_damage_is_detected(snapshot, async || directory.read_object::<Entry>(0).await.is_ok()).await;
-    check_damage_is_detected(feed, async || directory.read_object::<FeedEvent>(0).await.is_ok()).await;
-}
+    let location = location.with_backup_id(FIXTURE_BACKUP_ID);
+    let directory =
+        ObjectDirectory { location, backup_id: FIXTURE_BACKUP_ID.into(), progress: ProgressBar::hidden() };
+    let page_name = ObjectName::Snapshot(ChainId::SOLE, 0);
+    check_damage_is_detected(snapshot, async || directory.read_page(page_name).await.is_ok()).await;
+    check_damage_is_detected(feed.clone(), async || directory.read_feed_blocks(0, None).await.is_ok()).await;
 
-#[tokio::test]
-async fn page_whose_point_is_not_in_the_feed_is_refused() {
-    let location = Location::open(FIXTURE_DIRECTORY).unwrap();
-    let manifest = Manifest::load(&location, None).await.unwrap().unwrap();
-    let (directory, point) = (manifest.open_objects(&location), manifest.last_point);
-    validate_page_points(&directory, manifest.feed, [point].into()).await.unwrap();
-    for lost_point in
-        [Point { time_ms: point.time_ms - 1, ..point }, Point { sequence: point.sequence + 1, ..point }]
-    {
-        let error =
-            validate_page_points(&directory, manifest.feed, [point, lost_point].into()).await.unwrap_err();
-        assert!(error.to_string().contains("lost commits during the scan"), "{error}");
+    let mut records = directory.read_feed_blocks(0, None).await.unwrap().records;
+    records.push(Record::Progress(Progress::default()));
+    fs::remove_file(&feed).unwrap();
+    directory.create_feed_object(0, &mut records).await.unwrap();
+    for blocks in [None, Some(0..=u16::MAX)] {
+        check_damage_is_detected(feed.clone(), async || {
+            directory.read_feed_blocks(0, blocks.clone()).await.is_ok()
+        })
+        .await;
     }
 }

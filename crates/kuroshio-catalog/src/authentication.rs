@@ -354,20 +354,22 @@ impl Catalog {
     }
 
     /// Reads a token or its tombstone.
-    async fn read_token_record(&self, id: &str) -> Result<Option<Stored<Record>>, RequestError> {
+    pub(crate) async fn read_token_record(&self, id: &str) -> Result<Option<Stored<Record>>, RequestError> {
         validate_token_id(id)?;
         Ok(self.client.read_records(&[Table::Token.build_key(id)]).await?.remove(0))
     }
 
-    /// Replaces the `current` token by `record` and fences its secret, unless it has changed. Returns whether it did.
-    async fn swap_token(
+    /// Replaces the `current` token by `record`, unless it has changed, and fences a secret that ends. Returns whether it did.
+    pub(crate) async fn swap_token(
         &self,
         id: &str,
         current: Option<&Stored<Arc<TokenRecord>>>,
         record: Record,
     ) -> Result<bool, Unknown> {
         let expected = current.map(|current| current.versionstamp);
-        let secret = current.map(|current| current.record.hash.get_secret_id());
+        let next_hash = record.clone().into_token().map(|token| token.hash);
+        let hash = current.map(|current| current.record.hash).filter(|&hash| Some(hash) != next_hash);
+        let secret = hash.map(|hash| hash.get_secret_id());
         let mut mutations = build_fence_mutations(secret.map(FenceSubject::InvalidSecret));
         mutations.push(record.build_mutation());
         let bundle =

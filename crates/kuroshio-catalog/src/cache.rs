@@ -222,7 +222,13 @@ impl CatalogCache {
     }
 
     pub(crate) fn list_tokens(&self) -> Vec<Arc<TokenRecord>> {
-        self.state.read().records.values().cloned().filter_map(Record::into_token).collect()
+        self.list_token_records().into_iter().filter_map(Record::into_token).collect()
+    }
+
+    /// Returns the tokens and their tombstones.
+    pub(crate) fn list_token_records(&self) -> Vec<Record> {
+        let range = Table::Token.get_range();
+        self.state.read().records.range(range.start..range.end).map(|(_, record)| record.clone()).collect()
     }
 
     /// Returns the hash of the token in the copy, even if it is suspended.

@@ -112,7 +112,7 @@ impl Catalog {
         result.err().unwrap_or_else(|| build_catalog_error("it has lost changes that a node's copy has"))
     }
 
-    async fn fetch_own_status(&self) -> Result<DatabaseStatus, Unknown> {
+    pub(crate) async fn fetch_own_status(&self) -> Result<DatabaseStatus, Unknown> {
         match self.client.fetch_presences([CATALOG_ROUTE]).await.remove(0) {
             Presence::Active(status) => Ok(status),
             _ => Err(build_catalog_error("it has not described itself")),

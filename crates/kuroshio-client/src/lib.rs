@@ -23,6 +23,7 @@
 
 mod admin;
 mod affinity;
+mod backup;
 mod binding;
 mod builder;
 mod client;

@@ -57,7 +57,14 @@ mod tests {
         let list_cpu_times = |shard_cpu_us| {
             let loads = [0, 10, 90].map(|work_unit_count| {
                 let usage = DatabaseUsage { request_count: 10, work_unit_count };
-                DatabaseLoad { database: DatabaseId(1), usage, size_bytes: 0, feed_bytes: 0, time_ms: 0 }
+                DatabaseLoad {
+                    database: DatabaseId(1),
+                    usage,
+                    size_bytes: 0,
+                    feed_bytes: 0,
+                    time_ms: 0,
+                    head: None,
+                }
             });
             Vec::from_iter(apportion_cpu_time(loads.into(), shard_cpu_us).iter().map(|sample| sample.cpu_us))
         };

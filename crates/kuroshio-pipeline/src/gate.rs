@@ -66,6 +66,11 @@ pub(crate) enum QueryKind {
     Describe {
         start_time_ms: u64,
     },
+    /// A `ListHeads`, which the pipeline answers. `start_time_ms` is as in `Describe`.
+    Heads {
+        databases: Vec<DatabaseId>,
+        start_time_ms: u64,
+    },
     /// A `MergeFences` whose fences, if it has any, are merged.
     Fences {
         known_checksum: u64,

@@ -3,6 +3,8 @@
 //! All speculative state lives in this value and nothing of it is in the store, so dropping the value is the
 //! complete discard.
 
+mod heads;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -16,11 +18,12 @@ use kuroshio_proto::{
 };
 use kuroshio_storage::{StateStore, StorageError};
 
+use self::heads::HeadQuery;
 use crate::budget::BudgetShare;
 use crate::context::Context;
 use crate::database::Database;
 use crate::disk_share::DiskShare;
-use crate::gate::Gate;
+use crate::gate::{Gate, Query, QueryKind};
 use crate::job::Task;
 use crate::maintenance::{Schedule, ScheduleScan};
 use crate::overlay::Overlay;
@@ -56,6 +59,7 @@ pub struct Pipeline {
     is_schedule_complete: bool,
     /// The last known load of each database. It is current for those that are not in `databases`.
     loads: IndexMap<DatabaseId, DatabaseLoad, foldhash::fast::RandomState>,
+    head_queries: Vec<HeadQuery>,
     /// The time at which each uncommitted entry was polled.
     proposal_times_us: VecDeque<u64>,
     clock_index: usize,
@@ -111,6 +115,7 @@ impl Pipeline {
             next_schedule_page: Some(DatabaseId(0)),
             is_schedule_complete: false,
             loads: IndexMap::default(),
+            head_queries: Vec::new(),
             proposal_times_us: VecDeque::new(),
             clock_index: 0,
             previous_cache_bytes: 0,
@@ -200,6 +205,7 @@ impl Pipeline {
         self.context.now = now;
         self.context.disk.update_credit();
         self.run_timers();
+        self.answer_head_queries();
         self.queue_commit_reads();
         for _ in 0..self.ready_databases.len() {
             let id = self.ready_databases.pop_front().expect("the loop is bounded by the length");
@@ -221,7 +227,10 @@ impl Pipeline {
     /// if there is work to do.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let Context { now, quorum_time, schedule, poll_timers, .. } = &self.context;
-        if !self.ready_databases.is_empty() || self.next_schedule_page.is_some() {
+        if !self.ready_databases.is_empty()
+            || !self.head_queries.is_empty()
+            || self.next_schedule_page.is_some()
+        {
             return Some(now.monotonic_us);
         }
         let maintenance_us = schedule.get_next_time_ms().map(|time_ms| {
@@ -310,7 +319,12 @@ impl Pipeline {
     pub fn handle_read_barrier_confirmed(&mut self, now: Now, barrier: u64) {
         self.context.now = now;
         while let Some((id, query)) = self.context.gate.release_query(barrier) {
-            self.wake_database(id).0.queue_query(query);
+            match query {
+                Query { waiter, kind: QueryKind::Heads { databases, start_time_ms }, .. } => {
+                    self.head_queries.push(HeadQuery { waiter, databases, start_time_ms })
+                }
+                query => self.wake_database(id).0.queue_query(query),
+            }
         }
     }
 

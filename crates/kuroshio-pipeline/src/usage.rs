@@ -1,6 +1,6 @@
 //! What placement learns about a database: its size, and the work of its requests.
 
-use kuroshio_proto::{DatabaseId, Operation};
+use kuroshio_proto::{DatabaseId, FeedPosition, Operation};
 
 /// A request counts one unit, and another for about two keys or for a value of this size.
 const BYTES_PER_WORK_UNIT: usize = 320;
@@ -46,4 +46,6 @@ pub struct DatabaseLoad {
     pub feed_bytes: u64,
     /// Its latest commit time.
     pub time_ms: u64,
+    /// Its revision and latest position, if the shard serves it.
+    pub head: Option<(u64, FeedPosition)>,
 }

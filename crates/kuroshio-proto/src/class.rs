@@ -48,6 +48,7 @@ impl RequestClass {
             Operation::Describe
             | Operation::MergeFences { .. }
             | Operation::ReadIndex { .. }
+            | Operation::ListHeads(_)
             | Operation::Configure { .. }
             | Operation::Delete { .. }
             | Operation::Shard(_)

@@ -78,6 +78,9 @@ pub enum Operation {
         /// See [`FenceSet::select_unknown_fences`].
         known_fence_checksum: u64,
     },
+    /// Returns the [`DatabaseHead`] of each of these databases after one read barrier. The route's database is
+    /// [`DatabaseId::TOKEN_FENCES`].
+    ListHeads(Vec<DatabaseId>),
 }
 
 impl Operation {
@@ -202,6 +205,17 @@ pub struct DatabaseStatus {
     pub settings: Box<DatabaseSettings>,
 }
 
+/// The end of a database's feed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseHead {
+    /// See [`DatabaseStatus::revision`].
+    pub revision: u64,
+    /// The position of the latest durable event.
+    pub position: crate::FeedPosition,
+    /// See [`DatabaseStatus::min_next_time_ms`].
+    pub min_next_time_ms: u64,
+}
+
 /// The length of the interval of revisions that one database of a name owns. It is a power of ten, so that a revision
 /// shows its incarnation.
 pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
@@ -277,6 +291,8 @@ pub enum Response {
     ReadIndex(crate::ReadIndex),
     /// The nodes whose read replicas have caught up.
     ReadReplicas(Vec<NodeId>),
+    /// Answers `ListHeads`, with `None` for a database that the shard does not serve.
+    Heads(Vec<Option<DatabaseHead>>),
 }
 
 /// The result of an [`Operation`].

@@ -19,8 +19,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, Change, Check, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, ReadRequest,
-    Value, codec,
+    Bundle, BundleHash, Change, Check, Entry, InvalidRequest, Key, KeyRange, Mutation, MutationResult,
+    Outcome, ReadRequest, Value, codec,
 };
 
 /// The tuple part `"$load"`, and the tag of a string part.
@@ -47,6 +47,63 @@ pub const REQUEST_KEY_RANGE: KeyRange = KeyRange {
     start: Key(Bytes::from_static(&[REQUEST_KEY_TAG])),
     end: Key(Bytes::from_static(&[REQUEST_KEY_TAG, 0xff])),
 };
+
+/// The tokens in one message of an export or an import.
+pub const MAX_TOKEN_PAGE_LENGTH: usize = 100;
+
+/// One of several disjoint sets of database names, which together hold all. Its text is `NUMBER/COUNT`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// It is in `1..=count`.
+    pub number: u32,
+    /// The number of sets.
+    pub count: u32,
+}
+
+/// Returns the hash that assigns `name` to a partition. Backups depend on it, so it must not change.
+pub fn hash_database_name(name: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes())
+}
+
+impl Partition {
+    /// Refuses a `number` outside `1..=count`.
+    pub fn new(number: u32, count: u32) -> Result<Self, InvalidRequest> {
+        match (1..=count).contains(&number) {
+            true => Ok(Self { number, count }),
+            false => {
+                Err(InvalidRequest::new(format!("the partition's number is {number}, expected 1..={count}")))
+            }
+        }
+    }
+
+    /// Returns the one of `count` partitions that holds `name`.
+    pub fn from_name(name: &str, count: u32) -> Self {
+        Self { number: hash_database_name(name) as u32 % count + 1, count }
+    }
+
+    /// Returns whether the partition holds `name`.
+    pub fn contains_name(self, name: &str) -> bool {
+        self == Self::from_name(name, self.count)
+    }
+}
+
+impl std::fmt::Display for Partition {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.number, self.count)
+    }
+}
+
+impl std::str::FromStr for Partition {
+    type Err = InvalidRequest;
+
+    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
+        let parts =
+            text.split_once('/').and_then(|(number, count)| number.parse().ok().zip(count.parse().ok()));
+        let (number, count) =
+            parts.ok_or_else(|| InvalidRequest::new("expected NUMBER/COUNT, such as 1/8"))?;
+        Self::new(number, count)
+    }
+}
 
 /// Returns the tuple `["$load", ID]`, with `load_id` as a decimal string.
 pub fn build_load_key(load_id: u64) -> Key {

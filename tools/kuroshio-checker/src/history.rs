@@ -59,6 +59,7 @@ impl Call {
             | Response::Move(_)
             | Response::ResultTooLarge { .. }
             | Response::Fences(_)
+            | Response::Heads(_)
             | Response::ReadIndex(_)
             | Response::Incarnation(_)
             | Response::ReadReplicas(_)

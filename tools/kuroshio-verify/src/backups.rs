@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_backup::{Backup, Connection, Location, Manifest, RestorePoint, restore_database};
+use kuroshio_backup::{Backup, Connection, Location, Manifest, RestorePoint, Restorer};
 use kuroshio_checker::{build_full_read, check_restored_state};
 use kuroshio_client::Client;
 use kuroshio_proto::Response;
@@ -54,7 +54,7 @@ pub(crate) async fn back_up_database(run: &Run, source: &RecordedDatabase) -> Re
     });
     let manifest =
         backup.await.with_context(|| format!("cannot back up database {name}"))?.get_manifest().clone();
-    let last_sequence = manifest.last_point.sequence;
+    let last_sequence = manifest.find_chain(name, None)?.last_point.sequence;
     ensure!(
         last_sequence >= shown_sequence,
         "the backup of {name} ends at sequence {last_sequence}, expected at least {shown_sequence}"
@@ -65,22 +65,16 @@ pub(crate) async fn back_up_database(run: &Run, source: &RecordedDatabase) -> Re
 /// Extends the backup of `source`, whose history has passed, restores it, and compares the result with that history.
 pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Result<()> {
     let manifest = &back_up_database(run, source).await?;
+    let chain = manifest.find_chain(source.get_name(), None)?;
     let last_sequence = source.lock_history().find_last_sequence();
-    let sequence = rand::rng().random_range(manifest.first_point.sequence..=last_sequence);
+    let sequence = rand::rng().random_range(chain.first_point.sequence..=last_sequence);
     // Each attempt has its own name, so that a delayed deletion cannot remove a later attempt's database.
     let restore = repeat_command(run, |client, attempt_index| async move {
         let name = format!("{}-restored-{attempt_index}", source.get_name());
         let (location, target) = (open_location(run, source)?, Some(RestorePoint::Sequence(sequence)));
         let connection = Connection::from_client(client.clone(), &name, REQUEST_TIMEOUT);
-        match restore_database(
-            &connection,
-            &location,
-            manifest,
-            target,
-            manifest.build_definition(&name, target),
-        )
-        .await
-        {
+        let restorer = Restorer::new(&connection, &location, manifest, target, None);
+        match restorer.restore_database(chain, chain.build_definition(&name, target)).await {
             Ok(_) => Ok(name),
             Err(error) => run.delete_database(&name).await.and(Err(error)),
         }

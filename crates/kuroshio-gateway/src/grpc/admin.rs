@@ -67,6 +67,11 @@ pub fn convert_record(catalog: &Catalog, record: &DatabaseRecord) -> v1::Databas
     build_definition(record.name.clone(), home_region, record.survive, record.settings.clone())
 }
 
+/// Backups store the result, so its form must not change.
+pub fn build_instance_id(cluster_id: &str, incarnation: Incarnation) -> String {
+    format!("{cluster_id}-{}", incarnation.get_max_revision())
+}
+
 pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -> v1::DatabaseDescription {
     let DatabaseDescription {
         name,
@@ -107,8 +112,7 @@ pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -
         move_count,
         revision,
         incarnation: incarnation.0,
-        // Backups store it, so its form must not change.
-        instance_id: format!("{cluster_id}-{}", incarnation.get_max_revision()),
+        instance_id: build_instance_id(cluster_id, incarnation),
         min_next_time_ms,
         feed_trimmed_time_ms,
     }

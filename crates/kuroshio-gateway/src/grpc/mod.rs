@@ -2,6 +2,7 @@
 //! the service layer; `exchange` is the batching stream.
 
 mod admin;
+mod backup;
 mod exchange;
 mod page_message;
 mod reply_body;
@@ -147,6 +148,7 @@ impl GrpcApi {
 #[tonic::async_trait]
 impl Kuroshio for GrpcApi {
     type WatchChangesStream = EmptyStream<v1::ChangesResponse>;
+    type ListHeadsStream = EmptyStream<v1::HeadPage>;
     type ExchangeStream = EmptyStream<v1::ReplyBatch>;
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> CallResult<v1::Outcome> {
@@ -377,6 +379,16 @@ impl Kuroshio for GrpcApi {
             Ok(v1::Confirmation { unconfirmed_nodes: self.0.catalog.confirm_fences().await? })
         })
         .await
+    }
+
+    async fn list_heads(&self, request: Request<v1::ListHeadsRequest>) -> CallResult<Self::ListHeadsStream> {
+        let (session, message) = split_request(request);
+        let pages = backup::list_heads(self.0.clone(), self.1.as_str().into(), session, message).await;
+        pages.map(reply_with_stream).map_err(convert_to_status)
+    }
+
+    async fn import_tokens(&self, request: Request<v1::ImportTokensRequest>) -> CallResult<v1::Confirmation> {
+        self.handle_call(request, |session, message| backup::import_tokens(&self.0, session, message)).await
     }
 }
 

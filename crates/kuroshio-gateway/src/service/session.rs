@@ -15,7 +15,7 @@ use crate::connection_slots::ConnectionSlot;
 pub struct Session {
     token: Box<str>,
     pub(super) credential: Credential,
-    pub(super) grant: Grant,
+    pub(crate) grant: Grant,
     pub(super) authentication: Authentication,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,

@@ -62,6 +62,12 @@ impl Database {
                 QueryKind::Changes { request, deadline_us }
             }
             Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
+            Operation::ListHeads(databases) => {
+                let kind = QueryKind::Heads { databases, start_time_ms: context.quorum_time.estimate_ms };
+                return context
+                    .gate
+                    .hold_query(self.id, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
+            }
             Operation::MergeFences { fences, known_checksum } => {
                 context.gate.token_fences.merge_fences(&fences);
                 QueryKind::Fences { known_checksum, has_fences: fences != FenceSet::default() }

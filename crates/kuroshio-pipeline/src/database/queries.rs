@@ -234,7 +234,7 @@ impl Database {
     }
 
     /// Returns the commit time of the first bundle that has a sequence number and is not committed.
-    fn find_uncommitted_time_ms(&self) -> Option<u64> {
+    pub fn find_uncommitted_time_ms(&self) -> Option<u64> {
         let evaluated_headers = self.evaluated_batches.iter().map(|batch| &batch.descriptor.header);
         let mut headers = evaluated_headers.chain(self.unresolved_batches.iter().map(|batch| &batch.header));
         Some(headers.find(|header| header.sequence > self.committed.header.sequence)?.time_ms)

@@ -265,13 +265,21 @@ impl Descriptor {
     pub fn get_load(&self, database: DatabaseId, usage: DatabaseUsage) -> DatabaseLoad {
         let Contents { size_bytes, feed_bytes, .. } = self.contents;
         match self.header.is_active() {
-            true => DatabaseLoad { database, usage, size_bytes, feed_bytes, time_ms: self.header.time_ms },
+            true => DatabaseLoad {
+                database,
+                usage,
+                size_bytes,
+                feed_bytes,
+                time_ms: self.header.time_ms,
+                head: Some((self.header.revision, self.header.get_position())),
+            },
             false => DatabaseLoad {
                 database,
                 usage: DatabaseUsage::default(),
                 size_bytes: 0,
                 feed_bytes: 0,
                 time_ms: 0,
+                head: None,
             },
         }
     }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
 use kuroshio_backup::{
-    AcceptedLoss, Backup, ImportSource, Location, Manifest, RestorePoint, import_database, restore_database,
+    AcceptedLoss, Backup, ImportSource, KeptTokens, Location, Manifest, RestorePoint, RestoreSummary,
+    Restorer, import_database,
 };
 use kuroshio_client::{DatabaseDefinition, Survive};
 use kuroshio_progress::print_notice;
+use kuroshio_proto::transfer::Partition;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -44,16 +46,24 @@ pub struct ImportArguments {
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
-    name: String,
+    /// The database to back up.
+    #[arg(required_unless_present = "all")]
+    name: Option<String>,
+    /// Back up every database that the token reaches, and with the admin token also the tokens.
+    #[arg(long, conflicts_with = "name")]
+    all: bool,
+    /// With --all, back up only one of COUNT disjoint sets of names. Each needs its own location [default: 1/1]
+    #[arg(long, value_name = "NUMBER/COUNT", conflicts_with = "name")]
+    partition: Option<Partition>,
     /// A directory, or s3://BUCKET/PREFIX. It holds one backup.
     #[arg(long, value_name = "LOCATION")]
     to: String,
     /// Keep extending the backup until SIGINT or SIGTERM.
     #[arg(long)]
     follow: bool,
-    /// The pause between two extensions.
-    #[arg(long, value_name = "MS", default_value_t = 1000, requires = "follow")]
-    interval_ms: u64,
+    /// The time between two extensions [default: 1000; 4000 with --all]
+    #[arg(long, value_name = "MS", requires = "follow", value_parser = clap::value_parser!(u64).range(..=86_400_000))]
+    interval_ms: Option<u64>,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -61,7 +71,17 @@ pub struct BackupArguments {
 #[derive(clap::Args)]
 pub struct RestoreArguments {
     /// The database to create.
-    name: String,
+    #[arg(required_unless_present = "all")]
+    name: Option<String>,
+    /// Restore every database of the backup whose name the cluster lacks.
+    #[arg(long, conflicts_with_all = ["name", "source", "sequence"])]
+    all: bool,
+    /// The database of the backup to restore [default: its only one, or else NAME]
+    #[arg(long, value_name = "NAME")]
+    source: Option<String>,
+    /// Let the source's tokens reach the restored databases, unless they are revoked. It requires the admin token.
+    #[arg(long)]
+    keep_tokens: bool,
     /// A directory, or s3://BUCKET/PREFIX.
     #[arg(long, value_name = "LOCATION")]
     from: String,
@@ -133,55 +153,118 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
 }
 
 fn convert_manifest(manifest: &Manifest) -> Record {
+    let size_field = ("size_bytes", json!(manifest.measure_size_bytes()));
+    let Some(chain) = manifest.get_sole_chain() else {
+        return vec![
+            ("database_count", json!(manifest.iter_open_chains().count())),
+            ("token_count", json!(manifest.count_tokens())),
+            size_field,
+            ("last_time_ms", json!(manifest.get_end_time_ms().map(|time_ms| time_ms.saturating_sub(1)))),
+        ];
+    };
     vec![
-        ("name", json!(manifest.database)),
-        ("size_bytes", json!(manifest.snapshot.size_bytes + manifest.feed.size_bytes)),
-        ("first_sequence", json!(manifest.first_point.sequence)),
-        ("first_time_ms", json!(manifest.first_point.time_ms)),
-        ("last_sequence", json!(manifest.last_point.sequence)),
-        ("last_time_ms", json!(manifest.last_point.time_ms)),
+        ("name", json!(chain.database)),
+        size_field,
+        ("first_sequence", json!(chain.first_point.sequence)),
+        ("first_time_ms", json!(chain.first_point.time_ms)),
+        ("last_sequence", json!(chain.last_point.sequence)),
+        ("last_time_ms", json!(chain.last_point.time_ms)),
     ]
 }
 
-pub async fn run_backup(
-    BackupArguments { name, to, follow, interval_ms, common }: BackupArguments,
-) -> Result<()> {
-    let connection = common.connect_for_transfer(&name, None).await?;
-    // A wrong name must not create a directory.
-    connection.describe_source(&mut false).await?;
+pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
+    let BackupArguments { name, all, partition, to, follow, interval_ms, common } = arguments;
+    let connection = common.connect_for_transfer(&name.unwrap_or_default(), None).await?;
+    if !all {
+        // A wrong name must not create a directory.
+        connection.describe_source().await?;
+    }
     let retry_timeout = if follow { Duration::MAX } else { common.get_bulk_timeout() };
     let location = Location::create(&to)?.with_retry_timeout(retry_timeout);
-    let mut backup = Backup::create_or_extend(connection, location, follow).await?;
+    let mut backup = if all {
+        let partition = partition.unwrap_or(Partition { number: 1, count: 1 });
+        Backup::create_or_extend_all(connection, location, partition, follow).await?
+    } else {
+        Backup::create_or_extend(connection, location, follow).await?
+    };
+    let print_report = |backup: &Backup| {
+        backup.suspend_progress(|| print_record(&convert_manifest(backup.get_manifest()), common.json))
+    };
     if follow {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        print_record(&convert_manifest(backup.get_manifest()), common.json)?;
+        print_report(&backup)?;
         let stop_signal = async {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         };
-        backup.follow_feed(Duration::from_millis(interval_ms), stop_signal).await?;
+        backup.follow_feed(interval_ms.map(Duration::from_millis), stop_signal).await?;
     }
-    print_record(&convert_manifest(backup.get_manifest()), common.json)?;
-    backup.get_manifest().require_restorable_end()
+    print_report(&backup)?;
+    backup.require_restorable_end()
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { name, from, sequence, time, home_region, survive, common } = arguments;
+    let RestoreArguments {
+        name,
+        source,
+        keep_tokens,
+        from,
+        sequence,
+        time,
+        home_region,
+        survive,
+        common,
+        ..
+    } = arguments;
     let location = Location::open(&from)?.with_retry_timeout(common.get_bulk_timeout());
     let point = sequence.map(RestorePoint::Sequence).or(time.map(RestorePoint::TimeMs));
     let manifest = Manifest::load(&location, point)
         .await?
         .with_context(|| format!("{from} holds no complete backup"))?;
-    let mut definition = manifest.build_definition(&name, point);
-    definition.home_region = home_region.unwrap_or(definition.home_region);
-    definition.survive = survive.or(definition.survive);
-    let connection = common.connect_for_transfer(&name, Some(&definition.home_region)).await?;
-    let point = restore_database(&connection, &location, &manifest, point, definition).await?;
+    let override_placement = |definition: DatabaseDefinition| DatabaseDefinition {
+        home_region: home_region.clone().unwrap_or(definition.home_region),
+        survive: survive.or(definition.survive),
+        ..definition
+    };
+    let connect_restorer = async |name: &str, home_region: Option<&str>| {
+        let connection = common.connect_for_transfer(name, home_region).await?;
+        let tokens =
+            if keep_tokens { Some(KeptTokens::collect_tokens(&connection, &manifest).await?) } else { None };
+        anyhow::Ok(Restorer::new(&connection, &location, &manifest, point, tokens))
+    };
+    let Some(name) = name else {
+        let summary = connect_restorer("", None).await?.restore_all(&manifest, override_placement).await?;
+        return report_summary(summary, common.json);
+    };
+    let source = source.as_ref().or(manifest.get_sole_chain().map(|chain| &chain.database)).unwrap_or(&name);
+    let chain = manifest.find_chain(source, point)?;
+    let definition = override_placement(chain.build_definition(&name, point));
+    let point = connect_restorer(&name, Some(&definition.home_region))
+        .await?
+        .restore_database(chain, definition.clone())
+        .await?;
     let record = vec![
         ("name", json!(name)),
-        ("source", json!(manifest.database)),
+        ("source", json!(source)),
         ("source_sequence", json!(point.sequence)),
         ("source_time_ms", json!(point.time_ms)),
     ];
     print_record(&record, common.json)
+}
+
+fn report_summary(
+    RestoreSummary { restored_count, existing_count, failed_count }: RestoreSummary,
+    is_json: bool,
+) -> Result<()> {
+    let record = vec![
+        ("restored_count", json!(restored_count)),
+        ("existing_count", json!(existing_count)),
+        ("failed_count", json!(failed_count)),
+    ];
+    print_record(&record, is_json)?;
+    if existing_count > 0 {
+        print_notice!("warning: {existing_count} of the databases existed already, and were left unchanged");
+    }
+    ensure!(failed_count == 0, "{failed_count} of the databases could not be restored");
+    Ok(())
 }

@@ -19,7 +19,7 @@ const FIXTURE_PATH: &str = "crates/kuroshio/tests/fixtures/backup-v1";
 
 pub fn read_last_sequence(location: &str) -> Option<u64> {
     let manifest = std::fs::read(format!("{location}/manifest.json")).ok()?;
-    serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["backup"]["last_point"]["sequence"]
+    serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["backup"]["chains"]["0"]["last_point"]["sequence"]
         .as_u64()
 }
 

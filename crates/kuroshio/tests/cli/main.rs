@@ -4,6 +4,7 @@
 mod common;
 
 mod backup;
+mod backup_all;
 mod backup_chains;
 mod backup_clocks;
 mod backup_faults;

@@ -166,7 +166,14 @@ async fn followed_backup_continues_after_a_rotation_and_a_restart() {
     command.args(["backup", "game", "--follow", "--to", &location, "--cluster", &cluster_path]);
     let _follower = command.kill_on_drop(true).spawn().unwrap();
     let read_sequence = async || {
-        Some(Manifest::load(&Location::open(&location).ok()?, None).await.ok()??.last_point.sequence)
+        Some(
+            Manifest::load(&Location::open(&location).ok()?, None)
+                .await
+                .ok()??
+                .get_sole_chain()?
+                .last_point
+                .sequence,
+        )
     };
     wait_until("the backup exists", read_sequence).await;
 

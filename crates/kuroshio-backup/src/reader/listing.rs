@@ -1,0 +1,177 @@
+//! The start of a pass: it compares the listed heads with the cursors.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kuroshio_grpc::v1::{DatabaseHead, HeadPage, ListHeadsRequest};
+use kuroshio_progress::print_notice;
+use kuroshio_proto::transfer::Partition;
+use tokio::time::Instant;
+
+use super::Reader;
+use super::cursor::{Cursor, Head};
+use crate::Scope;
+use crate::connection::{RETRY_DELAY, is_retryable};
+use crate::record::Record;
+use crate::settings::SourceSettings;
+use crate::tokens::split_token;
+
+/// The longest pause between the fetches of two databases.
+const MAX_FETCH_SPACING: Duration = Duration::from_millis(1);
+
+impl Reader {
+    pub(super) fn start_listing(&mut self) {
+        let (name, Partition { number, count }, token_checksum) = match &self.scope {
+            Scope::Database(name) => (Some(name.clone()), Partition { number: 1, count: 1 }, None),
+            Scope::All { partition, .. } => (None, *partition, Some(self.token_checksum)),
+        };
+        let request =
+            ListHeadsRequest { name, partition_number: number, partition_count: count, token_checksum };
+        let connection = self.connection.clone();
+        self.listing.spawn(async move { (Instant::now(), connection.list_heads(&request).await) });
+    }
+
+    pub(super) fn handle_listing(
+        &mut self,
+        start_time: Instant,
+        page: Result<HeadPage>,
+        interval: Duration,
+    ) -> Result<()> {
+        let HeadPage { databases, tokens, cluster_id, catalog_time_ms, token_checksum } = match page {
+            Err(error)
+                if is_retryable(&error)
+                    && self.listing_failing_since.get_or_insert(start_time).elapsed()
+                        < self.retry_timeout =>
+            {
+                match self
+                    .cursors
+                    .values()
+                    .next()
+                    .and_then(|cursor| cursor.chain.as_ref())
+                    .filter(|_| self.is_sole())
+                {
+                    Some(chain) => {
+                        print_notice!("retrying after sequence {}: {error}", chain.position.sequence)
+                    }
+                    None => print_notice!("retrying: {error}"),
+                }
+                self.next_pass_time = Instant::now() + RETRY_DELAY;
+                return Ok(());
+            }
+            page => page?,
+        };
+        if let Scope::All { cluster_id: expected, .. } = &self.scope {
+            ensure!(cluster_id == *expected, "the cluster's id is {cluster_id}, expected {expected}");
+        }
+        (self.listed_at, self.has_unreported_progress) = (Some(start_time), true);
+        self.token_checksum = token_checksum.unwrap_or(0);
+        for (id, token) in tokens.into_iter().map(split_token) {
+            self.queue.send_record(Record::Token(id, token), None);
+        }
+        databases.into_iter().try_for_each(|database| self.update_cursor(database, start_time))?;
+        if catalog_time_ms.is_some() || self.is_sole() {
+            (self.complete_listed_at, self.listing_failing_since) = (Some(start_time), None);
+            self.catalog_time_ms =
+                catalog_time_ms.filter(|&time_ms| time_ms > 0).unwrap_or(self.catalog_time_ms);
+        } else {
+            let problem =
+                "the catalog has not answered, so the backup may lack new databases, settings and tokens";
+            ensure!(
+                self.listing_failing_since.get_or_insert(start_time).elapsed() < self.retry_timeout,
+                problem
+            );
+            print_notice!("retrying: {problem}");
+        }
+
+        self.unscanned_names.clear();
+        let (mut backlogs, mut unlisted_names) = (Vec::new(), Vec::new());
+        for (name, cursor) in &mut self.cursors {
+            match (cursor.head, &mut cursor.chain) {
+                _ if cursor.listed_at != self.listed_at => {
+                    if cursor.head.take().is_some() {
+                        cursor.task = None;
+                    }
+                    unlisted_names
+                        .extend((catalog_time_ms.is_some() && cursor.task.is_none()).then(|| name.clone()));
+                }
+                (None, _) => {}
+                (Some(_), None) => self.unscanned_names.push(name.clone()),
+                (Some(head), Some(chain))
+                    if chain.position.matches_position(head.position) && chain.scan.is_none() =>
+                {
+                    chain.reached_head = Some(head)
+                }
+                (Some(head), Some(chain)) => backlogs
+                    .push((head.position.sequence.saturating_sub(chain.position.sequence), name.clone())),
+            }
+        }
+        unlisted_names.iter().for_each(|name| self.start_deletion_check(name));
+        // A burst of requests would delay the commits. The longest backlogs need several pages, and so start first.
+        backlogs.sort_unstable_by_key(|(event_count, name)| {
+            (*event_count, super::ChainId::get_name_range(name).start().0)
+        });
+        let spacing = MAX_FETCH_SPACING.min(interval * 7 / 8 / backlogs.len().max(1) as u32);
+        let mut due_time = Instant::now();
+        for (_, name) in backlogs.iter().rev() {
+            self.advance_chain(name, due_time)?;
+            due_time += spacing;
+        }
+        Ok(())
+    }
+
+    fn update_cursor(&mut self, database: DatabaseHead, listed_at: Instant) -> Result<()> {
+        let position = database.position.as_deref().map(str::parse).transpose()?;
+        let head = position.map(|position| Head {
+            position,
+            min_next_time_ms: database.min_next_time_ms,
+            listed_at,
+        });
+        let (record, settings) = SourceSettings::from_head(database);
+        let (name, is_sole) = (Arc::<str>::from(record.name), self.is_sole());
+        let known_settings = self.cursors.get(&name).and_then(|cursor| cursor.settings.as_ref());
+        // Without a head, the gateway's record may be stale.
+        if let Some(head) = head
+            && known_settings.is_some_and(|known| {
+                !known.instance_id.is_empty() && known.instance_id != settings.instance_id
+            })
+        {
+            ensure!(!is_sole, "the name {name:?} now belongs to another database; use a new location");
+            self.remove_cursor(&name, Some(head.min_next_time_ms.max(head.position.history_id.time_ms)));
+        }
+        let is_incomplete = record.settings.load_id.is_some();
+        if is_incomplete && self.cursors.get(&name).is_none_or(|cursor| cursor.settings.is_none()) && !is_sole
+        {
+            self.cursors.remove(&name);
+            return Ok(());
+        }
+        let cursor = self
+            .cursors
+            .entry(name)
+            .or_insert_with(|| Cursor { absent_at_ms: self.catalog_time_ms, ..Cursor::default() });
+        (cursor.listed_at, cursor.head) = (Some(listed_at), head.filter(|_| !is_incomplete));
+        let Some(head) = cursor.head else {
+            // A fetch from a shard without a leader would keep its permits.
+            cursor.task = None;
+            cursor.failing_since.get_or_insert(listed_at);
+            return Ok(());
+        };
+        if cursor.settings.is_none()
+            || cursor.chain.as_ref().is_some_and(|chain| chain.position.matches_position(head.position))
+        {
+            cursor.failing_since = None;
+        }
+        if cursor.settings.as_ref().is_none_or(|known| settings.is_successor_of(known)) {
+            if let Some(chain) = &cursor.chain {
+                self.queue.send_record(Record::Settings(chain.id, settings.clone().into()), None);
+            }
+            cursor.settings = Some(settings);
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_cursor(&mut self, name: &str, deleted_at_ms: Option<u64>) {
+        self.cursors.remove(name);
+        self.queue.send_record(Record::End { name: name.into(), deleted_at_ms }, None);
+    }
+}

@@ -1,0 +1,239 @@
+//! Turns the databases of a scope into a queue of records.
+//!
+//! Each pass lists the head of every database with one call, and fetches the feed only of those that have changed. A database
+//! without a chain is scanned, and its feed is read meanwhile, so no scan outlasts the feed's retention. A pass waits for no
+//! database: one whose work is unfinished counts as lagging, and continues in the next pass.
+
+mod cursor;
+mod listing;
+mod queue;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use kuroshio_grpc::v1::HeadPage;
+use kuroshio_progress::print_notice;
+use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::{FeedEvent, FeedPosition};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+pub(crate) use self::cursor::fetch_events;
+use self::cursor::{Cursor, OpenChain};
+use self::queue::QueueSender;
+pub(crate) use self::queue::{Batch, RecordQueue};
+use self::tasks::{FETCH_PERMIT_COUNT, MAX_SCAN_COUNT, TaskOutput};
+use crate::chain::{ChainId, ChainState};
+use crate::object::ObjectDirectory;
+use crate::record::{Progress, Record};
+use crate::settings::SourceSettings;
+use crate::{Connection, Manifest, Scope};
+
+const SOLE_DATABASE_INTERVAL: Duration = Duration::from_secs(1);
+/// A commit is stored within two intervals. A longer one saves requests, because each then returns more events.
+const ALL_DATABASES_INTERVAL: Duration = Duration::from_secs(4);
+/// The memory of the records of one feed object. A restore makes two requests per object and group of databases.
+const ALL_DATABASES_BATCH_BYTES: usize = 64 << 20;
+/// How often, and after which pause, the backup of one database asks whether the millisecond of its last commit has ended.
+const MAX_CLOCK_POLL_COUNT: u32 = 10;
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(crate) struct Reader {
+    connection: Connection,
+    scope: Scope,
+    directory: ObjectDirectory,
+    /// The time for which a database or the listing may fail.
+    retry_timeout: Duration,
+    queue: QueueSender,
+    receiver: Option<mpsc::UnboundedReceiver<Batch>>,
+    cursors: BTreeMap<Arc<str>, Cursor>,
+    /// The call of the current pass, with its start.
+    listing: JoinSet<(Instant, Result<HeadPage>)>,
+    listing_failing_since: Option<Instant>,
+    tasks: JoinSet<(Arc<str>, TaskOutput)>,
+    fetch_permits: Arc<Semaphore>,
+    scan_permits: Arc<Semaphore>,
+    page_permits: Arc<Semaphore>,
+    /// The names that wait for one of `scan_permits`.
+    unscanned_names: Vec<Arc<str>>,
+    /// The start of the latest pass whose listing has succeeded.
+    listed_at: Option<Instant>,
+    /// The same, for a listing that lacks no database.
+    complete_listed_at: Option<Instant>,
+    /// See [`Progress::catalog_time_ms`].
+    catalog_time_ms: u64,
+    token_checksum: u64,
+    has_unreported_progress: bool,
+    next_pass_time: Instant,
+    clock_poll_count: u32,
+}
+
+impl Reader {
+    /// Prepares to continue after the end of `manifest`.
+    pub fn new(
+        connection: &Connection,
+        directory: &ObjectDirectory,
+        manifest: &Manifest,
+        retry_timeout: Duration,
+    ) -> Self {
+        let mut cursors: BTreeMap<Arc<str>, _> = manifest
+            .progress
+            .lagging_names
+            .iter()
+            .map(|name| (name.as_str().into(), Cursor::default()))
+            .collect();
+        let mut chains: Vec<_> = manifest
+            .chains
+            .values()
+            .filter(|chain| !matches!(chain.state, ChainState::DeletedAtMs(_)))
+            .collect();
+        chains.sort_by_key(|chain| chain.generation);
+        for chain in chains {
+            let cursor = Cursor {
+                settings: Some(chain.get_settings(None).clone()),
+                absent_at_ms: chain.absent_at_ms,
+                chain: (chain.state == ChainState::Open)
+                    .then(|| OpenChain::new(chain.id, chain.get_last_position())),
+                ..Cursor::default()
+            };
+            cursors.insert(chain.database.as_str().into(), cursor);
+        }
+        let (queue, receiver) = QueueSender::new();
+        Self {
+            connection: connection.clone(),
+            scope: manifest.scope.clone(),
+            directory: directory.clone(),
+            retry_timeout,
+            queue,
+            receiver: Some(receiver),
+            cursors,
+            listing: JoinSet::new(),
+            listing_failing_since: None,
+            tasks: JoinSet::new(),
+            fetch_permits: Semaphore::new(FETCH_PERMIT_COUNT).into(),
+            scan_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
+            page_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
+            unscanned_names: Vec::new(),
+            listed_at: None,
+            complete_listed_at: None,
+            catalog_time_ms: manifest.progress.catalog_time_ms,
+            token_checksum: 0,
+            has_unreported_progress: false,
+            next_pass_time: Instant::now(),
+            clock_poll_count: 0,
+        }
+    }
+
+    /// Makes the reader of one database start with `events`, which end at `position`.
+    pub fn set_sole_start(
+        &mut self,
+        settings: SourceSettings,
+        events: Vec<FeedEvent>,
+        position: FeedPosition,
+    ) {
+        self.queue.send_record(Record::Settings(ChainId::SOLE, settings.clone().into()), None);
+        self.queue.send_record(Record::Events { chain: ChainId::SOLE, events, min_next_time_ms: 0 }, None);
+        let chain = Some(OpenChain::new(ChainId::SOLE, position));
+        let cursor = Cursor { settings: Some(settings), chain, ..Cursor::default() };
+        self.cursors.insert(self.connection.get_name().into(), cursor);
+    }
+
+    /// Starts the first pass.
+    pub fn spawn_reader(mut self) -> RecordQueue {
+        let (interval, max_batch_bytes) = match self.is_sole() {
+            true => (SOLE_DATABASE_INTERVAL, FEED_PAGE_BYTES),
+            false => (ALL_DATABASES_INTERVAL, ALL_DATABASES_BATCH_BYTES),
+        };
+        let (interval, mut intervals) = watch::channel(interval);
+        let batches = self.receiver.take().expect("a reader is spawned once");
+        let run_passes = async move {
+            loop {
+                if let Err(error) = self.handle_next_event(&mut intervals).await {
+                    return error;
+                }
+            }
+        };
+        let reader_task = JoinSet::from_iter([run_passes]);
+        RecordQueue { batches, next_batch: Batch::default(), max_batch_bytes, interval, reader_task }
+    }
+
+    /// Returns whether the scope is one database, whose backup fails if its chain ends.
+    fn is_sole(&self) -> bool {
+        matches!(self.scope, Scope::Database(_))
+    }
+
+    async fn handle_next_event(&mut self, intervals: &mut watch::Receiver<Duration>) -> Result<()> {
+        let interval = *intervals.borrow();
+        tokio::select! {
+            Ok(()) = intervals.changed() => (self.next_pass_time, self.clock_poll_count) = (Instant::now(), 0),
+            () = sleep_until(self.next_pass_time), if self.listing.is_empty() => {
+                self.next_pass_time = Instant::now() + interval;
+                self.start_listing();
+            }
+            Some(result) = self.listing.join_next() => {
+                let (start_time, page) = result?;
+                self.report_progress();
+                self.handle_listing(start_time, page, interval)?;
+                self.report_failures()?;
+            }
+            Some(result) = self.tasks.join_next_with_id() => match result {
+                Err(error) if error.is_cancelled() => {}
+                result => {
+                    let (id, (name, output)) = result?;
+                    self.handle_task_output(id, &name, output)?;
+                }
+            },
+        }
+        self.start_scans();
+        if self.tasks.is_empty() {
+            self.report_progress();
+        }
+        Ok(())
+    }
+
+    /// Warns of the databases that fail, and fails after `retry_timeout`.
+    fn report_failures(&self) -> Result<()> {
+        let failures = self.cursors.iter().filter_map(|(name, cursor)| Some((cursor.failing_since?, name)));
+        let Some((start_time, name)) = failures.clone().min() else { return Ok(()) };
+        let (database_count, duration) = (failures.count(), start_time.elapsed());
+        let problem = format!(
+            "the cluster has not served {database_count} of the databases, {name:?} for {duration:.1?}"
+        );
+        if duration >= self.retry_timeout {
+            bail!(problem);
+        }
+        print_notice!("retrying: {problem}");
+        Ok(())
+    }
+
+    fn report_progress(&mut self) {
+        if !std::mem::take(&mut self.has_unreported_progress) {
+            return;
+        }
+        let mut progress = Progress { catalog_time_ms: self.catalog_time_ms, ..Progress::default() };
+        let (mut current_at, mut min_next_time_ms) = (self.complete_listed_at, None);
+        for (name, cursor) in &self.cursors {
+            let head = cursor.get_reached_head();
+            current_at = current_at.min(head.map(|head| head.listed_at));
+            match head.filter(|head| Some(head.listed_at) == self.listed_at && head.min_next_time_ms > 0) {
+                Some(head) => {
+                    min_next_time_ms = Some(head.min_next_time_ms.min(min_next_time_ms.unwrap_or(u64::MAX)))
+                }
+                None => progress.lagging_names.push(name.to_string()),
+            }
+            if self.is_sole()
+                && self.clock_poll_count < MAX_CLOCK_POLL_COUNT
+                && head.is_some_and(|head| head.min_next_time_ms <= head.position.history_id.time_ms)
+            {
+                self.clock_poll_count += 1;
+                (current_at, self.next_pass_time) = (None, Instant::now() + CLOCK_POLL_INTERVAL);
+            }
+        }
+        progress.min_next_time_ms = min_next_time_ms.unwrap_or(0);
+        self.queue.send_progress(Record::Progress(progress), current_at);
+    }
+}

@@ -1,0 +1,95 @@
+//! The bounded queue between the reader and the writes to the backup's location. It lets the source trim its feeds during an
+//! outage of that location.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::record::Record;
+
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+
+/// Records, which count toward [`MAX_QUEUED_BYTES`] until the batch is dropped.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub records: Vec<Record>,
+    /// If set, every commit that was acknowledged before this time is in this batch or an earlier one.
+    pub current_at: Option<Instant>,
+    memory: Option<OwnedSemaphorePermit>,
+}
+
+#[derive(Clone)]
+pub(super) struct QueueSender {
+    batches: mpsc::UnboundedSender<Batch>,
+    memory: Arc<Semaphore>,
+}
+
+impl QueueSender {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<Batch>) {
+        let (batches, receiver) = mpsc::unbounded_channel();
+        (Self { batches, memory: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }, receiver)
+    }
+
+    pub async fn reserve_memory(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
+        Ok(self.memory.clone().acquire_many_owned(size_bytes.min(MAX_QUEUED_BYTES) as u32).await?)
+    }
+
+    pub fn send_record(&self, record: Record, memory: Option<OwnedSemaphorePermit>) {
+        // The receiver is dropped only together with the reader.
+        _ = self.batches.send(Batch { records: vec![record], current_at: None, memory });
+    }
+
+    /// Drops `record` if the queue is full, because a later one replaces it.
+    pub fn send_progress(&self, record: Record, current_at: Option<Instant>) {
+        if let Ok(memory) = self.memory.clone().try_acquire_many_owned(record.measure_memory() as u32) {
+            _ = self.batches.send(Batch { records: vec![record], current_at, memory: Some(memory) });
+        }
+    }
+}
+
+/// The output of a reader.
+pub(crate) struct RecordQueue {
+    pub(super) batches: mpsc::UnboundedReceiver<Batch>,
+    /// It precedes `batches`.
+    pub(super) next_batch: Batch,
+    pub(super) max_batch_bytes: usize,
+    pub(super) interval: watch::Sender<Duration>,
+    /// Dropping the set aborts the reader.
+    pub(super) reader_task: JoinSet<anyhow::Error>,
+}
+
+impl RecordQueue {
+    /// Sets the time between the starts of two passes.
+    pub fn set_interval(&self, interval: Duration) {
+        self.interval.send_replace(interval);
+    }
+
+    /// Starts the next pass without a delay.
+    pub fn request_pass(&self) {
+        self.interval.send_modify(|_| {});
+    }
+
+    /// Returns the records up to the end of a pass or `max_batch_bytes`. Cancellation loses none.
+    pub async fn take_batch(&mut self) -> Result<Batch> {
+        let (batch, mut has_ended_pass) = (&mut self.next_batch, false);
+        while batch.memory.as_ref().is_none_or(|memory| memory.num_permits() < self.max_batch_bytes) {
+            let next = if has_ended_pass { self.batches.try_recv().ok() } else { self.batches.recv().await };
+            let Some(Batch { records, current_at, memory }) = next else { break };
+            has_ended_pass |= matches!(records[..], [Record::Progress(_)]);
+            batch.records.extend(records);
+            batch.current_at = current_at.or(batch.current_at);
+            match (&mut batch.memory, memory) {
+                (Some(total), Some(memory)) => total.merge(memory),
+                (total, memory) => *total = total.take().or(memory),
+            }
+        }
+        if batch.records.is_empty() {
+            return Err(self.reader_task.join_next().await.context("the reader has ended")??);
+        }
+        Ok(std::mem::take(batch))
+    }
+}

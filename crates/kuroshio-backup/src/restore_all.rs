@@ -1,0 +1,128 @@
+//! Selects the chain of each database of a backup, and restores them in groups.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Result, anyhow};
+use futures::stream::{self, StreamExt};
+use kuroshio_client::DatabaseDefinition;
+use kuroshio_progress::print_notice;
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+
+use crate::chain::ChainState;
+use crate::tokens::import_tokens;
+use crate::{Chain, Connection, Manifest, RestorePoint, Restorer};
+
+const GROUP_LENGTH: usize = 256;
+const CONCURRENT_GROUP_COUNT: usize = 4;
+
+/// The result of [`Restorer::restore_all`].
+#[derive(Debug, Default)]
+pub struct RestoreSummary {
+    /// The databases that the call has restored.
+    pub restored_count: usize,
+    /// The databases that were skipped, because the cluster has a complete one of their name.
+    pub existing_count: usize,
+    /// The databases that could not be restored. The call has printed the error of each.
+    pub failed_count: usize,
+}
+
+impl RestoreSummary {
+    fn record_failure(&mut self, name: &str, error: &anyhow::Error) {
+        print_notice!("cannot restore database {name:?}: {error:#}");
+        self.failed_count += 1;
+    }
+}
+
+async fn list_complete_names(connection: &Connection) -> Result<HashSet<String>> {
+    let (mut names, mut next_after) = (HashSet::new(), Some(String::new()));
+    while let Some(after) = next_after.as_deref() {
+        let send = |client: kuroshio_client::Client| async move {
+            client.list_databases(Some(after), MAX_READ_ENTRY_COUNT).await
+        };
+        let (records, after) = connection.send_request(send).await?;
+        names.extend(
+            records.into_iter().filter(|record| record.settings.load_id.is_none()).map(|record| record.name),
+        );
+        next_after = after;
+    }
+    Ok(names)
+}
+
+/// Returns the chain of `name` at `target`, or `None` if no database had the name then.
+fn select_chain<'a>(
+    manifest: &'a Manifest,
+    name: &str,
+    target: Option<RestorePoint>,
+) -> Result<Option<&'a Chain>> {
+    let chain = manifest.find_chain(name, target)?;
+    let time_ms = if let Some(RestorePoint::TimeMs(time_ms)) = target { time_ms } else { u64::MAX };
+    if !matches!(chain.state, ChainState::DeletedAtMs(deleted_at_ms) if deleted_at_ms <= time_ms) {
+        return Ok((chain.absent_at_ms < time_ms).then_some(chain));
+    }
+    let has_successor =
+        match manifest.list_chains(name).iter().find(|next| next.generation > chain.generation) {
+            Some(next) => next.absent_at_ms < time_ms,
+            None => manifest.has_unfinished_work(name),
+        };
+    if has_successor {
+        Err(anyhow!("the name was created again, and its scan had not finished at that point"))
+    } else {
+        Ok(None)
+    }
+}
+
+impl Restorer {
+    /// Restores every database that existed at the target, under its name, unless the cluster has a complete one of that name.
+    /// So a second call continues an interrupted one. One database's failure does not stop the others.
+    pub async fn restore_all(
+        &self,
+        manifest: &Manifest,
+        override_placement: impl Fn(DatabaseDefinition) -> DatabaseDefinition,
+    ) -> Result<RestoreSummary> {
+        let (revocations, valid_tokens): (Vec<_>, Vec<_>) = self
+            .tokens
+            .iter()
+            .flat_map(|tokens| &tokens.stored_tokens)
+            .cloned()
+            .partition(|token| token.record.is_none());
+        import_tokens(&self.connection, &revocations, None).await?;
+        let existing_names = list_complete_names(&self.connection).await?;
+        let names: BTreeSet<_> = manifest
+            .chains
+            .values()
+            .map(|chain| &chain.database)
+            .chain(&manifest.progress.lagging_names)
+            .collect();
+        let (mut summary, mut chains) = (RestoreSummary::default(), Vec::new());
+        for name in names {
+            match select_chain(manifest, name, self.target) {
+                Ok(None) => {}
+                _ if existing_names.contains(name) => summary.existing_count += 1,
+                Ok(Some(chain)) => chains.push(chain),
+                Err(error) => summary.record_failure(name, &error),
+            }
+        }
+        chains.sort_unstable_by_key(|chain| chain.id);
+        let build_definition =
+            |chain: &Chain| override_placement(chain.build_definition(&chain.database, self.target));
+        let groups = stream::iter(chains.chunks(GROUP_LENGTH)).map(|chains| {
+            let restores = chains.iter().map(|&chain| (chain, build_definition(chain))).collect();
+            async move { chains.iter().zip(self.restore_group(restores).await) }
+        });
+        let mut results = groups.buffer_unordered(CONCURRENT_GROUP_COUNT).flat_map(stream::iter);
+        while let Some((chain, result)) = results.next().await {
+            match result {
+                Ok(_) => summary.restored_count += 1,
+                Err(error) => summary.record_failure(&chain.database, &error),
+            }
+            self.directory.progress.set_message(format!(
+                "{} of {} databases",
+                summary.restored_count,
+                chains.len()
+            ));
+        }
+        // They come last, so that no client with a prefix scope creates a name before it is restored.
+        import_tokens(&self.connection, &valid_tokens, None).await?;
+        Ok(summary)
+    }
+}

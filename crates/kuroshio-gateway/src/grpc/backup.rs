@@ -1,0 +1,181 @@
+//! The calls that only `kuroshio backup` and `kuroshio restore` make.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::{self, Stream, StreamExt};
+use kuroshio_catalog::{
+    Access, Catalog, DatabaseRecord, DatabaseScope, ExportedToken, Grant, Incarnation, Rebinding,
+    group_by_shard,
+};
+use kuroshio_grpc::{convert_to_status, v1};
+use kuroshio_proto::transfer::{MAX_TOKEN_PAGE_LENGTH, Partition};
+use kuroshio_proto::{DatabaseHead, InvalidRequest, RequestError};
+use prost::Message;
+use tonic::Status;
+
+use super::admin::{build_instance_id, convert_record};
+use super::reply_body::encode_message;
+use crate::service::{Service, Session, convert_result};
+
+/// The memory of one listed database until its page is built.
+const LISTED_DATABASE_BYTES: usize = 32;
+/// The memory of one exported token, besides its record.
+const EXPORTED_TOKEN_BYTES: usize = 192;
+const MAX_CONCURRENT_GROUP_COUNT: usize = 1024;
+
+/// Returns the databases of `partition` that `grant` may read.
+fn select_records(catalog: &Catalog, grant: &Grant, partition: Partition) -> Vec<Arc<DatabaseRecord>> {
+    let mut records = Vec::new();
+    let mut add_record = |record: &Arc<DatabaseRecord>| {
+        if record.state.is_visible()
+            && partition.contains_name(&record.name)
+            && grant.permits_access(&record.name, Access::Read)
+            && grant.authorize_incarnation(&record.name, record.get_incarnation()).is_ok()
+        {
+            records.push(record.clone());
+        }
+    };
+    let is_prefix = |scope: &DatabaseScope| matches!(scope, DatabaseScope::Prefix(_));
+    match grant {
+        Grant::Scoped(token) if !token.definition.scopes.iter().any(is_prefix) => {
+            let names: std::collections::BTreeSet<_> =
+                token.definition.scopes.iter().map(DatabaseScope::get_first_name).collect();
+            names
+                .iter()
+                .filter_map(|name| catalog.get_cached_database(name))
+                .for_each(|record| add_record(&record));
+        }
+        _ => catalog.visit_databases(add_record),
+    }
+    records
+}
+
+fn convert_head(
+    catalog: &Catalog,
+    cluster_id: &str,
+    record: &DatabaseRecord,
+    head: Option<DatabaseHead>,
+) -> v1::DatabaseHead {
+    v1::DatabaseHead {
+        definition: Some(convert_record(catalog, record)),
+        instance_id: build_instance_id(cluster_id, record.get_incarnation()),
+        revision: record.revision,
+        move_count: record.move_count,
+        is_moving: record.move_target.is_some(),
+        position: head.map(|head| head.position.to_string()),
+        min_next_time_ms: head.map_or(0, |head| head.min_next_time_ms),
+    }
+}
+
+/// Returns the checksum of the tokens, and their pages unless it is `known_checksum`.
+fn export_tokens(catalog: &Catalog, known_checksum: u64) -> (u64, Vec<v1::HeadPage>) {
+    let (mut tokens, mut hasher) = (catalog.export_tokens(), DefaultHasher::new());
+    tokens.hash(&mut hasher);
+    if hasher.finish() == known_checksum {
+        tokens.clear();
+    }
+    let convert_token = |ExportedToken { id, record, issued_at_ms, database_names }| v1::ExportedToken {
+        id,
+        record,
+        issued_at_ms,
+        database_names,
+    };
+    let build_page = |tokens: &[ExportedToken]| v1::HeadPage {
+        tokens: tokens.iter().cloned().map(convert_token).collect(),
+        ..v1::HeadPage::default()
+    };
+    (hasher.finish(), tokens.chunks(MAX_TOKEN_PAGE_LENGTH).map(build_page).collect())
+}
+
+/// Returns the encoded pages of a `ListHeads`.
+pub async fn list_heads(
+    service: Arc<Service>,
+    cluster_id: Arc<str>,
+    session: Session,
+    request: v1::ListHeadsRequest,
+) -> Result<impl Stream<Item = Result<Bytes, Status>>, RequestError> {
+    let partition = Partition::new(request.partition_number, request.partition_count)?;
+    request.name.as_ref().map(|name| session.authorize_access(name, Access::Read)).transpose()?;
+    let catalog_time_ms = service.catalog.synchronize_copy().await;
+    let mut reservation = service.create_reservation(&session);
+    let groups = if let Some(name) = &request.name {
+        service.resolve_database(&session, name, Access::Read).await?;
+        let record = service.catalog.resolve_database(name).await?;
+        session.grant.authorize_incarnation(name, record.get_incarnation())?;
+        vec![vec![record]]
+    } else {
+        reservation.add_bytes(service.catalog.count_database_names() * LISTED_DATABASE_BYTES)?;
+        let (catalog, grant) = (service.catalog.clone(), session.grant.clone());
+        let select_groups = move || group_by_shard(select_records(&catalog, &grant, partition));
+        convert_result(reservation.get_size_bytes(), select_groups).await
+    };
+    let (mut token_checksum, mut last_pages) = (None, Vec::new());
+    if let Some(known_checksum) = request.token_checksum.filter(|_| session.grant.is_cluster_admin()) {
+        token_checksum = Some(known_checksum);
+        if catalog_time_ms.is_some() {
+            let catalog = service.catalog.clone();
+            let (checksum, pages) =
+                convert_result(usize::MAX, move || export_tokens(&catalog, known_checksum)).await;
+            let tokens = pages.iter().flat_map(|page| &page.tokens);
+            reservation.add_bytes(tokens.map(|token| EXPORTED_TOKEN_BYTES + token.encoded_len()).sum())?;
+            (token_checksum, last_pages) = (Some(checksum), pages);
+        }
+    }
+    last_pages.push(v1::HeadPage {
+        catalog_time_ms,
+        token_checksum,
+        cluster_id: cluster_id.to_string(),
+        ..v1::HeadPage::default()
+    });
+    service.authorize_result(&session, Ok(())).await?;
+
+    let concurrency = service.catalog.get_topology().shards.len().clamp(1, MAX_CONCURRENT_GROUP_COUNT);
+    let catalog = service.catalog.clone();
+    let fetch_page = move |records: Vec<Arc<DatabaseRecord>>| {
+        let (catalog, cluster_id) = (catalog.clone(), cluster_id.clone());
+        async move {
+            let heads = catalog.fetch_heads(&records).await.into_iter().zip(&records);
+            let databases =
+                heads.map(|(head, record)| convert_head(&catalog, &cluster_id, record, head)).collect();
+            v1::HeadPage { databases, ..v1::HeadPage::default() }
+        }
+    };
+    let pages =
+        stream::iter(groups).map(fetch_page).buffer_unordered(concurrency).chain(stream::iter(last_pages));
+    Ok(pages.map(move |page| {
+        // The stream owns the reservation of its pending pages.
+        let (_pending, mut reservation) = (&reservation, service.create_reservation(&session));
+        reservation.resize_to(page.encoded_len()).map_err(|error| convert_to_status(error.into()))?;
+        Ok(encode_message(&page, reservation))
+    }))
+}
+
+pub async fn import_tokens(
+    service: &Service,
+    session: Session,
+    v1::ImportTokensRequest { tokens, rebinding }: v1::ImportTokensRequest,
+) -> Result<v1::Confirmation, RequestError> {
+    session.authorize_cluster_admin()?;
+    if tokens.len() > MAX_TOKEN_PAGE_LENGTH {
+        let message =
+            format!("tokens has {} elements, expected at most {MAX_TOKEN_PAGE_LENGTH}", tokens.len());
+        return Err(InvalidRequest::new_too_large(message).into());
+    }
+    let rebinding = rebinding.map(|v1::Rebinding { name, source_incarnation, incarnation }| Rebinding {
+        name,
+        source: Incarnation(source_incarnation),
+        copy: Incarnation(incarnation),
+    });
+    let imports: Vec<_> = (tokens.iter())
+        .map(|token| service.catalog.import_token(&token.id, token.record.as_deref(), rebinding.as_ref()))
+        .collect();
+    let change = async {
+        let has_fence = try_join_all(imports).await?.contains(&true);
+        let unconfirmed_nodes = if has_fence { service.catalog.confirm_fences().await? } else { Vec::new() };
+        Ok(v1::Confirmation { unconfirmed_nodes })
+    };
+    service.perform_change(&session, change).await
+}
