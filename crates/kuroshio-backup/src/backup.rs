@@ -116,7 +116,7 @@ impl Backup {
             idle_manifest_interval: MAX_MANIFEST_INTERVAL,
             has_warned_of_clock: true,
         };
-        backup.store_batches_during(directory.require_objects(object_names)).await?;
+        backup.store_batches_during(directory.require_objects(object_names), |_| Ok(())).await?;
         backup.extend_to_present().await?;
         for chain in backup.manifest.iter_open_chains() {
             if let Some(lead_ms) = chain.find_excessive_lead_ms(chain.snapshot_horizon_ms) {
@@ -146,11 +146,12 @@ impl Backup {
     }
 
     /// Extends the backup once per `interval` or the scope's default, through any outage of the cluster, and once more after
-    /// `stop_signal`.
+    /// `stop_signal`. Calls `report` after each extension before that.
     pub async fn follow_feed(
         &mut self,
         interval: Option<Duration>,
         stop_signal: impl Future<Output = ()>,
+        report: impl Fn(&Self) -> Result<()>,
     ) -> Result<()> {
         let stop_signal = stop_signal.shared();
         self.has_warned_of_clock = false;
@@ -159,7 +160,7 @@ impl Backup {
             self.idle_manifest_interval = interval * IDLE_PASSES_PER_MANIFEST;
         }
         let copy_feed = async {
-            self.store_batches_during(stop_signal.clone().map(Ok)).await?;
+            self.store_batches_during(stop_signal.clone().map(Ok), report).await?;
             self.extend_to_present().await
         };
         tokio::select! {
@@ -170,7 +171,11 @@ impl Backup {
         }
     }
 
-    async fn store_batches_during(&mut self, task: impl Future<Output = Result<()>>) -> Result<()> {
+    async fn store_batches_during(
+        &mut self,
+        task: impl Future<Output = Result<()>>,
+        report: impl Fn(&Self) -> Result<()>,
+    ) -> Result<()> {
         let (end_sender, mut end_receiver) = tokio::sync::oneshot::channel::<()>();
         let store_batches = async {
             loop {
@@ -180,6 +185,7 @@ impl Backup {
                     batch = self.queue.take_batch() => batch?,
                 };
                 self.store_batch(batch).await?;
+                report(self)?;
                 self.store_due_manifest().await?;
             }
         };

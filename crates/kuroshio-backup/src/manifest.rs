@@ -328,6 +328,11 @@ impl Manifest {
         self.iter_open_chains().map(|chain| chain.get_time_range().end).min()
     }
 
+    /// Returns the number of databases that the last pass has not brought up to date.
+    pub fn count_lagging_databases(&self) -> usize {
+        self.progress.lagging_names.len()
+    }
+
     /// Returns the number of tokens that are not revoked.
     pub fn count_tokens(&self) -> usize {
         self.tokens.values().filter(|token| !token.is_revoked()).count()

@@ -148,7 +148,7 @@ pub async fn list_heads(
     Ok(pages.map(move |page| {
         // The stream owns the reservation of its pending pages.
         let (_pending, mut reservation) = (&reservation, service.create_reservation(&session));
-        reservation.resize_to(page.encoded_len()).map_err(|error| convert_to_status(error.into()))?;
+        reservation.resize_to(page.encoded_len()).map_err(convert_to_status)?;
         Ok(encode_message(&page, reservation))
     }))
 }

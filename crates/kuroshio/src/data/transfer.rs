@@ -157,6 +157,7 @@ fn convert_manifest(manifest: &Manifest) -> Record {
     let Some(chain) = manifest.get_sole_chain() else {
         return vec![
             ("database_count", json!(manifest.iter_open_chains().count())),
+            ("lagging_count", json!(manifest.count_lagging_databases())),
             ("token_count", json!(manifest.count_tokens())),
             size_field,
             ("last_time_ms", json!(manifest.get_end_time_ms().map(|time_ms| time_ms.saturating_sub(1)))),
@@ -197,7 +198,8 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
         let stop_signal = async {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         };
-        backup.follow_feed(interval_ms.map(Duration::from_millis), stop_signal).await?;
+        let report_extension = |backup: &Backup| if all { print_report(backup) } else { Ok(()) };
+        backup.follow_feed(interval_ms.map(Duration::from_millis), stop_signal, report_extension).await?;
     }
     print_report(&backup)?;
     backup.require_restorable_end()

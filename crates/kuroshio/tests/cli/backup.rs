@@ -228,24 +228,3 @@ async fn backup_in_format_version_1_is_restored() {
     }
     assert_eq!(run_json_command(&cluster, "db show game").await["max_commits_per_s"], 1000);
 }
-
-#[tokio::test]
-#[ignore = "writes the fixture of a new format version; a released fixture never changes"]
-async fn write_fixture() {
-    let (cluster, location) = (start_cluster().await, resolve_repository_path(FIXTURE_PATH));
-    run_json_command(&cluster, "db create game --home-region us-east --max-commits-per-s 1000").await;
-    let database = open_database(&cluster, "game").await;
-    let add_key = |bundle: BundleBuilder, (key, (value, deadline_ms)): (_, (_, Option<u64>))| {
-        let expiry = deadline_ms.map(kuroshio_client::Expiry::AtMs);
-        bundle.append_mutation(kuroshio_client::Mutation::Set { key, value, expiry })
-    };
-    let first_bundle = build_fixture_state().into_iter().fold(BundleBuilder::new(), add_key);
-    for (id, bundle) in [
-        ("snapshot", first_bundle.set_value(key!["removed"], 1).set_value(key!["gold", 42], 5)),
-        ("feed", BundleBuilder::new().delete_key(key!["removed"]).add_to_counter(key!["gold", 42], -10)),
-    ] {
-        let outcome = database.commit_with_id(id.parse().unwrap(), bundle).await;
-        assert!(matches!(outcome, CommitOutcome::Committed(_)));
-        run_json_command(&cluster, &format!("backup game --to {}", location.display())).await;
-    }
-}

@@ -152,6 +152,20 @@ async fn backup_of_each_release_keeps_its_request_ids() {
 }
 
 #[tokio::test]
+#[ignore = "writes the fixture of a new format version; a released fixture never changes"]
+async fn write_fixture() {
+    let (cluster, name) = (start_cluster().await, FIXTURE_NAMES[FIXTURE_NAMES.len() - 1]);
+    let database = cluster.create_database("game", REGION).await;
+    let location = resolve_repository_path("crates/kuroshio/tests/fixtures").join(name);
+    for ids in FIXTURE_IDS.chunks(2) {
+        for id in ids {
+            expect_commit(deposit_gold(&database, &id.parse().unwrap()).await);
+        }
+        run_json_command(&cluster, &format!("backup game --to {}", location.display())).await;
+    }
+}
+
+#[tokio::test]
 async fn future_id_stays_occupied_after_a_restore_by_the_first_release() {
     let cluster = start_cluster().await;
     let mut database = cluster.create_database("game", REGION).await;

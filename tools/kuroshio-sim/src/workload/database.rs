@@ -9,8 +9,8 @@ use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, chec
 use kuroshio_core::CLOCK_SLEW_DIVISOR;
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{
-    DatabaseSettings, FeedPosition, NodeId, Operation, OperationResult, RequestError, Route, ShardId,
-    UnknownReason,
+    ChangesRequest, ChangesResponse, DatabaseHead, DatabaseId, DatabaseSettings, FeedPosition, NodeId,
+    Operation, OperationResult, RequestError, Response, Route, ShardId, UnknownReason,
 };
 use kuroshio_replica::Timing;
 
@@ -32,6 +32,7 @@ struct Recorder {
     has_accepted_loss: Cell<bool>,
     has_refused_ttl: Cell<bool>,
     calls: RefCell<Vec<Call>>,
+    heads: RefCell<Vec<DatabaseHead>>,
 }
 
 /// Sends operations to one database. Clones share one history.
@@ -60,6 +61,7 @@ impl DatabaseClient {
             has_accepted_loss: Cell::new(false),
             has_refused_ttl: Cell::new(false),
             calls: RefCell::default(),
+            heads: RefCell::default(),
         }))
     }
 
@@ -162,6 +164,40 @@ impl DatabaseClient {
         self.call_operation(gateway, operation, timeout).await
     }
 
+    /// Lists the database's head, as a backup does. The history has it as a request for the latest feed position.
+    pub(super) async fn list_head(&self, timeout: Duration) {
+        let (Route { shard, database }, handle) = (self.draw_route(), &self.0.handle);
+        let (gateway, start_us) =
+            (self.0.random.borrow_mut().choose_value(&self.0.gateways), handle.get_time_us());
+        let route = Route { shard, database: DatabaseId::TOKEN_FENCES };
+        let result =
+            handle.call_operation(gateway, route, &Operation::ListHeads(vec![database]), timeout).await;
+        if let Ok(Response::Heads(heads)) = result
+            && let [Some(head)] = heads[..]
+        {
+            self.0.heads.borrow_mut().push(head);
+            let result = Ok(Response::Changes(ChangesResponse::new(head.position, Vec::new())));
+            let operation = Operation::Changes(ChangesRequest::default());
+            self.record_call(Call { operation, start_us, end_us: handle.get_time_us(), result });
+        }
+    }
+
+    /// Checks that the leader of each listed head has kept to its time bound.
+    fn check_heads(&self) {
+        let positions = self.list_positions();
+        for head @ &DatabaseHead { position, min_next_time_ms, .. } in self.0.heads.borrow().iter() {
+            let early_position = positions.iter().find(|later| {
+                later.sequence > position.sequence
+                    && later.history_id.epoch_id == position.history_id.epoch_id
+                    && (1..min_next_time_ms).contains(&later.history_id.time_ms)
+            });
+            assert!(
+                early_position.is_none(),
+                "history: {early_position:?} is before the time bound of {head:?}"
+            );
+        }
+    }
+
     /// Repeats `operation` through random gateways, with a growing timeout, until its answer is final.
     pub async fn retry_operation(self, operation: Operation, mut timeout: Duration) -> OperationResult {
         loop {
@@ -182,6 +218,7 @@ impl DatabaseClient {
     /// calls must have ended.
     pub fn check_history(&self, simulation: &mut Simulation) -> Summary {
         self.follow_automatic_moves(simulation);
+        self.check_heads();
         let settings = &self.0.settings;
         let can_fill_feed = settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes;
         let mut history = History::new(HistoryOptions {

@@ -83,6 +83,7 @@ impl Load {
             subscribers: RefCell::default(),
         });
         state.spawn_task(simulation, state.clone().follow_feed());
+        state.spawn_task(simulation, state.clone().list_heads());
         state.clone().replace_subscriber(simulation, state.handle.fork_random());
         state.clone().send_burst(simulation, random);
         Self(state)
@@ -191,6 +192,14 @@ impl LoadState {
             Subscriber::start(simulation, self.client.clone(), node, after, filter);
         let delay = Duration::from_micros(random.draw_logarithmic(100_000..=4_000_000));
         simulation.schedule_action(delay, |simulation| self.replace_subscriber(simulation, random));
+    }
+
+    async fn list_heads(self: Rc<Self>) {
+        let mut random = self.handle.fork_random();
+        while !self.is_stopped.get() {
+            self.client.list_head(SUBSCRIBER_TIMEOUT).await;
+            self.handle.sleep_for(Duration::from_micros(random.draw_logarithmic(50_000..=1_000_000))).await;
+        }
     }
 
     /// Resumes the feed through a random gateway after each page.
