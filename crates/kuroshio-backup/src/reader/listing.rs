@@ -149,6 +149,7 @@ impl Reader {
             .cursors
             .entry(name)
             .or_insert_with(|| Cursor { absent_at_ms: self.catalog_time_ms, ..Cursor::default() });
+        let had_head = cursor.head.is_some();
         (cursor.listed_at, cursor.head) = (Some(listed_at), head.filter(|_| !is_incomplete));
         let Some(head) = cursor.head else {
             // A fetch from a shard without a leader would keep its permits.
@@ -156,7 +157,7 @@ impl Reader {
             cursor.failing_since.get_or_insert(listed_at);
             return Ok(());
         };
-        if cursor.settings.is_none()
+        if !had_head
             || cursor.chain.as_ref().is_some_and(|chain| chain.position.matches_position(head.position))
         {
             cursor.failing_since = None;

@@ -182,14 +182,14 @@ impl DatabaseClient {
         }
     }
 
-    /// Checks that the leader of each listed head has kept to its time bound.
-    fn check_heads(&self) {
-        let positions = self.list_positions();
+    /// Checks that the leader of each listed head has kept to its time bound, unless a majority's clocks were ahead.
+    fn check_heads(&self, positions: &[FeedPosition], bounds: ClockBounds) {
         for head @ &DatabaseHead { position, min_next_time_ms, .. } in self.0.heads.borrow().iter() {
             let early_position = positions.iter().find(|later| {
                 later.sequence > position.sequence
                     && later.history_id.epoch_id == position.history_id.epoch_id
-                    && (1..min_next_time_ms).contains(&later.history_id.time_ms)
+                    && (1..min_next_time_ms.saturating_sub(bounds.max_majority_lead_ms))
+                        .contains(&later.history_id.time_ms)
             });
             assert!(
                 early_position.is_none(),
@@ -218,7 +218,7 @@ impl DatabaseClient {
     /// calls must have ended.
     pub fn check_history(&self, simulation: &mut Simulation) -> Summary {
         self.follow_automatic_moves(simulation);
-        self.check_heads();
+        let positions = self.list_positions();
         let settings = &self.0.settings;
         let can_fill_feed = settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes;
         let mut history = History::new(HistoryOptions {
@@ -261,6 +261,7 @@ impl DatabaseClient {
                 || bounds.max_lead_ms + bounds.max_majority_lag_ms > MAX_TIME_LEAD_MS,
             "history: a TTL was refused as late, although the clocks were within {bounds:?}"
         );
+        self.check_heads(&positions, bounds);
         history.set_clock_bounds(bounds);
         check_history(&history)
             .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
