@@ -182,13 +182,14 @@ impl DatabaseClient {
         }
     }
 
-    /// Checks that the leader of each listed head has kept to its time bound, unless a majority's clocks were ahead.
+    /// Checks that the leader of each listed head has kept to its time bound, within what a majority's clocks may have stepped back.
     fn check_heads(&self, positions: &[FeedPosition], bounds: ClockBounds) {
         for head @ &DatabaseHead { position, min_next_time_ms, .. } in self.0.heads.borrow().iter() {
             let early_position = positions.iter().find(|later| {
                 later.sequence > position.sequence
                     && later.history_id.epoch_id == position.history_id.epoch_id
-                    && (1..min_next_time_ms.saturating_sub(bounds.max_majority_lead_ms))
+                    && (1..min_next_time_ms
+                        .saturating_sub(bounds.max_majority_lead_ms + bounds.max_majority_lag_ms))
                         .contains(&later.history_id.time_ms)
             });
             assert!(
