@@ -102,6 +102,15 @@ impl Restorer {
                 Err(error) => summary.record_failure(name, &error),
             }
         }
+        let is_behind = |chain: &&&Chain| {
+            chain.state != ChainState::Open || manifest.has_unfinished_work(&chain.database)
+        };
+        for chain in chains.iter().filter(is_behind).filter(|_| self.target.is_none()) {
+            let (name, time_ms) = (&chain.database, chain.get_time_range().end);
+            print_notice!(
+                "warning: the backup of database {name:?} was lagging, and ends at the time {time_ms} ms"
+            );
+        }
         chains.sort_unstable_by_key(|chain| chain.id);
         let build_definition =
             |chain: &Chain| override_placement(chain.build_definition(&chain.database, self.target));
