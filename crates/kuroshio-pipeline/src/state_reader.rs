@@ -20,6 +20,9 @@ use crate::request_export::find_first_request_id;
 use crate::result_meter::ResultLimit;
 use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
 
+/// The size of the feed records whose page costs as much as one point read.
+const FEED_BYTES_PER_READ: usize = 1024;
+
 fn is_readable(header: &Header) -> bool {
     header.is_active() && header.conflicting_shard.is_none()
 }
@@ -205,7 +208,7 @@ impl SnapshotRead {
     }
 
     /// Like [`Self::read_slice`], for an event loop. It subtracts the read's cost in point reads from `allowed_read_count`.
-    /// A read that costs more or needs the disk is suspended, and so is every feed page.
+    /// A read that costs more or needs the disk is suspended, and so is a feed page with applied events.
     pub fn read_cached_slice(
         &mut self,
         view: &CommittedView,
@@ -232,7 +235,7 @@ impl SnapshotRead {
         match &mut self.kind {
             ReadKind::Rows(read) => read.read_rows(view, descriptor, limit, allowed_read_count),
             ReadKind::Feed { request, unapplied } => {
-                read_feed_page(view, descriptor, request, unapplied.as_ref(), limit)
+                read_feed_page(view, descriptor, request, unapplied.as_ref(), limit, allowed_read_count)
             }
         }
     }
@@ -288,6 +291,7 @@ fn read_feed_page(
     request: &ChangesRequest,
     unapplied: Option<&UnappliedFeed>,
     limit: &ResultLimit,
+    allowed_read_count: Option<&mut usize>,
 ) -> Result<ReadProgress, ReadError> {
     let (mut bounds, applied_sequence) = (FeedBounds::new(applied), applied.header.sequence);
     let unapplied = unapplied.filter(|feed| feed.has_successor(DatabasePosition::from(applied)));
@@ -303,7 +307,7 @@ fn read_feed_page(
     let Some(after) = bounds.find_page_start(request).filter(|_| request.limit > 0) else {
         return Ok(ReadProgress::NeedsLeader);
     };
-    if view.mode == ReadMode::CachedOnly {
+    if view.mode == ReadMode::CachedOnly && after.sequence < applied_sequence {
         return Ok(ReadProgress::Suspended);
     }
     let mut read = FeedRead::new(request, after, bounds, applied.header.get_position(), limit.clone());
@@ -313,5 +317,10 @@ fn read_feed_page(
             .filter(|(last_sequence, _)| *last_sequence > applied_sequence)
             .map(|(_, record)| record.clone()),
     );
+    if let Some(read_count) = allowed_read_count {
+        let record_bytes: usize = read.unapplied_records.iter().map(|record| record.len()).sum();
+        *read_count =
+            read_count.checked_sub(1 + record_bytes / FEED_BYTES_PER_READ).ok_or(ReadError::NotCached)?;
+    }
     Ok(read.read_page(view)?.map(ShardReply::Done).map_or(ReadProgress::NeedsLeader, ReadProgress::Answered))
 }

@@ -274,6 +274,36 @@ mod tests {
     }
 
     #[test]
+    fn event_loop_reads_a_page_of_unapplied_events_within_its_allowance() {
+        let mut host = start_unapplied_host();
+        let mut index = UnappliedIndex::default();
+        for (raft_term, entry) in &host.committed {
+            index.add_entry(*raft_term, entry, drop).unwrap();
+        }
+        host.write_entries(2);
+        let view = CommittedView::from_snapshot(SHARD, DATABASE, host.replica.store.take_snapshot());
+        let limit = host.budget.build_result_limit(NodeId(1), None);
+        for (after, mut allowed_read_count, is_answer_expected) in
+            [(4, 1, true), (4, 0, false), (3, 100, false)]
+        {
+            let [mut job_read, mut inline_read] = [(); 2].map(|()| {
+                let operation = Operation::Changes(build_request(after, 100));
+                let mut read = SnapshotRead::from_operation(operation, None).unwrap();
+                read.capture_unapplied_events(&index, DATABASE);
+                read
+            });
+            let answer = job_read.read_slice(&view, &limit).unwrap();
+            assert!(matches!(answer, ReadProgress::Answered(_)), "{answer:?}");
+            let progress = inline_read.read_cached_slice(&view, &limit, &mut allowed_read_count).unwrap();
+            if is_answer_expected {
+                assert_eq!((progress, allowed_read_count), (answer, 0));
+            } else {
+                assert_eq!(progress, ReadProgress::Suspended, "after is {after}");
+            }
+        }
+    }
+
+    #[test]
     fn poll_takes_only_the_later_records_of_its_database() {
         let mut index = UnappliedIndex::default();
         for (raft_term, entry) in &start_unapplied_host().committed {

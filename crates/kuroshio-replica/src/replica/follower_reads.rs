@@ -17,6 +17,7 @@ use kuroshio_storage::StorageError;
 use super::read_index::{Confirmation, ReadIndexQueue};
 use super::unapplied_entries::UnappliedEntries;
 use crate::Replica;
+use crate::context::Context;
 use crate::job::{Completion, JobKind};
 
 const MAX_READ_COUNT: usize = 1 << 13;
@@ -58,9 +59,8 @@ pub(super) struct FollowerReads {
     /// The reads that the next view of their database may serve.
     ready: BTreeMap<DatabaseId, Vec<QueuedRead>>,
     pub read_indexes: ReadIndexQueue<QueuedRead>,
-    /// The long polls that had no event at `polled_commit_index`.
-    held_polls: Vec<QueuedRead>,
-    polled_commit_index: u64,
+    /// The long polls that wait for the next batch of their database.
+    held_polls: BTreeMap<DatabaseId, Vec<QueuedRead>>,
     unanswered_count: usize,
     long_read_counts: BTreeMap<DatabaseId, usize>,
     unapplied_entries: UnappliedEntries,
@@ -74,12 +74,21 @@ impl FollowerReads {
 
     /// Returns the monotonic time at which a waiting read needs a turn.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        let timeouts_us = self.held_polls.iter().map(|poll| poll.arrival_us + POLL_TIMEOUT_US);
+        let timeouts_us = self.held_polls.values().flatten().map(|poll| poll.arrival_us + POLL_TIMEOUT_US);
         timeouts_us.chain(self.read_indexes.get_next_deadline_us()).min()
     }
 
     fn push_ready_read(&mut self, read: QueuedRead) {
         self.ready.entry(read.database).or_default().push(read);
+    }
+
+    /// Makes the held polls of the changed databases ready. Returns whether the index has reached the commit index.
+    fn index_committed_entries(&mut self, context: &Context) -> Result<bool, StorageError> {
+        self.unapplied_entries.index_committed_entries(context, |database| {
+            if let Some(polls) = self.held_polls.remove(&database) {
+                self.ready.entry(database).or_default().extend(polls);
+            }
+        })
     }
 
     /// Returns whether the indexed state may have a fence for the token of `read`. The gateway's token lease covers a read
@@ -139,7 +148,7 @@ impl Replica {
         if !self.context.is_caught_up() || self.role.is_removing() {
             let reads = take(&mut self.follower_reads.ready).into_values().flatten();
             reads.for_each(|read| self.finish_follower_read(&read, None));
-        } else if self.follower_reads.unapplied_entries.index_committed_entries(&self.context)?
+        } else if self.follower_reads.index_committed_entries(&self.context)?
             && self.follower_reads.has_backlog()
         {
             self.start_ready_reads()?;
@@ -166,11 +175,12 @@ impl Replica {
                 self.follower_reads.push_ready_read(queued);
             }
         }
-        let has_commits =
-            std::mem::replace(&mut self.follower_reads.polled_commit_index, commit_index) != commit_index;
-        for poll in take(&mut self.follower_reads.held_polls) {
-            if has_commits { self.follower_reads.push_ready_read(poll) } else { self.hold_stale_read(poll) }
-        }
+        let mut expired_polls = Vec::new();
+        self.follower_reads.held_polls.retain(|_, polls| {
+            expired_polls.extend(polls.extract_if(.., |poll| now_us >= poll.arrival_us + POLL_TIMEOUT_US));
+            !polls.is_empty()
+        });
+        expired_polls.iter().for_each(|poll| self.finish_follower_read(poll, None));
     }
 
     fn start_ready_reads(&mut self) -> Result<(), StorageError> {
@@ -298,7 +308,7 @@ impl Replica {
         if !read.read.is_feed_request() {
             self.follower_reads.read_indexes.push_read(read);
         } else if self.context.clock.now.monotonic_us < read.arrival_us + POLL_TIMEOUT_US {
-            self.follower_reads.held_polls.push(read);
+            self.follower_reads.held_polls.entry(read.database).or_default().push(read);
         } else {
             self.finish_follower_read(&read, None);
         }

@@ -31,7 +31,12 @@ impl UnappliedEntries {
     }
 
     /// Returns whether the index has reached the commit index. No snapshot of the store is then ahead of it.
-    pub fn index_committed_entries(&mut self, context: &Context) -> Result<bool, StorageError> {
+    /// Calls `visit_database` for each newly indexed batch.
+    pub fn index_committed_entries(
+        &mut self,
+        context: &Context,
+        mut visit_database: impl FnMut(DatabaseId),
+    ) -> Result<bool, StorageError> {
         let last_index = self.last_index;
         let entries = context.raft.store().iter_cached(last_index + 1).expect("unapplied entries are cached");
         let mut batch_count = 0;
@@ -43,6 +48,7 @@ impl UnappliedEntries {
             let Some(data) = entry.get_data() else { continue };
             self.index.add_entry(entry.get_term(), &data, |database| {
                 batch_count += 1;
+                visit_database(database);
                 if database == DatabaseId::TOKEN_FENCES {
                     self.last_fence_index = self.last_fence_index.max(self.last_index);
                 }
