@@ -7,6 +7,8 @@ mod data;
 mod dev;
 mod force_recovery;
 mod founding;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod init;
 mod logging;
 mod region_matrix;
@@ -77,6 +79,11 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::ForceRecovery(arguments) => force_recovery::run_force_recovery(&arguments)?,
         Command::Node { config, logging } => {
             logging.install_logger()?;
+            // Huge pages make the whole program resident, and a debug build exceeds the program's share of `memory_mib`.
+            #[cfg(target_os = "linux")]
+            if !cfg!(debug_assertions) {
+                std::thread::spawn(huge_pages::map_program_with_huge_pages);
+            }
             let Err(error) = kuroshio_node::run_node(&config, allocator::release_freed_memory);
             tracing::error!("cannot start: {error:#}");
             kuroshio_node::flush_before_exit(1);
