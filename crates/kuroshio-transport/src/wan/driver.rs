@@ -20,7 +20,7 @@ use super::endpoint::{
     build_client_config, build_server_config, build_transport_config, create_endpoint, parse_claimed_node,
 };
 use super::link::{Link, LinkEnvironment, MAX_POLL_INTERVAL, convert_quic_error};
-use super::sender::initialize_parity_tables;
+use super::parity::initialize_parity_tables;
 use super::socket::{BatchSocket, Packet, ReceivedPacket};
 use super::timer::PreciseTimer;
 use crate::TransportConfig;

@@ -5,6 +5,7 @@
 //! of either. The result is the lowest `n` whose residual loss is below the target. A count below the
 //! initial one must be supported by enough samples: one failure is added to its measurement. Outages would
 //! defeat most first copies, so once several have repaired a loss, only the expected failures of independent loss are added.
+//! A fragmented message that its first transmission's parity repairs is the same evidence.
 
 use std::time::{Duration, Instant};
 
@@ -12,23 +13,39 @@ use crate::config::MAX_COPY_COUNT;
 
 /// In each direction. A round trip then needs a retry with a probability below 0.1%.
 const TARGET_RESIDUAL_LOSS: f64 = 0.0004;
-/// The units that the first copy must have delivered before the loss is presumed independent.
+/// The units that parity or the first copy must have delivered before the loss is presumed independent.
 const MIN_REPAIRED_COUNT: f64 = 5.0;
 /// The counts are halved when both this time and this number of units have been reached.
 const DECAY_INTERVAL: Duration = Duration::from_secs(15);
 const DECAY_UNIT_COUNT: f64 = 10_000.0;
+
+/// What fragmented units show about the loss of packets, beyond the one sample that each unit is.
+#[derive(Default)]
+struct FragmentCounts {
+    packet_count: f64,
+    lost_packet_count: f64,
+    /// The units whose first transmission lost an original, and still delivered them.
+    repaired_unit_count: f64,
+}
 
 pub(super) struct LossEstimator {
     initial_copy_count: usize,
     unit_count: f64,
     /// Element `n` is the number of units that `n` copies did not deliver.
     failure_counts: [f64; MAX_COPY_COUNT],
+    fragments: FragmentCounts,
     decayed_at: Instant,
 }
 
 impl LossEstimator {
     pub fn new(now: Instant, initial_copy_count: usize) -> Self {
-        Self { initial_copy_count, unit_count: 0.0, failure_counts: [0.0; MAX_COPY_COUNT], decayed_at: now }
+        Self {
+            initial_copy_count,
+            unit_count: 0.0,
+            failure_counts: [0.0; MAX_COPY_COUNT],
+            fragments: FragmentCounts::default(),
+            decayed_at: now,
+        }
     }
 
     /// Records a unit whose first `failed_transmission_count` transmissions did not deliver it.
@@ -38,17 +55,35 @@ impl LossEstimator {
         if self.unit_count >= DECAY_UNIT_COUNT && now >= self.decayed_at + DECAY_INTERVAL {
             self.unit_count /= 2.0;
             self.failure_counts.iter_mut().for_each(|count| *count /= 2.0);
+            self.fragments = FragmentCounts::default();
             self.decayed_at = now;
         }
     }
 
+    /// Adds to [`Self::record_unit`] that parity replaced `repaired_count` of the unit's `original_count` fragments.
+    pub fn record_fragments(
+        &mut self,
+        original_count: usize,
+        repaired_count: usize,
+        failed_transmission_count: usize,
+    ) {
+        let has_failed = failed_transmission_count > 0;
+        self.fragments.packet_count += (original_count - 1) as f64;
+        self.fragments.lost_packet_count += repaired_count.saturating_sub(has_failed.into()) as f64;
+        self.fragments.repaired_unit_count += f64::from(repaired_count > 0 && !has_failed);
+    }
+
     fn compute_prior_failure_count(&self, copy_count: usize) -> f64 {
         let [lost_count, unrepaired_count, _] = self.failure_counts;
+        let repaired_count = lost_count - unrepaired_count + self.fragments.repaired_unit_count;
         if copy_count >= self.initial_copy_count {
             0.0
-        } else if copy_count > 0 && lost_count - unrepaired_count >= MIN_REPAIRED_COUNT {
+        } else if copy_count > 0 && repaired_count >= MIN_REPAIRED_COUNT {
             // The loss count is raised by its standard deviation.
-            ((lost_count + lost_count.sqrt()).powi(2) / self.unit_count).min(1.0)
+            let lost_count = lost_count + self.fragments.lost_packet_count;
+            let loss_fraction =
+                (lost_count + lost_count.sqrt()) / (self.unit_count + self.fragments.packet_count);
+            (loss_fraction.powi(2) * self.unit_count).min(1.0)
         } else {
             1.0
         }

@@ -18,6 +18,7 @@ mod failure_detector;
 mod large_messages;
 mod link;
 mod loss_estimator;
+mod parity;
 mod receiver;
 mod sender;
 mod session;

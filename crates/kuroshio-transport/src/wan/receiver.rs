@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use super::datagram::{FragmentLayout, Header, Payload, decode_datagram, decompress_message, split_messages};
 use super::loss_estimator::LossEstimator;
+use super::parity::restore_originals;
 use crate::error::{ConnectionError, validate_field};
 
 const PENDING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,7 +69,7 @@ impl RedundantReceiver {
             }
             Payload::Messages(_) => false,
             Payload::Fragment { layout, index, data } => {
-                let message = self.add_fragment(header.sequence, layout, index, data)?;
+                let message = self.add_fragment(header, layout, index, data)?;
                 message.map(|message| messages.push(message)).is_some()
             }
         };
@@ -82,7 +83,7 @@ impl RedundantReceiver {
     /// Returns the message if this fragment completes it.
     fn add_fragment(
         &mut self,
-        sequence: u64,
+        Header { sequence, transmission_index, .. }: Header,
         layout: FragmentLayout,
         index: usize,
         data: Bytes,
@@ -94,6 +95,8 @@ impl RedundantReceiver {
         if unit.fragments.len() < layout.count_originals() {
             return Ok(None);
         }
+        let repaired_count = unit.fragments.range(layout.count_originals()..).count();
+        self.loss_estimator.record_fragments(layout.count_originals(), repaired_count, transmission_index);
         self.remove_pending(sequence).map(|unit| restore_message(layout, &unit.fragments)).transpose()
     }
 
@@ -120,22 +123,16 @@ fn restore_message(
     layout: FragmentLayout,
     fragments: &BTreeMap<usize, Bytes>,
 ) -> Result<Bytes, ConnectionError> {
-    let FragmentLayout { is_compressed, message_bytes, fragment_bytes, parity_count } = layout;
+    let FragmentLayout { is_compressed, message_bytes, fragment_bytes, .. } = layout;
     let original_count = layout.count_originals();
     let mut message = Vec::with_capacity(original_count * fragment_bytes);
     for index in 0..original_count {
         message.extend_from_slice(fragments.get(&index).map_or(&[], Bytes::as_ref));
         message.resize((index + 1) * fragment_bytes, 0);
     }
-    let parity = fragments.range(original_count..).map(|(&index, data)| (index - original_count, data));
-    if parity.clone().next().is_some() {
-        let originals =
-            message.chunks(fragment_bytes).enumerate().filter(|(index, _)| fragments.contains_key(index));
-        let restored = reed_solomon_simd::decode(original_count, parity_count, originals, parity)
+    if fragments.range(original_count..).next().is_some() {
+        restore_originals(layout, fragments, &mut message)
             .expect("the fragments are distinct, sufficient and of equal even size");
-        for (index, fragment) in restored {
-            message[index * fragment_bytes..][..fragment_bytes].copy_from_slice(&fragment);
-        }
     }
     message.truncate(message_bytes);
     Ok(if is_compressed { decompress_message(&message)? } else { message }.into())
@@ -232,6 +229,22 @@ mod tests {
                 let received = [&datagrams[..lost_index], &datagrams[lost_index + 1..]].concat();
                 assert!(receive_datagrams(&mut create_receiver(now), now, &received) == expected);
             }
+        }
+    }
+
+    #[test]
+    fn few_fragmented_messages_lower_the_copy_count_only_for_low_independent_loss() {
+        let now = Instant::now();
+        let messages = Vec::from_iter((0..20).map(|seed| generate_message(seed, 100_000)));
+        let datagrams = encode_messages(now, 2, &messages);
+        // Of each `period` datagrams, `lost_count` consecutive ones are lost.
+        for (period, lost_count, expected_count) in [(100, 1, 1), (33, 1, 2), (10_000, 200, 2), (100, 0, 2)] {
+            let received =
+                Vec::from_iter(datagrams.chunks(period).flat_map(|chunk| &chunk[lost_count..]).cloned());
+            let mut receiver = create_receiver(now);
+            assert_eq!(receive_datagrams(&mut receiver, now, &received).len(), messages.len());
+            let copy_count = receiver.loss_estimator.get_required_copy_count();
+            assert_eq!(copy_count, expected_count, "{lost_count} of {period} datagrams are lost");
         }
     }
 

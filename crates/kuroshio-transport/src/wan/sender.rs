@@ -19,12 +19,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use reed_solomon_simd::ReedSolomonEncoder;
 
 use super::datagram::{
     FRAGMENT_HEADER_BYTES, FragmentLayout, HEADER_BYTES, Header, LENGTH_PREFIX_BYTES, Payload,
     append_message, compress_message, encode_datagram,
 };
+use super::parity::append_parity;
 use crate::RedundancyConfig;
 use crate::config::MAX_COPY_COUNT;
 
@@ -218,8 +218,7 @@ impl RedundantSender {
         encoded.extend_from_slice(if is_compressed { &[] } else { message });
         encoded.resize(original_count * fragment_bytes, 0);
         if parity_count > 0 {
-            Self::append_parity(layout, &mut encoded)
-                .expect("the counts are positive and fragment_bytes is even");
+            append_parity(layout, &mut encoded).expect("the counts are positive and fragment_bytes is even");
         }
         let encoded = Bytes::from(encoded);
         let slice_fragment = |index| {
@@ -236,29 +235,10 @@ impl RedundantSender {
         }
     }
 
-    fn append_parity(
-        layout: FragmentLayout,
-        fragments: &mut Vec<u8>,
-    ) -> Result<(), reed_solomon_simd::Error> {
-        let mut encoder =
-            ReedSolomonEncoder::new(layout.count_originals(), layout.parity_count, layout.fragment_bytes)?;
-        fragments
-            .chunks(layout.fragment_bytes)
-            .try_for_each(|fragment| encoder.add_original_shard(fragment))?;
-        encoder.encode()?.recovery_iter().for_each(|fragment| fragments.extend_from_slice(fragment));
-        Ok(())
-    }
-
     /// Moves the full datagrams behind the others. The short ones then share packets, and the full ones a system call.
     pub fn group_datagrams(&mut self) {
         self.datagrams.sort_by_key(|datagram| datagram.len() + 1 >= self.max_datagram_bytes);
     }
-}
-
-/// Builds the Reed-Solomon lookup tables, which would otherwise delay the first fragmented message.
-pub(super) fn initialize_parity_tables() {
-    let parity = reed_solomon_simd::encode(2, 1, [[0; 2]; 2]).expect("the parameters are valid");
-    reed_solomon_simd::decode(2, 1, [(0, [0; 2])], [(0, &parity[0])]).expect("two fragments are sufficient");
 }
 
 #[cfg(test)]
