@@ -88,6 +88,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The leader's loop on one busy database](decisions/throughput-leader-loop.md)
 - [Overload](decisions/throughput-overload.md)
 - [Ticks](decisions/tick.md)
+- [The order of a tick, and the cost of a wake-up](decisions/tick-order.md)
 - [Binding tokens to one database, and confirming revocation](decisions/token-binding.md)
 - [Shards fence tokens](decisions/token-fences.md)
 - [Concurrent `transact` calls of one client](decisions/transaction-queue.md)

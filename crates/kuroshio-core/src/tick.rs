@@ -12,6 +12,8 @@
 const MEASUREMENT_INTERVAL_US: u64 = 100_000;
 /// A loop with a lower share of busy time does not pause.
 const MIN_BUSY_PERCENT: u64 = 10;
+/// Below this share, fewer than one event arrives in `MIN_LENGTH_US`, so a pause of that length would only add a wake-up.
+const MIN_LENGTH_BUSY_PERCENT: u64 = 30;
 /// The bounds of the length, for a fast or idle log and for a slow one.
 const MIN_LENGTH_US: u64 = 500;
 const MAX_LENGTH_US: u64 = 4_000;
@@ -62,7 +64,9 @@ impl TickPolicy {
             // to one of 85%, the length doubles.
             let pressure_percent = (busy_percent.pow(2) / 200).clamp(NORMAL_SYNC_PERCENT, MAX_SYNC_PERCENT);
             let length_us = get_sync_us() * normal_percent * pressure_percent / (100 * NORMAL_SYNC_PERCENT);
-            let length_us = if busy_percent < MIN_BUSY_PERCENT {
+            let min_busy_percent =
+                if length_us < MIN_LENGTH_US { MIN_LENGTH_BUSY_PERCENT } else { MIN_BUSY_PERCENT };
+            let length_us = if busy_percent < min_busy_percent {
                 0
             } else {
                 length_us.clamp(MIN_LENGTH_US, MAX_LENGTH_US)
@@ -71,9 +75,19 @@ impl TickPolicy {
         }
     }
 
+    /// Uses `length_us` until the next adjustment, unless the loop is too quiet to pause.
+    pub fn replace_length(&mut self, length_us: u64) {
+        if self.length_us > 0 {
+            self.length_us = length_us;
+        }
+    }
+
     /// Returns the rest of the tick that began at `start_us`, or `None` if the next event is handled at once.
     pub fn plan_pause(&self, now_us: u64, start_us: u64) -> Option<Pause> {
-        let earliest_end_us = start_us + EARLIEST_END_US;
+        // Otherwise every sync would end a tick, and none could be longer than their interval.
+        let min_length_us =
+            if self.length_us > MAX_LENGTH_US { self.length_us * 2 / 3 } else { EARLIEST_END_US };
+        let earliest_end_us = start_us + min_length_us;
         let latest_end_us = start_us + self.length_us;
         (now_us < latest_end_us).then_some(Pause { earliest_end_us, latest_end_us })
     }
@@ -107,10 +121,23 @@ mod tests {
             (2_000, 90),
             (600, 90),
             (2_000, 5),
+            (2_000, 20),
+            (600, 20),
         ];
         let lengths_us =
             loads.map(|(rate, busy_percent)| measure_length_us(&mut policy, rate, busy_percent, 10_000));
-        assert_eq!(lengths_us, [500, 1_000, 1_800, 1_800, 2_500, 3_600, 500, 0]);
+        assert_eq!(lengths_us, [500, 1_000, 1_800, 1_800, 2_500, 3_600, 500, 0, 1_800, 0]);
+    }
+
+    #[test]
+    fn replaced_length_applies_only_to_a_busy_loop() {
+        let mut policy = TickPolicy::default();
+        let pauses = [(50, 6_000), (50, 0), (5, 6_000)].map(|(busy_percent, length_us)| {
+            measure_length_us(&mut policy, 2_000, busy_percent, 10_000);
+            policy.replace_length(length_us);
+            policy.plan_pause(0, 0)
+        });
+        assert_eq!(pauses, [Some(Pause { earliest_end_us: 4_000, latest_end_us: 6_000 }), None, None]);
     }
 
     #[test]

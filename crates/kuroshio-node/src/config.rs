@@ -22,6 +22,8 @@ pub const MIN_MEMORY_MIB: usize = 512;
 /// 16 TiB. A larger value is in another unit.
 const MAX_MEMORY_MIB: usize = 1 << 24;
 const MAX_WORKER_THREAD_COUNT: usize = 1024;
+/// With longer ticks, a query between two nodes would be late enough to mark them as slow.
+const MAX_TICK_US: u64 = 8_000;
 
 /// The settings of one node. Relative paths start at the directory of the configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -129,6 +131,10 @@ pub struct TuningConfig {
     pub max_database_job_count: Option<NonZeroUsize>,
     /// The time for which committed entries accumulate before they are applied together.
     pub apply_interval_ms: Option<u16>,
+    /// Replaces the tick length that a busy event loop chooses. 0 saves about 3 ms of a remote commit for 50% more CPU
+    /// time, and 6,000 saves a quarter of that time for 10 ms. It is unset because the node's choice follows its load and disk; set it
+    /// where only latency or only cost matters (`journal/decisions/tick-order.md`).
+    pub tick_us: Option<u64>,
     /// Gives two removed settings an error that explains them.
     #[serde(alias = "max_request_interval_us", deserialize_with = "refuse_tick_setting", skip_serializing)]
     pub event_window_us: (),
@@ -231,6 +237,8 @@ impl NodeConfig {
             "worker_thread_count is {worker_thread_count}, expected 1..={MAX_WORKER_THREAD_COUNT}"
         );
         ensure!(self.routing.ingress_count > 0, "routing.ingress_count is 0, expected at least 1");
+        let tick_us = self.tuning.tick_us.unwrap_or(0);
+        ensure!(tick_us <= MAX_TICK_US, "tuning.tick_us is {tick_us}, expected 0..={MAX_TICK_US}");
         self.placement.validate_ranges().context("[placement] is invalid")?;
         self.redundancy.validate_ranges().context("[redundancy] is invalid")?;
         self.testing

@@ -103,8 +103,8 @@ impl Node {
                     _ => self.background_pool.handle(),
                 };
                 let node = self.share_node();
-                let is_counted = self.ticker.handle_job_start(job.get_kind());
                 let (kind, flow, prefetch) = (job.get_kind(), job.get_flow(), job.get_prefetch());
+                let is_counted = self.ticker.handle_job_start(flow.is_some());
                 // The range reads of followers use the same threads as the scans of leaders.
                 let is_scan = job.is_scan() || (kind == JobKind::Read && prefetch.is_none());
                 let scan = is_scan.then(|| self.scan_monitor.register_scan());

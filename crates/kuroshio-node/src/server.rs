@@ -33,7 +33,7 @@ pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infall
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
-    let ticker = Ticker::new(config.worker_thread_count.get());
+    let ticker = Ticker::new(config.worker_thread_count.get(), config.tuning.tick_us);
     let runtime = ticker
         .create_runtime_builder()
         .on_thread_start(|| set_thread_class(ThreadClass::Latency))

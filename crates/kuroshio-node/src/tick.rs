@@ -5,7 +5,8 @@
 //!
 //! 1. The tasks of the sockets deliver their input.
 //! 2. Each shard with input or a due timer takes a turn.
-//! 3. The sockets are written, and the log starts a sync.
+//! 3. The peers' sockets are written, the log starts a sync, and the clients get their results. That order puts first the
+//!    short steps for which a commit waits most often.
 //!
 //! The phases only order tasks that are ready to run, so they add no wait to an idle node.
 
@@ -17,7 +18,6 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use kuroshio_core::{Pause, TickPolicy};
-use kuroshio_replica::JobKind;
 use kuroshio_routing::{Delivery, ResultSink};
 use kuroshio_storage::LogWriter;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -26,6 +26,8 @@ use tokio::sync::Notify;
 
 /// The passes over the run queue in which a client's request gets from its socket, through its stream, to a shard.
 const INPUT_PASS_COUNT: usize = 3;
+/// The passes in which a result gets from a shard's turn, through a feed's task, to the task of a peer's socket.
+const TURN_PASS_COUNT: usize = 3;
 /// After phases that took this long, the run queue is so long that the loop batches without them. They are then
 /// suspended, because they would only make the shards and the sockets wait for further passes over it.
 const MAX_PHASES_DURATION_US: u64 = 30_000;
@@ -63,12 +65,14 @@ struct DeferredWork {
 struct PauseState {
     /// The time from which the end of a sync ends the pause. `None` while the loop is not paused.
     earliest_end_us: Option<u64>,
-    /// Whether the last running job has finished since the loop last polled for events.
+    /// Whether the last running job has finished since the loop last polled for events or began the turns.
     has_job_results: bool,
 }
 
 pub(crate) struct Ticker {
     loop_count: usize,
+    /// See [`TuningConfig::tick_us`](crate::config::TuningConfig::tick_us).
+    fixed_length_us: Option<u64>,
     origin: Instant,
     log_writer: OnceLock<Arc<LogWriter>>,
     suspension_end_us: AtomicU64,
@@ -104,9 +108,10 @@ pub(crate) fn record_requests(request_count: usize) {
 }
 
 impl Ticker {
-    pub fn new(loop_count: usize) -> Arc<Self> {
+    pub fn new(loop_count: usize, fixed_length_us: Option<u64>) -> Arc<Self> {
         Arc::new(Self {
             loop_count,
+            fixed_length_us,
             origin: Instant::now(),
             log_writer: OnceLock::new(),
             suspension_end_us: AtomicU64::new(0),
@@ -163,6 +168,7 @@ impl Ticker {
                 // A request may wait for the tick of each loop.
                 sync_time.unwrap_or_default().as_micros() as u64 / self.loop_count as u64
             });
+            self.fixed_length_us.inspect(|&length_us| state.policy.replace_length(length_us));
             // A worker of the multi-threaded runtime that another thread has woken skips one poll of the sockets.
             state.park_count = (state.park_count + 1) % self.loop_count.min(2);
             match state.policy.plan_pause(now_us, state.tick_start_us).filter(|_| state.park_count == 0) {
@@ -196,8 +202,9 @@ impl Ticker {
     }
 
     /// Returns whether the end of the job must be reported to [`Self::handle_job_end`].
-    pub fn handle_job_start(&self, kind: JobKind) -> bool {
-        let is_counted = self.loop_count == 1 && matches!(kind, JobKind::Evaluate | JobKind::Read);
+    /// Only a job with a flow delays a transaction, so an apply or a page of a feed waits for the next tick.
+    pub fn handle_job_start(&self, has_flow: bool) -> bool {
+        let is_counted = self.loop_count == 1 && has_flow;
         if is_counted {
             self.running_job_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -234,9 +241,10 @@ impl Ticker {
         self.lock_deferred_work().map(|mut work| work.writes.push(waker.clone())).is_some()
     }
 
-    /// Gives `results` to `sink` in the write phase.
+    /// Gives `results` to a client's `sink` in the write phase. The node's own tasks get them at once, so that the messages
+    /// that they cause share the tick's writes.
     pub fn deliver_results(&self, sink: Arc<dyn ResultSink>, results: Vec<Delivery>) {
-        match self.lock_deferred_work() {
+        match sink.batches_results().then(|| self.lock_deferred_work()).flatten() {
             Some(mut work) => work.results.push((sink, results)),
             None => sink.deliver_results(results),
         }
@@ -253,12 +261,17 @@ impl Ticker {
                 requeue_task().await;
             }
             log_writer.set_held(true);
+            self.pause.lock().has_job_results = false;
             self.deferred_work.lock().turns.drain(..).for_each(Waker::wake);
+            for _ in 0..TURN_PASS_COUNT {
+                requeue_task().await;
+            }
+            // The last writes are those of the turns.
+            self.deferred_work.lock().writes.drain(..).rev().for_each(Waker::wake);
             requeue_task().await;
-            self.deferred_work.lock().writes.drain(..).for_each(Waker::wake);
+            log_writer.set_held(false);
             let results = std::mem::take(&mut self.deferred_work.lock().results);
             results.into_iter().for_each(|(sink, results)| sink.deliver_results(results));
-            log_writer.set_held(false);
             let end_us = self.read_time_us();
             if end_us - start_us >= MAX_PHASES_DURATION_US {
                 self.suspension_end_us.store(end_us + SUSPENSION_DURATION_US, Ordering::Relaxed);
@@ -275,7 +288,7 @@ mod tests {
 
     /// Returns a ticker whose clock stays at 0, so that no pause of it times out and its phases are never suspended.
     fn create_ticker() -> (Arc<Ticker>, Arc<LogWriter>) {
-        let mut ticker = Ticker::new(1);
+        let mut ticker = Ticker::new(1, None);
         Arc::get_mut(&mut ticker).unwrap().origin += Duration::from_secs(60);
         let (log, _) = Log::open(Arc::new(MemoryFileSystem::new(0)), LogOptions::default()).unwrap();
         (ticker, Arc::new(LogWriter::start(log, LogWriterOptions::default())))
@@ -304,11 +317,38 @@ mod tests {
     }
 
     #[test]
+    fn write_of_a_turn_precedes_earlier_writes_and_a_consumed_job_result_interrupts_no_pause() {
+        let (ticker, log_writer) = create_ticker();
+        let events = Arc::new(Mutex::new(Vec::new()));
+        let write_socket = |event| {
+            let (ticker, events) = (ticker.clone(), events.clone());
+            async move {
+                suspend_task(|waker| ticker.defer_write(waker)).await;
+                events.lock().push(event);
+            }
+        };
+        ticker.create_runtime_builder().build().unwrap().block_on(async {
+            tokio::spawn(ticker.clone().run_phases(log_writer));
+            let request_write = tokio::spawn(write_socket("request"));
+            let (ticker, append_write) = (ticker.clone(), write_socket("append"));
+            let turn = tokio::spawn(async move {
+                assert!(ticker.handle_job_start(true));
+                ticker.handle_job_end();
+                ticker.wait_for_turn_phase().await;
+                assert!(!ticker.pause.lock().has_job_results);
+                tokio::spawn(append_write).await.unwrap();
+            });
+            futures::future::try_join_all([request_write, turn]).await.unwrap();
+        });
+        assert_eq!(*events.lock(), ["append", "request"]);
+    }
+
+    #[test]
     fn late_sync_ends_a_pause_and_otherwise_the_last_job_interrupts_it() {
         for (earliest_end_us, is_interruption_expected) in [(0, false), (1, true)] {
             let (ticker, log_writer) = create_ticker();
             ticker.log_writer.get_or_init(|| log_writer);
-            assert!(ticker.handle_job_start(JobKind::Evaluate) && !ticker.handle_job_start(JobKind::Apply));
+            assert!(ticker.handle_job_start(true) && !ticker.handle_job_start(false));
             std::thread::scope(|scope| {
                 let pause =
                     scope.spawn(|| ticker.pause_only_loop(Pause { earliest_end_us, latest_end_us: 2 }));

@@ -68,6 +68,11 @@ pub trait ResultSink: Send + Sync {
         false
     }
 
+    /// Returns whether results that are delivered together share a write to a client, so that they should wait for each other.
+    fn batches_results(&self) -> bool {
+        true
+    }
+
     /// Returns the caller's memory at the time of the submission.
     fn get_caller_memory(&self) -> CallerMemory {
         CallerMemory::UNLIMITED
@@ -154,6 +159,10 @@ pub fn is_ok_result(encoded_result: &[u8]) -> bool {
 struct OneshotSink(Mutex<Option<oneshot::Sender<Delivery>>>, CallerMemory);
 
 impl ResultSink for OneshotSink {
+    fn batches_results(&self) -> bool {
+        false
+    }
+
     fn deliver_results(&self, mut results: Vec<Delivery>) {
         let sender = self.0.lock().expect("no panic occurs under this lock").take();
         if let (Some(sender), Some(delivery)) = (sender, results.pop()) {

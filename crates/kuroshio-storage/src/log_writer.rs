@@ -2,8 +2,8 @@
 //!
 //! All threads are identical. One takes the whole queue as a group, appends it, syncs it and runs the callbacks,
 //! so a group is never handed between threads. While it waits for the disk, another thread may start the
-//! next group, but no earlier than `mean sync time / overlap limit` after the last start. The syncs
-//! are thus evenly staggered, and a submission waits for that interval at most, instead of for a whole sync.
+//! next group, about `mean sync time / overlap limit` after the last start. The syncs
+//! are thus staggered, and a submission waits for about that interval at most, instead of for a whole sync.
 //! Under load a thread finishes just when the next group is due, so it continues without a wake-up.
 //!
 //! A sync covers every earlier group, and each thread syncs through its own file handles, so any successful
@@ -28,6 +28,9 @@ use crate::{Log, LogReader, LogRecord, StorageError, SyncTotals};
 /// The shortest interval between the starts of overlapped syncs. Syncs on a faster disk are serial, because
 /// overlapping them would cost much CPU and gain little latency.
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(1);
+/// A sync may start after this share of the interval. One that follows the end of another would otherwise be slightly early
+/// half of the time, and its thread would sleep again.
+const EARLIEST_START_PERCENT: u32 = 75;
 /// The size at which a group continues in a new frame. A reader loads whole frames.
 const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// The queued bytes at which state records without a callback start a group.
@@ -104,7 +107,7 @@ impl Queue {
         let interval = self.get_sync_interval();
         let can_overlap =
             self.running_sync_count < self.overlap.get_limit() && interval < self.mean_sync_time;
-        can_overlap.then(|| self.last_start_time + interval)
+        can_overlap.then(|| self.last_start_time + interval * EARLIEST_START_PERCENT / 100)
     }
 }
 

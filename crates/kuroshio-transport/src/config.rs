@@ -62,7 +62,8 @@ pub struct RedundancyConfig {
     pub min_copy_count: usize,
     /// The earliest time of each copy after the first transmission. A copy survives a shorter outage.
     pub copy_delays_ms: [u64; MAX_COPY_COUNT],
-    /// How long a copy waits for a packet that is sent anyway, before it is sent in its own packet.
+    /// How long a copy waits for a packet that is sent anyway, before it is sent in its own packet. The first copy
+    /// does not wait on a link that rarely sends within this time.
     pub piggyback_window_ms: u64,
     /// Whether the first copy of a message larger than a packet is replaced by Reed-Solomon parity.
     pub fragment_parity: bool,
@@ -77,7 +78,7 @@ impl Default for RedundancyConfig {
             mode: RedundancyMode::Adaptive,
             copy_count: 2,
             min_copy_count: 1,
-            copy_delays_ms: [3, 22, 55],
+            copy_delays_ms: [2, 22, 55],
             piggyback_window_ms: 7,
             fragment_parity: true,
             max_packet_bytes: 1232,

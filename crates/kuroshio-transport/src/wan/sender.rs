@@ -2,7 +2,8 @@
 //!
 //! Copy `n` of a unit becomes eligible `copy_delays_ms[n - 1]` after the first transmission, and is due
 //! `piggyback_window_ms` later. Eligible copies are sent whenever the link sends new messages or a due
-//! copy, so on an active link most copies cost bytes but no packet.
+//! copy, so on an active link most copies cost bytes but no packet. On a quiet link, the first copy is due as soon as it is
+//! eligible: its wait would rarely save a packet, and is part of the p99 at 1% loss.
 //!
 //! A fragmented unit has `2 + original_count / 8` parity fragments. The first transmission has the
 //! originals and half of the parity, and the first copy has the other half: that repairs independent
@@ -30,6 +31,9 @@ use crate::config::MAX_COPY_COUNT;
 
 /// With smaller datagrams, the fragment count of the largest message could exceed its limit.
 pub(super) const MIN_DATAGRAM_BYTES: usize = 1000;
+
+/// A link is quiet if the mean interval between its batches of messages exceeds this number of piggyback windows.
+const QUIET_WINDOW_COUNT: u32 = 2;
 
 enum UnitBody {
     Messages(Payload),
@@ -71,6 +75,9 @@ pub(super) struct RedundantSender {
     max_datagram_bytes: usize,
     copy_delays: [Duration; MAX_COPY_COUNT],
     piggyback_window: Duration,
+    /// The time of the latest batch of messages, and the moving average of the intervals between batches.
+    last_batch_time: Option<Instant>,
+    mean_batch_interval: Duration,
     has_fragment_parity: bool,
     next_sequence: u64,
     /// Element `n` holds the units that wait for copy `n + 1` with their send times, oldest first.
@@ -93,6 +100,8 @@ impl RedundantSender {
             max_datagram_bytes,
             copy_delays: config.copy_delays_ms.map(Duration::from_millis),
             piggyback_window: Duration::from_millis(config.piggyback_window_ms),
+            last_batch_time: None,
+            mean_batch_interval: Duration::ZERO,
             has_fragment_parity: config.fragment_parity,
             next_sequence: 0,
             scheduled_copies: Default::default(),
@@ -162,9 +171,12 @@ impl RedundantSender {
 
     /// Returns the time at which the next copy must be sent, even in a packet of its own.
     pub fn get_copy_deadline(&self) -> Option<Instant> {
-        let queues = self.scheduled_copies.iter().zip(self.copy_delays);
-        let eligible_at = queues.filter_map(|(units, delay)| Some(units.front()?.0 + delay)).min()?;
-        Some(eligible_at + self.piggyback_window)
+        let is_quiet = self.mean_batch_interval > QUIET_WINDOW_COUNT * self.piggyback_window;
+        let get_deadline = |index: usize| {
+            let window = if index == 0 && is_quiet { Duration::ZERO } else { self.piggyback_window };
+            Some(self.scheduled_copies[index].front()?.0 + self.copy_delays[index] + window)
+        };
+        (0..MAX_COPY_COUNT).filter_map(get_deadline).min()
     }
 
     pub fn cancel_copies(&mut self) {
@@ -172,6 +184,9 @@ impl RedundantSender {
     }
 
     fn emit_unit(&mut self, now: Instant, is_large: bool, body: UnitBody) {
+        if let Some(batch_time) = self.last_batch_time.replace(now).filter(|&time| time < now) {
+            self.mean_batch_interval = (7 * self.mean_batch_interval + (now - batch_time)) / 8;
+        }
         let unit =
             Arc::new(Unit { sequence: self.next_sequence, copy_count: self.copy_count, is_large, body });
         self.next_sequence += 1;
@@ -245,6 +260,22 @@ impl RedundantSender {
 mod tests {
 
     use super::*;
+
+    #[test]
+    fn first_copy_waits_for_a_packet_only_on_an_active_link() {
+        let config =
+            RedundancyConfig { copy_delays_ms: [2, 22, 55], piggyback_window_ms: 7, ..Default::default() };
+        let (mut sender, mut now) = (RedundantSender::new(&config, 1200), Instant::now());
+        for (interval_ms, expected_wait_ms) in [(5, 9), (20, 2), (1_000, 2), (10, 9)] {
+            for _ in 0..50 {
+                now += Duration::from_millis(interval_ms);
+                sender.cancel_copies();
+                sender.emit_messages(now, &[vec![0; 700].into(), vec![0; 700].into()]);
+            }
+            let wait_ms = (sender.get_copy_deadline().unwrap() - now).as_millis();
+            assert_eq!(wait_ms, expected_wait_ms, "interval_ms is {interval_ms}");
+        }
+    }
 
     #[test]
     fn sends_each_copy_between_its_delay_and_its_deadline() {

@@ -72,6 +72,7 @@ fn invalid_config_names_the_field() {
         ("memory_mib = 10000", "memory_mib = 64", "memory_mib is 64, expected 512"),
         ("memory_mib = 10000", "memory_mib = 17179869184", "memory_mib is 17179869184"),
         ("worker_thread_count = 4", "worker_thread_count = 0", "worker_thread_count = 0"),
+        ("tick_us = 1500", "tick_us = 8001", "tuning.tick_us is 8001, expected 0..=8000"),
         ("speculation = true", "event_window_us = 500", "chooses its tick length itself; delete them"),
         ("speculation = true", "max_request_interval_us = 0", "chooses its tick length itself; delete them"),
         ("speculation = true", "max_concurrent_syncs = 1", "how many syncs should overlap; delete it"),
