@@ -14,3 +14,47 @@ databases, appears only when each node has two cores of its own, of which the ne
 Within 60 s a node was killed, one ran in alternate 100 ms, one was paused, and a zone was killed. None of 2.2 million transactions was unanswered or wrong.
 The classes' p99 was 47 to 65 ms, and that of the median second 37 to 51. Their p99.9 was 221 to 350 ms, with each node hit about 50 times as often as in the full test.
 An earlier run, whose cores were shared with compilers so that the generator sent 60 ms late at p99, refused 2,209 transactions of the slowed node's region.
+
+## Method
+
+VM-81: 81 two-core VMs (AMD EPYC of several generations, 8 GiB) and one six-core client VM per region, MTU 1,500, TLS, an 8 ms fsync and default settings.
+The network adds the RTTs of `regions.toml` and 1% loss; japan and korea share a site, so korea has japan's RTTs. All traffic passes a tunnel process on each VM.
+
+```sh
+scripts/measure-fleet.py init kuroshio cluster --rtt-matrix regions.toml --hosts HOSTS...
+# On each server, after setting net.core.rmem_max and wmem_max:
+scripts/measure-fleet.py run-node kuroshio cluster --index INDEX --data-directory data --output-directory output
+# On each client. Every tenant of this arcade.toml has retention_ms = 300000.
+kuroshio bench --cluster cluster/cluster.json --workload arcade.toml --run-id RUN --worker NUMBER/9 --client-regions REGION \
+    --threads 3 --max-clock-skew-ms 100 --warmup-s 10 --duration-s SECONDS --report worker-NUMBER.json
+```
+
+## First attempt: `230ec7ec`
+
+290 s, without link-time optimization. **It missed: 43,837 of 72 million transactions were unanswered, and the p99 of the median second was 117 to 162 ms.**
+
+| Tenant | Unanswered | Commit p50 | p99 | p99.9 | p99 of the median second |
+|---|---|---|---|---|---|
+| `inventory` | 21,341 | 47 | 217 | 2,218 | 143 |
+| `leaderboard` | 2,778 | 51 | 248 | 1,155 | 153 |
+| `matchmaking` | 15,508 | 46 | 283 | 1,017 | 135 |
+| `rate_limiter` | 4,210 | 55 | 227 | 932 | 162 |
+| `season_counter` | 0 | 53 | 342 | 892 | 117 |
+
+| Second | Fault | Effect |
+|---|---|---|
+| 185 | A node is killed, and restarts after 10 s | None |
+| 210 | A node runs in alternate 100 ms for 10 s | One second with a p99 of 550 ms |
+| 230 | A node is cut off for 10 s | None during the cut. For 3 s after it, over 1% of `inventory` was refused |
+| 252 | A zone of singapore is cut off for 20 s | New leaders after 200 ms, but a p99 of 2.1 s for 8 s, with refusals; then 500 ms |
+
+- **No hot leader saturates any more, but the machines nearly do.** The median VM spent 0.52 cores on its node and 0.87 on the tunnel and the kernel, and lost 0.14 to steal.
+  One VM lost 0.69. Starting `top` and `curl` on all of them raised the p99 to 250 ms for 3 s.
+- The tunnel alone delays packets: the links' smoothed RTT was 9.5 ms above the configured one at the median, and 21 ms at p90. A local read took 10 ms at the median in japan, and 53 ms in us-east.
+- A node sent 8,700 packets/s, or 2.8 per transaction, against 2.0 at `e867c73a`. 2,850 were between regions. It sent 2,260 Raft messages for 408 entries.
+- The 100 subscribers made each node receive 9,400 feed events per second, three times its transactions.
+- Nodes were called slow 184 times in 4 minutes, and gave up 121 leaderships.
+
+**The benchmark reported 3 violations among 270 million answers, and its model was wrong.** Three keys of one batch had a deadline 4 ms after their commit time plus TTL, while
+one replica of their shard was cut off. The guarantees state that case: the TTL then counts from the faster of the two remaining clocks. On one machine the clocks agree, so the
+model had never needed it. Our first guess, a preemption between two clock readings, was wrong. The verifier now takes `--max-clock-skew-ms`, and is as strict as before without it.

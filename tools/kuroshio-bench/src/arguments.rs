@@ -7,7 +7,7 @@ use crate::plan::TransactionId;
 
 const MAX_RUN_ID_BYTES: usize = 32;
 /// The arguments that a merge would ignore.
-const RUN_ARGUMENT_NAMES: [&str; 14] = [
+const RUN_ARGUMENT_NAMES: [&str; 15] = [
     "cluster",
     "workload",
     "rate",
@@ -16,6 +16,7 @@ const RUN_ARGUMENT_NAMES: [&str; 14] = [
     "seed",
     "threads",
     "request_timeout_s",
+    "max_clock_skew_ms",
     "max_in_flight_mib",
     "preload_window_mib",
     "worker",
@@ -54,6 +55,9 @@ pub struct BenchArguments {
     /// The time after which a request without a final answer counts as unknown
     #[arg(long, value_name = "S", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=1800))]
     pub(crate) request_timeout_s: u64,
+    /// The largest difference between the nodes' clocks, by which a TTL may start after its commit time
+    #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1000))]
+    pub(crate) max_clock_skew_ms: u64,
     /// The memory of the transactions in flight, beyond which new ones are shed and count as unknown
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_in_flight_mib: u32,

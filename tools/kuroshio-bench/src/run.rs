@@ -48,6 +48,7 @@ pub struct RunContext {
     pub plan: Arc<Plan>,
     pub clock: TickClock,
     pub connections: Arc<RegionConnections>,
+    pub max_clock_skew_ms: u64,
 }
 
 impl RunContext {
@@ -145,7 +146,12 @@ impl Worker {
         let connections =
             RegionConnections::connect_regions(&*cluster.connector, &plan.topology, regions, SETUP_TIMEOUTS)
                 .await?;
-        let context = RunContext { clock: TickClock::new(&plan), plan, connections: Arc::new(connections) };
+        let context = RunContext {
+            clock: TickClock::new(&plan),
+            plan,
+            connections: Arc::new(connections),
+            max_clock_skew_ms: arguments.max_clock_skew_ms,
+        };
         let plan = &context.plan;
         let Some(position @ WorkerPosition { index, count }) = arguments.worker else {
             return Ok(Self { assignment: Assignment::new(plan, &[spec], 0)?, context, coordinator: None });

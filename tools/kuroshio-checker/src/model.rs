@@ -32,6 +32,8 @@ pub(crate) struct DeadlineTimes {
 pub struct Model {
     /// The time by which leases end, minus the commit time.
     pub confirmed_offset_ms: i64,
+    /// The same for [`DeadlineTimes::ttl_start_ms`].
+    pub ttl_delay_ms: u64,
     /// The stored entries, including those that are expired or purged, and not removed yet.
     pub entries: BTreeMap<Key, Entry>,
     /// The versionstamp that each purged key of `entries` had at its purge.
@@ -104,7 +106,7 @@ impl Model {
     /// Returns the outcome and the writes of `bundle`, without applying them.
     pub(crate) fn evaluate_bundle(&self, bundle: &Bundle, versionstamp: Versionstamp) -> (Outcome, Writes) {
         let confirmed_ms = self.time_ms.saturating_add_signed(self.confirmed_offset_ms);
-        let times = DeadlineTimes { ttl_start_ms: self.time_ms, confirmed_ms };
+        let times = DeadlineTimes { ttl_start_ms: self.time_ms + self.ttl_delay_ms, confirmed_ms };
         self.evaluate_bundle_with(bundle, versionstamp, times)
     }
 

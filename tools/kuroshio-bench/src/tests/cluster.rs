@@ -39,6 +39,8 @@ pub enum Fault {
     ReorderedCommits,
     /// From one commit on, the reads of transactions see a consistent snapshot from before it.
     StaleReads,
+    /// The TTLs and leases of every second commit start this long after its commit time.
+    TtlDelayMs(u64),
     /// The feed omits one event.
     FeedGap,
     /// One feed event has no changes.
@@ -86,6 +88,11 @@ impl FaultyDatabase {
             Fault::LostCommit if is_faulty_commit => database.clone().apply_bundle(&bundle),
             Fault::LeaseClockOffsetMs(offset_ms) => {
                 database.serial.model.confirmed_offset_ms = offset_ms;
+                database.apply_bundle(&bundle)
+            }
+            Fault::TtlDelayMs(delay_ms) => {
+                database.serial.model.ttl_delay_ms =
+                    if self.commit_count.is_multiple_of(2) { delay_ms } else { 0 };
                 database.apply_bundle(&bundle)
             }
             Fault::LostWrites if is_faulty_commit => {

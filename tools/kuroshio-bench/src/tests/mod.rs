@@ -121,6 +121,25 @@ fn accepts_a_slightly_late_redelivery_and_finds_an_early_one() {
 }
 
 #[test]
+fn accepts_a_late_ttl_start_only_within_the_clock_skew() {
+    // The first answer that shows the delay is an outcome, a read, a feed event and a lease.
+    for tail in [
+        "commit = ['add c0 1 ttl=40']",
+        "read = ['get v0']\ncommit = ['set v1 ttl=40']",
+        "commit = ['set v0 ttl=40']\n[watch]\nsubscriber_count = 1",
+        "commit = ['push q', 'claim q 1 60000']",
+    ] {
+        let workload = &create_workload(20, tail);
+        let run_with_delay = |delay_ms| {
+            let cluster = MemoryCluster::new(Fault::TtlDelayMs(delay_ms));
+            Report::new(&run_worker(&cluster, workload, "--max-clock-skew-ms 15").unwrap(), false)
+        };
+        assert_verified(&run_with_delay(15));
+        assert_violation(&run_with_delay(200), "from the model's");
+    }
+}
+
+#[test]
 fn finds_a_lease_that_never_ends() {
     let workload = create_workload(1, "commit = ['push q', 'claim q 1 1']")
         .replace("duration_s = 1", "duration_s = 7")

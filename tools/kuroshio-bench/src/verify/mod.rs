@@ -12,6 +12,7 @@ mod feed_log;
 mod findings;
 mod model;
 mod replay;
+mod ttl_delays;
 
 use std::sync::Arc;
 
@@ -110,7 +111,14 @@ async fn verify_database(
     let evidence = collector.collect_evidence(&mut records, &mut findings).await;
     run_on_thread_pool(move || {
         sort_records(&mut records);
-        replay::replay_database(&context.plan, database, &records, evidence, &mut findings);
+        replay::replay_database(
+            &context.plan,
+            database,
+            &records,
+            evidence,
+            context.max_clock_skew_ms,
+            &mut findings,
+        );
         findings
     })
     .await

@@ -14,12 +14,13 @@ use kuroshio_proto::{
 
 use super::board::Board;
 use super::board_rows::{BoardRows, Move};
+use super::ttl_delays::TtlDelays;
 use crate::keys::{KeyCode, KeySpace};
 use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
 use crate::workload::{CheckStep, CounterFunction, MutationStep};
 
 /// The deadline that a key gets when it is purged.
-const PURGED_DEADLINE_MS: Option<u64> = Some(0);
+const PURGED_DEADLINE: Option<Deadline> = Some(Deadline { earliest_ms: 0, sequence: 0 });
 
 /// A lease ends by the time that a quorum has confirmed, which may lag behind the commit time by this much.
 const MAX_LEASE_LAG_MS: u64 = 5000;
@@ -55,19 +56,23 @@ impl Stamp {
     }
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Deadline {
+    /// The commit time plus the TTL.
+    earliest_ms: u64,
+    /// The bundle that set the TTL.
+    sequence: u32,
+}
+
 #[derive(Debug, Clone, Copy)]
 struct StoredValue {
     value: ValueId,
     sequence: u32,
     term: u16,
-    expires_at_ms: Option<u64>,
+    deadline: Option<Deadline>,
 }
 
 impl StoredValue {
-    fn is_live(&self, time_ms: u64) -> bool {
-        self.expires_at_ms.is_none_or(|expires_at_ms| expires_at_ms > time_ms)
-    }
-
     fn get_counter(&self) -> i64 {
         let ValueId::Counter(counter) = self.value else { unreachable!("the counter space holds {self:?}") };
         counter
@@ -107,6 +112,7 @@ pub struct Model<'plan> {
     board_rows: Option<(BoardRows, ExpectedChanges)>,
     claims: BTreeMap<Lease, ValueId>,
     claim_undo_log: Vec<(Lease, Option<ValueId>)>,
+    pub ttl_delays: TtlDelays,
 }
 
 impl<'plan> Model<'plan> {
@@ -123,11 +129,20 @@ impl<'plan> Model<'plan> {
             board_rows: has_feed_events.then(Default::default),
             claims: BTreeMap::new(),
             claim_undo_log: Vec::new(),
+            ttl_delays: TtlDelays::default(),
         }
     }
 
+    fn get_expiry_ms(&self, stored: &StoredValue) -> Option<u64> {
+        stored.deadline.map(|deadline| deadline.earliest_ms + self.ttl_delays.get_delay_ms(deadline.sequence))
+    }
+
+    fn is_live(&self, stored: &StoredValue, time_ms: u64) -> bool {
+        self.get_expiry_ms(stored).is_none_or(|expiry_ms| expiry_ms > time_ms)
+    }
+
     fn get_live_value(&self, key: KeyCode, time_ms: u64) -> Option<&StoredValue> {
-        self.values.get(&key).filter(|stored| stored.is_live(time_ms))
+        self.values.get(&key).filter(|stored| self.is_live(stored, time_ms))
     }
 
     /// Returns the sequence number that last wrote `key`, if it is live at `time_ms`.
@@ -141,7 +156,7 @@ impl<'plan> Model<'plan> {
             key: key.encode_key(),
             value: self.tenant.derive_value(stored.value),
             versionstamp: Versionstamp { sequence: stored.sequence.into(), term: stored.term },
-            expires_at_ms: stored.expires_at_ms,
+            expires_at_ms: self.get_expiry_ms(stored),
         })
     }
 
@@ -172,8 +187,8 @@ impl<'plan> Model<'plan> {
         previous
     }
 
-    fn write_key(&mut self, key: KeyCode, value: ValueId, expires_at_ms: Option<u64>, stamp: Stamp) {
-        let stored = StoredValue { value, sequence: stamp.sequence, term: stamp.term, expires_at_ms };
+    fn write_key(&mut self, key: KeyCode, value: ValueId, deadline: Option<Deadline>, stamp: Stamp) {
+        let stored = StoredValue { value, sequence: stamp.sequence, term: stamp.term, deadline };
         let previous = self.replace_value(key, Some(stored));
         self.undo_log.push((key, previous));
     }
@@ -321,7 +336,9 @@ impl<'plan> Model<'plan> {
         result_bytes: &mut usize,
     ) -> Result<MutationResult, RejectionReason> {
         let fresh_value = ValueId::from_mutation(self.database, id, index);
-        let get_deadline = |ttl_ms: Option<u64>| ttl_ms.map(|ttl_ms| stamp.time_ms + ttl_ms);
+        let get_deadline = |ttl_ms: Option<u64>| {
+            ttl_ms.map(|ttl_ms| Deadline { earliest_ms: stamp.time_ms + ttl_ms, sequence: stamp.sequence })
+        };
         Ok(match transaction.program.mutations[index] {
             MutationStep::Set { slot, ttl_ms } => {
                 self.write_key(transaction.get_key(slot), fresh_value, get_deadline(ttl_ms), stamp);
@@ -342,8 +359,8 @@ impl<'plan> Model<'plan> {
                     (Some(old), CounterFunction::Min) => old.min(operand),
                     (Some(old), CounterFunction::Max) => old.max(operand),
                 };
-                let expires_at_ms = stored.map_or(get_deadline(ttl_ms), |stored| stored.expires_at_ms);
-                self.write_key(key, ValueId::Counter(counter), expires_at_ms, stamp);
+                let deadline = stored.map_or(get_deadline(ttl_ms), |stored| stored.deadline);
+                self.write_key(key, ValueId::Counter(counter), deadline, stamp);
                 MutationResult::Value(Value::Int(counter))
             }
             MutationStep::DeleteRange { start, count } => {
@@ -365,7 +382,7 @@ impl<'plan> Model<'plan> {
                     ValueId::Patched(seed, patch_count) => ValueId::Patched(seed, patch_count + 1),
                     _ => return Err(RejectionReason::TypeMismatch),
                 };
-                self.write_key(key, value, stored.expires_at_ms, stamp);
+                self.write_key(key, value, stored.deadline, stamp);
                 MutationResult::Empty
             }
             MutationStep::Score { slot, mode, .. } => {
@@ -395,7 +412,7 @@ impl<'plan> Model<'plan> {
 
     fn purge_range(&mut self, range: Range<KeyCode>, stamp: Stamp) {
         for key in Vec::from_iter(self.list_live_keys(range, stamp.time_ms)) {
-            let purged = StoredValue { expires_at_ms: PURGED_DEADLINE_MS, ..self.values[&key] };
+            let purged = StoredValue { deadline: PURGED_DEADLINE, ..self.values[&key] };
             let previous = self.replace_value(key, (purged.sequence != stamp.sequence).then_some(purged));
             self.undo_log.push((key, previous));
         }
@@ -425,8 +442,8 @@ impl<'plan> Model<'plan> {
         taken.extend(
             self.undo_log[write_count..].iter().filter_map(|&(key, popped)| Some((key, popped?.value))),
         );
-        let (deadline_ms, versionstamp) =
-            (stamp.time_ms + lease_ms, Versionstamp { sequence: stamp.sequence.into(), term: stamp.term });
+        let deadline_ms = stamp.time_ms + self.ttl_delays.get_delay_ms(stamp.sequence) + lease_ms;
+        let versionstamp = Versionstamp { sequence: stamp.sequence.into(), term: stamp.term };
         let lease_entry = |(key, value): (KeyCode, _)| {
             self.replace_claim((deadline_ms, key), Some(value));
             let (key, value) = (key.encode_claimed_key(deadline_ms), self.tenant.derive_value(value));
@@ -469,14 +486,14 @@ impl<'plan> Model<'plan> {
         }
         for (key, previous) in first_writes {
             let stored = self.values.get(&key);
-            if stored.is_some_and(|stored| stored.expires_at_ms == PURGED_DEADLINE_MS) {
+            if stored.is_some_and(|stored| stored.deadline == PURGED_DEADLINE) {
                 continue;
             }
             changes.add_change(
                 key.encode_key(),
                 stored.map(|stored| self.tenant.derive_value(stored.value)),
-                stored.and_then(|stored| stored.expires_at_ms),
-                previous.is_some_and(|previous| previous.is_live(time_ms)),
+                stored.and_then(|stored| self.get_expiry_ms(stored)),
+                previous.is_some_and(|previous| self.is_live(&previous, time_ms)),
             );
         }
         changes

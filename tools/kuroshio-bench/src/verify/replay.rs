@@ -5,7 +5,7 @@
 //! pages of the final state must then match the model's state at their sequence number.
 
 use foldhash::HashMap;
-use kuroshio_proto::{Outcome, RankResult, RejectionReason};
+use kuroshio_proto::{Entry, Outcome, RankResult, RejectionReason};
 use smallvec::SmallVec;
 
 use super::Findings;
@@ -13,7 +13,7 @@ use super::model::{ExpectedChanges, Model, Stamp};
 use crate::digest::{ScanAnswer, digest_changes, digest_outcome, digest_page, digest_read};
 use crate::history::{Record, RecordKind, get_unix_time};
 use crate::keys::{KeyCode, KeySpace};
-use crate::plan::{DatabaseIndex, Plan, TenantPlan, TransactionId};
+use crate::plan::{DatabaseIndex, Plan, TenantPlan, Transaction, TransactionId};
 use crate::workload::ReadStep;
 
 /// What the cluster returned for a database after the run.
@@ -38,6 +38,16 @@ struct Replay<'a> {
     time_ms: u64,
     /// The current sequence number.
     sequence: u32,
+    /// The limit of a bundle's [TTL delay](super::ttl_delays).
+    max_clock_skew_ms: u64,
+}
+
+#[derive(Debug)]
+struct ReadAnswer {
+    entries: Vec<Option<Entry>>,
+    /// The entries of each scan, and whether more follow.
+    scans: Vec<(Vec<Entry>, bool)>,
+    ranks: Vec<RankResult>,
 }
 
 /// Checks the `records` of `database`, which are sorted by sequence number and kind.
@@ -46,6 +56,7 @@ pub fn replay_database(
     database: DatabaseIndex,
     records: &[Record],
     evidence: Evidence,
+    max_clock_skew_ms: u64,
     findings: &mut Findings,
 ) {
     let has_unresolved_bundle = records.iter().any(|record| record.kind == RecordKind::Unresolved);
@@ -65,6 +76,7 @@ pub fn replay_database(
         read_versions: HashMap::default(),
         time_ms: get_unix_time().as_millis() as u64,
         sequence: 0,
+        max_clock_skew_ms,
     };
     for group in records.chunk_by(|left, right| left.sequence == right.sequence) {
         let first = &group[0];
@@ -87,7 +99,25 @@ pub fn replay_database(
     }
 }
 
-impl Replay<'_> {
+impl<'a> Replay<'a> {
+    /// Returns the result of `evaluate`: whether the model's answer equals the recorded one, and that answer. If it
+    /// differs, but a longer TTL delay of one bundle explains the difference, the model keeps that delay.
+    fn find_answer<T>(&mut self, mut evaluate: impl FnMut(&mut Model<'a>) -> (bool, T)) -> (bool, T) {
+        let first_result = evaluate(&mut self.model);
+        let sequences = self.model.ttl_delays.take_used_sequences();
+        for sequence in sequences.into_iter().take_while(|_| !first_result.0) {
+            let known_delay_ms = self.model.ttl_delays.get_delay_ms(sequence);
+            for delay_ms in known_delay_ms + 1..=self.max_clock_skew_ms {
+                self.model.ttl_delays.set_delay_ms(sequence, delay_ms);
+                if let result @ (true, _) = evaluate(&mut self.model) {
+                    return result;
+                }
+            }
+            self.model.ttl_delays.set_delay_ms(sequence, known_delay_ms);
+        }
+        first_result
+    }
+
     fn report_violation(&mut self, describe: impl FnOnce() -> String) {
         let sequence = self.sequence;
         self.findings
@@ -165,8 +195,7 @@ impl Replay<'_> {
 
     fn check_outcome(&mut self, record: &Record) {
         let (id, time_ms) = (TransactionId(record.subject), self.time_ms);
-        let mut stamp =
-            Stamp { sequence: record.sequence, term: record.detail, time_ms, confirmed_ms: time_ms };
+        let stamp = Stamp { sequence: record.sequence, term: record.detail, time_ms, confirmed_ms: time_ms };
         let expected = if record.kind == RecordKind::Cancelled {
             Outcome::NotCommitted(stamp.build_rejection(RejectionReason::Cancelled, None))
         } else if let Some(bundle_index) = id.get_preload_index() {
@@ -179,17 +208,21 @@ impl Replay<'_> {
                 self.report_violation(|| format!("the bundle of {id} is ordered before its own read"));
             }
             let read_versions = read_versions.unwrap_or_default();
-            loop {
-                let outcome = self.model.apply_bundle(&transaction, id, &read_versions, stamp);
-                if digest_outcome(&outcome) == record.digest {
-                    break outcome;
+            let apply_bundle = |model: &mut Model| {
+                let mut stamp = stamp;
+                loop {
+                    let outcome = model.apply_bundle(&transaction, id, &read_versions, stamp);
+                    if digest_outcome(&outcome) == record.digest {
+                        return (true, outcome);
+                    }
+                    model.revert_bundle();
+                    let Some(earlier_ms) = model.find_earlier_confirmed_ms(&transaction, stamp) else {
+                        return (false, outcome);
+                    };
+                    stamp.confirmed_ms = earlier_ms;
                 }
-                self.model.revert_bundle();
-                let Some(earlier_ms) = self.model.find_earlier_confirmed_ms(&transaction, stamp) else {
-                    break outcome;
-                };
-                stamp.confirmed_ms = earlier_ms;
-            }
+            };
+            self.find_answer(apply_bundle).1
         };
         if record.kind != RecordKind::Committed {
             // Following the cluster after a wrong rejection keeps one violation from causing many.
@@ -211,9 +244,13 @@ impl Replay<'_> {
 
     /// Checks a feed `event`; `first` is the first record of its sequence number.
     fn check_feed_event(&mut self, event: &Record, first: &Record) {
-        let expected = self.model.list_changes(self.time_ms);
+        let time_ms = self.time_ms;
+        let (has_changes, expected) = self.find_answer(|model| {
+            let expected = model.list_changes(time_ms);
+            (matches_changes(event, &expected), expected)
+        });
         let has_term = first.kind != RecordKind::Committed || first.detail == event.detail;
-        self.record_check(has_term && matches_changes(event, &expected), || {
+        self.record_check(has_term && has_changes, || {
             if first.is_outcome() {
                 format!(
                     "the feed event of {} differs from the model's {expected:?}",
@@ -228,31 +265,14 @@ impl Replay<'_> {
     fn check_read(&mut self, record: &Record) {
         let id = TransactionId(record.subject);
         let transaction = self.tenant.derive_transaction(id);
-        let (mut entries, mut scans, mut ranks) = (Vec::new(), Vec::new(), Vec::new());
-        for step in &transaction.program.reads {
-            match *step {
-                ReadStep::Get(slot) => {
-                    entries.push(self.model.get_entry(transaction.get_key(slot), self.time_ms))
-                }
-                ReadStep::Rank { slot, around } => {
-                    ranks.push(self.model.board.read_member(transaction.get_key(slot).get_index(), around))
-                }
-                ReadStep::Top { limit } => ranks.push(RankResult {
-                    standing: None,
-                    members: Some(self.model.board.list_members(0, limit as usize)),
-                }),
-                ReadStep::Scan { start, limit } => {
-                    let start =
-                        start.map_or(KeySpace::Queue.get_start_code(), |slot| transaction.get_key(slot));
-                    let range = start..start.get_space().get_end_code();
-                    scans.push(self.model.scan_range(range, limit as usize, self.time_ms));
-                }
-            }
-        }
-        let answers = scans.iter().map(|(entries, has_more)| ScanAnswer { entries, has_more: *has_more });
-        self.record_check(digest_read(&entries, answers, &ranks) == record.digest, || {
-            format!("the read of {id} differs from the model's entries {entries:?}, scans {scans:?} and ranks {ranks:?}")
+        let time_ms = self.time_ms;
+        let (is_correct, expected) = self.find_answer(|model| {
+            let answer = read_model(model, &transaction, time_ms);
+            let scans =
+                answer.scans.iter().map(|(entries, has_more)| ScanAnswer { entries, has_more: *has_more });
+            (digest_read(&answer.entries, scans, &answer.ranks) == record.digest, answer)
         });
+        self.record_check(is_correct, || format!("the read of {id} differs from the model's {expected:?}"));
         if transaction.program.has_commit() && transaction.program.has_separate_read() {
             let keys = transaction.program.list_version_slots().map(|slot| transaction.get_key(slot));
             self.read_versions
@@ -262,12 +282,37 @@ impl Replay<'_> {
 
     fn check_final_page(&mut self, record: &Record) {
         let range = KeyCode(record.subject)..KeySpace::Values.get_end_code();
-        let (entries, has_more) = self.model.scan_range(range, record.detail.into(), self.time_ms);
-        let page = ScanAnswer { entries: &entries, has_more };
-        self.record_check(digest_page(&page) == record.digest, || {
+        let time_ms = self.time_ms;
+        let (is_correct, page) = self.find_answer(|model| {
+            let (entries, has_more) = model.scan_range(range.clone(), record.detail.into(), time_ms);
+            (digest_page(&ScanAnswer { entries: &entries, has_more }) == record.digest, (entries, has_more))
+        });
+        self.record_check(is_correct, || {
             format!("{} entries of the final state differ from the model's {page:?}", record.detail)
         });
     }
+}
+
+fn read_model(model: &Model, transaction: &Transaction, time_ms: u64) -> ReadAnswer {
+    let (mut entries, mut scans, mut ranks) = (Vec::new(), Vec::new(), Vec::new());
+    for step in &transaction.program.reads {
+        match *step {
+            ReadStep::Get(slot) => entries.push(model.get_entry(transaction.get_key(slot), time_ms)),
+            ReadStep::Rank { slot, around } => {
+                ranks.push(model.board.read_member(transaction.get_key(slot).get_index(), around))
+            }
+            ReadStep::Top { limit } => ranks.push(RankResult {
+                standing: None,
+                members: Some(model.board.list_members(0, limit as usize)),
+            }),
+            ReadStep::Scan { start, limit } => {
+                let start = start.map_or(KeySpace::Queue.get_start_code(), |slot| transaction.get_key(slot));
+                let range = start..start.get_space().get_end_code();
+                scans.push(model.scan_range(range, limit as usize, time_ms));
+            }
+        }
+    }
+    ReadAnswer { entries, scans, ranks }
 }
 
 /// Returns whether `event` consists of the required changes and a subset of the optional ones.
