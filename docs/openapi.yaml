@@ -64,6 +64,27 @@ paths:
                 properties: {name: {type: string}, moving_to: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/databases/{name}/erase:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: eraseRange
+      summary: Removes the values of a range from the recorded outcomes. It changes no key.
+      parameters: [$ref: "#/components/parameters/Incarnation"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [request_id, range]
+              properties:
+                request_id: {$ref: "#/components/schemas/RequestId"}
+                range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/databases/{name}/cancel:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -187,7 +208,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/Definition"]
                 type: object
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, incarnation, leader, replicas, read_replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count]
+                required: [moving_to, move_count, revision, incarnation, leader, replicas, read_replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count, erasure_count]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
@@ -202,6 +223,7 @@ paths:
                   max_request_bytes: {type: integer, format: int64}
                   feed_bytes: {type: [integer, "null"]}
                   purge_count: {type: [integer, "null"], description: The purges that have rows left to remove.}
+                  erasure_count: {type: [integer, "null"], description: The erasures that have stored records left to rewrite.}
                   effective_feed_retention_ms: {type: [integer, "null"], description: "`feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves"}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -774,7 +796,7 @@ components:
         - additionalProperties: false
           required: [op, range]
           properties:
-            op: {enum: [delete_range, purge_range]}
+            op: {enum: [delete_range, purge_range, erase]}
             range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
         - additionalProperties: false
           required: [op, key, amount]
@@ -874,13 +896,14 @@ components:
         time_ms: {type: integer}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}
+        erased: {type: boolean, description: Present and true if a result is erased.}
         results:
           type: array
           items:
             type: object
             additionalProperties: false
-            maxProperties: 1
             properties:
+              erased: {type: boolean, description: "Present and true if an erasure has removed the value, the score or some entries."}
               value: {$ref: "#/components/schemas/Value"}
               key: {$ref: "#/components/schemas/Key"}
               score: {$ref: "#/components/schemas/Int64"}
@@ -900,6 +923,7 @@ components:
         mutation_index: {type: integer}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}
+        erased: {type: boolean, description: Present and true if a failed check is erased.}
         failed_checks:
           type: array
           items:
@@ -909,6 +933,7 @@ components:
             properties:
               index: {type: integer}
               entry: {$ref: "#/components/schemas/OptionalEntry"}
+              erased: {type: boolean, description: Present and true if an erasure has removed the entry.}
 
     Error:
       type: object

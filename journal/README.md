@@ -64,6 +64,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Reading the published pipeline](decisions/pipeline.md)
 - [Placement](decisions/placement.md)
 - [Purges](decisions/purges.md)
+- [Erasures](decisions/erasures.md)
 - [Bounds of the time instead of one estimate](decisions/quorum-time.md)
 - [Read routing and read replicas](decisions/read-replicas.md)
 - [The restart rule](decisions/recovery.md)

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use kuroshio_client::{DatabaseDefinition, DatabaseDescription, DatabaseRecord, SettingsUpdate};
-use kuroshio_proto::limits::MAX_MUTATION_COUNT;
+use kuroshio_proto::limits::{MAX_MUTATION_COUNT, MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 use kuroshio_proto::transfer::{ExportedOutcome, LoadEnd, build_bundle_count_key, build_load_key};
 use kuroshio_proto::{
-    Commit, DatabaseSettings, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
+    Commit, DatabaseSettings, Erasure, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
     RequestError, RequestId, UnknownReason, Value, codec,
 };
 use tokio::task::JoinSet;
@@ -277,6 +277,20 @@ impl Load {
         let lower = KeyRange { start: start.clone(), end: count_key.min(&end).clone() };
         let upper = KeyRange { start: start.max(count_key.get_successor()), end };
         self.mutations.extend([lower, upper].map(|range| Mutation::PurgeRange { range }));
+        self.flush_writes().await
+    }
+
+    /// Applies `erasures` to the request records that earlier calls have queued.
+    pub async fn erase_ranges(&mut self, erasures: Vec<Erasure>) -> Result<()> {
+        self.flush_writes().await?;
+        for erasure in erasures {
+            self.pending_bytes += erasure.range.get_size_bytes().max(MAX_PURGE_BYTES / MAX_PURGE_COUNT);
+            self.mutations.push(erasure.into());
+            // The database refuses the bundle until enough earlier erasures have finished.
+            if self.pending_bytes >= MAX_PURGE_BYTES / 4 {
+                self.flush_writes().await?;
+            }
+        }
         self.flush_writes().await
     }
 

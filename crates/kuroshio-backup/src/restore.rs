@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
-use kuroshio_proto::transfer::{ExportedOutcome, HORIZON_MARGIN_MS, parse_purge_change, parse_request_key};
+use kuroshio_proto::transfer::{
+    ExportedOutcome, HORIZON_MARGIN_MS, parse_erasure_change, parse_purge_change, parse_request_key,
+};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 use tokio::sync::mpsc;
 
@@ -173,6 +175,7 @@ impl Restore {
     ) -> Result<(Point, u64)> {
         let (mut sequence, mut point) = (chain.start_sequence, chain.first_point);
         let (mut window, mut window_bytes, mut horizon_ms) = (BTreeMap::new(), 0, 0);
+        let mut erasures = Vec::new();
         // Objects after the target are not used, so their damage does not prevent the restore.
         let mut has_reached_target = matches!(target, RestorePoint::Sequence(last) if last == sequence);
         while !has_reached_target && let Some(events) = pages.recv().await.transpose()? {
@@ -185,6 +188,10 @@ impl Restore {
                 point = point.max(Point::from(&event));
                 horizon_ms = horizon_ms.max(compute_event_horizon_ms(&event));
                 for change in event.changes {
+                    if let Some(erasure) = parse_erasure_change(&change) {
+                        erasures.push(erasure);
+                        continue;
+                    }
                     if let Some(range) = parse_purge_change(&change).filter(|range| !range.is_empty()) {
                         let purged_changes = window
                             .extract_if(range.start.clone()..range.end.clone(), |key, _| {
@@ -212,7 +219,7 @@ impl Restore {
             "the backup is damaged: its feed ends at sequence {sequence}, expected {last_sequence}"
         );
         self.write_window(window).await?;
-        self.load.flush_writes().await?;
+        self.load.erase_ranges(erasures).await?;
         Ok((point, horizon_ms))
     }
 

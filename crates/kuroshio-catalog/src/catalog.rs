@@ -539,6 +539,7 @@ impl Catalog {
             request_bytes: database.as_ref().map(|status| status.request_bytes),
             feed_bytes: database.as_ref().map(|status| status.feed_bytes),
             purge_count: database.as_ref().map(|status| status.purge_count),
+            erasure_count: database.as_ref().map(|status| status.erasure_count),
             min_next_time_ms: database.as_ref().map_or(0, |status| status.min_next_time_ms),
             feed_trimmed_time_ms: database.as_ref().and_then(|status| status.feed_trimmed_time_ms),
             effective_feed_retention_ms: database.map(|status| status.effective_feed_retention_ms),

@@ -399,6 +399,8 @@ pub struct DatabaseDescription {
     pub feed_bytes: Option<u64>,
     /// The purges that have rows left to remove, if a leader answered.
     pub purge_count: Option<u64>,
+    /// The erasures that have stored records left to rewrite.
+    pub erasure_count: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
     /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if no leader answered.

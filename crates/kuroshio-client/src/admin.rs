@@ -65,6 +65,8 @@ pub struct DatabaseDescription {
     pub feed_bytes: Option<u64>,
     /// The purges that have rows left to remove, if a leader answered.
     pub purge_count: Option<u64>,
+    /// The erasures that have stored records left to rewrite.
+    pub erasure_count: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
     /// The home region that an unfinished move leads to.
@@ -230,6 +232,7 @@ impl Client {
             max_request_bytes,
             feed_bytes,
             purge_count,
+            erasure_count,
             effective_feed_retention_ms,
             moving_to,
             move_count,
@@ -253,6 +256,7 @@ impl Client {
             max_request_bytes,
             feed_bytes,
             purge_count,
+            erasure_count,
             effective_feed_retention_ms,
             moving_to,
             move_count,

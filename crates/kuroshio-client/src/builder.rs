@@ -104,6 +104,11 @@ impl BundleBuilder {
         self.append_mutation(Mutation::PurgeRange { range })
     }
 
+    /// Removes the values of `range` from the recorded outcomes of earlier bundles. It changes no key.
+    pub fn erase_range(self, range: KeyRange) -> Self {
+        self.append_mutation(Mutation::Erase { range, before_sequence: None })
+    }
+
     /// Adds `amount` to a counter. The result is its new value.
     pub fn add_to_counter(self, key: Key, amount: i64) -> Self {
         self.update_counter(key, CounterOperation::Add(amount, Bounds::default()), None)

@@ -60,6 +60,11 @@ impl Database {
         CommitOutcome::from_result(request_id, result)
     }
 
+    /// Removes the values of `range` from the recorded outcomes, under a new request id. It changes no key.
+    pub async fn erase_range(&self, range: KeyRange) -> CommitOutcome {
+        self.commit(Bundle::from_erased_range(range)).await
+    }
+
     /// Commits `bundle` under a new request id, and performs the strong `read` after its outcome, in one round trip.
     pub async fn commit_and_read(
         &self,

@@ -103,6 +103,9 @@ impl From<Mutation> for v1::Mutation {
             Mutation::Delete { key } => Kind::Delete(key.0),
             Mutation::DeleteRange { range } => Kind::DeleteRange(range.into()),
             Mutation::PurgeRange { range } => Kind::PurgeRange(range.into()),
+            Mutation::Erase { range, before_sequence } => {
+                Kind::Erase(v1::Erasure { range: Some(range.into()), before_sequence })
+            }
             Mutation::Counter { key, operation, expiry } => Kind::Counter(v1::CounterUpdate {
                 key: key.0,
                 expiry: expiry.map(Into::into),
@@ -151,6 +154,9 @@ impl TryFrom<v1::Mutation> for Mutation {
             Kind::Delete(key) => Self::Delete { key: Key(key) },
             Kind::DeleteRange(range) => Self::DeleteRange { range: parse_range(Some(range))? },
             Kind::PurgeRange(range) => Self::PurgeRange { range: parse_range(Some(range))? },
+            Kind::Erase(v1::Erasure { range, before_sequence }) => {
+                Self::Erase { range: parse_range(range)?, before_sequence }
+            }
             Kind::Counter(update) => Self::Counter {
                 key: Key(update.key),
                 operation: require_field(update.operation, "operation")?.into(),
@@ -240,5 +246,12 @@ impl From<counter_update::Operation> for CounterOperation {
             Operation::UnsignedMin(operand) => Self::UnsignedMin(operand),
             Operation::UnsignedMax(operand) => Self::UnsignedMax(operand),
         }
+    }
+}
+
+impl From<v1::EraseRequest> for v1::CommitRequest {
+    fn from(v1::EraseRequest { database, request_id, range, incarnation }: v1::EraseRequest) -> Self {
+        let kind = Some(v1::mutation::Kind::Erase(v1::Erasure { range, before_sequence: None }));
+        Self { database, request_id, incarnation, mutations: vec![v1::Mutation { kind }], ..Self::default() }
     }
 }

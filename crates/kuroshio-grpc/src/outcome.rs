@@ -24,7 +24,8 @@ convert_enumeration!(RejectionReason {
 
 impl From<Outcome> for v1::Outcome {
     fn from(outcome: Outcome) -> Self {
-        let (sequence, time_ms) = (outcome.get_sequence(), outcome.get_time_ms());
+        let (sequence, time_ms, erased) =
+            (outcome.get_sequence(), outcome.get_time_ms(), outcome.is_erased());
         let status = match outcome {
             Outcome::Committed(commit) => Status::Committed(v1::Committed {
                 versionstamp: encode_versionstamp(commit.versionstamp),
@@ -36,7 +37,7 @@ impl From<Outcome> for v1::Outcome {
                 failed_checks: convert_list(rejection.failed_checks),
             }),
         };
-        Self { sequence, time_ms, status: Some(status), read: None, read_error: None }
+        Self { sequence, time_ms, status: Some(status), read: None, read_error: None, erased }
     }
 }
 
@@ -83,6 +84,7 @@ impl TryFrom<v1::Outcome> for Outcome {
                     Ok(FailedCheck {
                         index: check.index,
                         entry: check.entry.map(Entry::try_from).transpose()?,
+                        is_erased: check.erased,
                     })
                 })?,
             }),
@@ -92,22 +94,23 @@ impl TryFrom<v1::Outcome> for Outcome {
 
 impl From<FailedCheck> for v1::FailedCheck {
     fn from(check: FailedCheck) -> Self {
-        Self { index: check.index, entry: check.entry.map(Into::into) }
+        Self { index: check.index, entry: check.entry.map(Into::into), erased: check.is_erased }
     }
 }
 
 impl From<MutationResult> for v1::MutationResult {
     fn from(result: MutationResult) -> Self {
+        let erased = result.is_erased();
         let kind = match result {
-            MutationResult::Empty => None,
+            MutationResult::Empty | MutationResult::Erased => None,
             MutationResult::Score(score) => Some(Kind::Score(score)),
             MutationResult::Value(value) => Some(Kind::Value(value.into())),
             MutationResult::Key(key) => Some(Kind::Key(key.0)),
-            MutationResult::Entries(entries) => {
+            MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
                 Some(Kind::Entries(v1::EntryList { entries: convert_list(entries) }))
             }
         };
-        Self { kind }
+        Self { kind, erased }
     }
 }
 
@@ -116,11 +119,15 @@ impl TryFrom<v1::MutationResult> for MutationResult {
 
     fn try_from(result: v1::MutationResult) -> Result<Self, InvalidRequest> {
         Ok(match result.kind {
+            None if result.erased => Self::Erased,
             None => Self::Empty,
             Some(Kind::Score(score)) => Self::Score(score),
             Some(Kind::Value(value)) => Self::Value(value.try_into()?),
             Some(Kind::Key(key)) => Self::Key(Key(key)),
-            Some(Kind::Entries(list)) => Self::Entries(parse_list(list.entries, "entries", Entry::try_from)?),
+            Some(Kind::Entries(list)) => {
+                let entries = parse_list(list.entries, "entries", Entry::try_from)?;
+                if result.erased { Self::RemainingEntries(entries) } else { Self::Entries(entries) }
+            }
         })
     }
 }

@@ -120,8 +120,11 @@ fn every_result_round_trips() {
         MutationResult::Entries(Vec::new()),
         MutationResult::Entries(vec![entry.clone()]),
     ];
-    let failed_checks =
-        vec![FailedCheck { index: 0, entry: None }, FailedCheck { index: 2, entry: Some(entry.clone()) }];
+    let failed_checks = vec![
+        FailedCheck { index: 0, entry: None, is_erased: false },
+        FailedCheck { index: 2, entry: Some(entry.clone()), is_erased: false },
+        FailedCheck { index: 3, entry: None, is_erased: true },
+    ];
     let reason = RejectionReason::OutOfBounds;
     let rejection = Rejection { sequence: 8, time_ms: 9, reason, mutation_index: Some(0), failed_checks };
     let range = RangeResult {

@@ -9,6 +9,9 @@ use crate::read::parse_opaque;
 use crate::reader::parse_list;
 use crate::{Element, FromJson, Object};
 
+const MUTATION_NAMES: &str = "set, delete, delete_range, purge_range, erase, add, min, max, push, pop, claim, patch, \
+                              set_score or remove_score";
+
 /// The body of a commit. Parsing leaves `Bundle::validate_limits` to the caller.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CommitRequest {
@@ -136,6 +139,10 @@ impl FromJson for Mutation {
                 object.check_field_names(&["op", "range"])?;
                 Ok(Self::PurgeRange { range: object.parse_required("range")? })
             }
+            "erase" => {
+                object.check_field_names(&["op", "range"])?;
+                Ok(Self::Erase { range: object.parse_required("range")?, before_sequence: None })
+            }
             "add" => {
                 object.check_field_names(&["op", "key", "amount", "min", "max", "clamp", "ttl_ms"])?;
                 let bounds = Bounds {
@@ -177,21 +184,17 @@ impl FromJson for Mutation {
                     member: object.parse_required("member")?,
                 })
             }
-"claim" => {
-object.check_field_names(&["op", "prefix", "count", "min_count", "lease_ms"])?;
-let (prefix, count, min_count) = parse_queue_fields(&object)?;
-Ok(Self::Claim { prefix, count, min_count, lease_ms: object.parse_required("lease_ms")? })
-}
+            "claim" => {
+                object.check_field_names(&["op", "prefix", "count", "min_count", "lease_ms"])?;
+                let (prefix, count, min_count) = parse_queue_fields(&object)?;
+                Ok(Self::Claim { prefix, count, min_count, lease_ms: object.parse_required("lease_ms")? })
+            }
             "pop" => {
                 object.check_field_names(&["op", "prefix", "count", "min_count", "into"])?;
                 let (prefix, count, min_count) = parse_queue_fields(&object)?;
-Ok(Self::Pop { prefix, count, min_count,
-                    into: object.parse_optional("into")?,
-                })
+                Ok(Self::Pop { prefix, count, min_count, into: object.parse_optional("into")? })
             }
-            _ => Err(operation_name.describe_mismatch(
-                "set, delete, delete_range, purge_range, add, min, max, push, pop, claim, patch, set_score or remove_score",
-            ).mark_unknown_mutation()),
+            _ => Err(operation_name.describe_mismatch(MUTATION_NAMES).mark_unknown_mutation()),
         }
     }
 }

@@ -51,16 +51,26 @@ fn write_outcome_fields(outcome: &Outcome, object: &mut ObjectWriter) {
             object.add_field("failed_checks", &rejection.failed_checks);
         }
     }
+    mark_erasure(outcome.is_erased(), object);
+}
+
+fn mark_erasure(is_erased: bool, object: &mut ObjectWriter) {
+    object.add_optional_field("erased", &is_erased.then_some(true));
 }
 
 impl ToJson for MutationResult {
     fn write_json(&self, output: &mut Vec<u8>) {
-        write_object(output, |object| match self {
-            Self::Empty => {}
-            Self::Value(value) => object.add_field("value", value),
-            Self::Key(key) => object.add_field("key", key),
-            Self::Score(score) => object.add_field("score", score),
-            Self::Entries(entries) => object.add_field("entries", entries),
+        write_object(output, |object| {
+            match self {
+                Self::Empty | Self::Erased => {}
+                Self::Value(value) => object.add_field("value", value),
+                Self::Key(key) => object.add_field("key", key),
+                Self::Score(score) => object.add_field("score", score),
+                Self::Entries(entries) | Self::RemainingEntries(entries) => {
+                    object.add_field("entries", entries)
+                }
+            }
+            mark_erasure(self.is_erased(), object);
         });
     }
 }
@@ -70,6 +80,7 @@ impl ToJson for FailedCheck {
         write_object(output, |object| {
             object.add_field("index", &self.index);
             object.add_field("entry", &self.entry);
+            mark_erasure(self.is_erased, object);
         });
     }
 }

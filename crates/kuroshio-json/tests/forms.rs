@@ -211,7 +211,7 @@ fn outcomes_have_the_documented_fields() {
         time_ms: 5,
         reason: RejectionReason::CheckFailed,
         mutation_index: None,
-        failed_checks: vec![FailedCheck { index: 0, entry }],
+        failed_checks: vec![FailedCheck { index: 0, entry, is_erased: false }],
     };
     assert_eq!(
         convert_to_document(&Outcome::NotCommitted(rejection)),

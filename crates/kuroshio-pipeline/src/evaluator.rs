@@ -21,6 +21,7 @@ use kuroshio_proto::{
 };
 
 use self::claim::Leases;
+pub(crate) use self::claim::find_queue_key;
 pub(crate) use self::ranked_set::compute_score;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::purge::PurgeSet;
@@ -192,7 +193,7 @@ impl Work {
                 Mutation::Patch { key, .. } => visitor(Access::Key { key, needs_value: true }),
                 Mutation::SetScore { .. } | Mutation::RemoveScore { .. } => visitor(Access::RankedSet),
                 Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
-                Mutation::PurgeRange { .. } => {}
+                Mutation::PurgeRange { .. } | Mutation::Erase { .. } => {}
                 Mutation::Claim { prefix, count, .. } => {
                     visitor(access_range(Leases::new(prefix).build_range(0, u64::MAX), *count, true));
                     visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
@@ -324,7 +325,7 @@ impl<S: RowSource> Transaction<'_, S> {
                 if entry_bytes > MAX_FAILED_CHECK_BYTES {
                     return Err(RejectionReason::ResultTooLarge.into());
                 }
-                self.failed_checks.push(FailedCheck { index: index as u32, entry });
+                self.failed_checks.push(FailedCheck { index: index as u32, entry, is_erased: false });
             }
         }
         if !self.failed_checks.is_empty() {
@@ -400,6 +401,7 @@ impl<S: RowSource> Transaction<'_, S> {
                 Ok(MutationResult::Empty)
             }
             Mutation::PurgeRange { range } => self.purge_range(range).map(|()| MutationResult::Empty),
+            Mutation::Erase { .. } => Ok(MutationResult::Empty),
             Mutation::Counter { key, operation, expiry } => {
                 let row = self.get_live_row(key)?;
                 let counter =

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
-use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
+use kuroshio_proto::transfer::{ERASURE_KEY, EXPORT_FEED_PREFIX};
 use kuroshio_proto::{
     Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, FeedPosition, HistoryId, Key, Response,
     Unknown, UnknownReason, Value,
@@ -253,12 +253,13 @@ impl FeedRead {
                 Ok(())
             })?;
             let mut event_bytes = ELEMENT_OVERHEAD_BYTES;
-            if self.includes_purges || matches!(self.selection, Selection::Export(_)) {
-                for &(key, end) in &reader.purges {
-                    event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + end.len();
-                    let value = Some(Value::from(end.to_vec()));
-                    changes.insert(0, Change { key: Key::copy_from_slice(key), value, expires_at_ms: None });
-                }
+            let is_export = matches!(self.selection, Selection::Export(_));
+            let purges = reader.purges.iter().copied().filter(|_| is_export || self.includes_purges);
+            let erasures = reader.erasures.iter().filter(|_| is_export).map(|&value| (ERASURE_KEY, value));
+            for (key, value) in purges.chain(erasures) {
+                event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + value.len();
+                let value = Some(Value::from(value.to_vec()));
+                changes.insert(0, Change { key: Key::copy_from_slice(key), value, expires_at_ms: None });
             }
             if let (Selection::Export(export), Some(request)) = (&self.selection, reader.request) {
                 let (key, value) = export.load_request_entry(request, versionstamp.sequence, view)?;

@@ -4,7 +4,7 @@ use kuroshio_storage::{MAX_HISTORY_KEY_BYTES, Table, WriteBatch};
 
 use crate::format::entry::RecordWrite;
 use crate::format::layout::{KeySpace, Section};
-use crate::format::request_record::{decode_first_sequence, is_purged};
+use crate::format::request_record::{decode_first_sequence, is_rewritten};
 
 enum Change<'a> {
     Put(&'a [u8], &'a [u8]),
@@ -31,11 +31,11 @@ impl<'a> HistoryWrites<'a> {
             }
             (section, suffix, None) => (section, Change::Delete(suffix)),
             (section, suffix, Some(value)) => {
-                // The history frees the previous value of a purged record only if it is deleted. The target of a
+                // The history frees the previous value of a rewritten record only if it is deleted. The target of a
                 // move has no sequence number until its activation.
                 if section == Section::TimedRequests
                     && (decode_first_sequence(suffix).is_ok_and(|sequence| sequence <= previous_sequence)
-                        || (previous_sequence == 0 && is_purged(value)))
+                        || (previous_sequence == 0 && is_rewritten(value)))
                 {
                     self.changes.push((key_space, section, Change::Delete(suffix)));
                 }

@@ -15,6 +15,7 @@ use crate::export::ChunkRead;
 use crate::feed::FeedRead;
 use crate::fetch::{Fetch, build_prefetch};
 use crate::format::descriptor::Descriptor;
+use crate::format::erasure::ErasureFilter;
 use crate::format::layout::{KeySpace, StoreView};
 use crate::format::request_record::{RecordLookup, UnreservedOutcome, find_records};
 use crate::gate::{Query, encode_result};
@@ -33,6 +34,7 @@ pub(crate) enum Task {
         ids: Vec<RequestId>,
         indexes: Vec<RequestIndex>,
         reservations: Vec<Reservation>,
+        filter: ErasureFilter,
         records: Vec<RecordLookup>,
     },
     Fetch {
@@ -64,6 +66,7 @@ pub(crate) enum Task {
         id: RequestId,
         initial_sequence: u64,
         reservation: Reservation,
+        filter: ErasureFilter,
         reply: Result<Bytes, UnreservedOutcome>,
     },
     ReadChunk {
@@ -103,8 +106,8 @@ impl Task {
                 }
             }
             Self::LoadSlice(load) => load.read_fingerprints(view)?,
-            Self::FindRequests { ids, reservations, records, .. } => {
-                *records = find_records(view, ids, reservations)?
+            Self::FindRequests { ids, reservations, filter, records, .. } => {
+                *records = find_records(view, ids, reservations, filter)?
             }
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
             Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
@@ -116,8 +119,8 @@ impl Task {
             Self::ReadFeed { read, reply, .. } => {
                 *reply = read.read_page(view)?.unwrap_or_else(|| read.encode_refusal())
             }
-            Self::Lookup { id, initial_sequence, reservation, reply, .. } => {
-                match find_records(view, std::slice::from_ref(id), std::slice::from_mut(reservation))?
+            Self::Lookup { id, initial_sequence, reservation, filter, reply, .. } => {
+                match find_records(view, std::slice::from_ref(id), std::slice::from_mut(reservation), filter)?
                     .remove(0)
                 {
                     Ok(record) => {

@@ -1,4 +1,4 @@
-//! Expiry, purges and trimming: when a database needs them, and what they remove.
+//! Expiry, purges, erasures and trimming: when a database needs them, and what they remove.
 //!
 //! A descriptor implies the time of its database's next maintenance run. One ordered [`Schedule`] per shard
 //! holds those times, and a new leader rebuilds it from the descriptors, so an idle database has no timer.
@@ -6,6 +6,7 @@
 //! Overdue and purged keys then become system bundles, and old records become one range deletion per section, which takes no number.
 //! Trimming reads only the index of the history.
 
+mod erasure;
 mod purge;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use crate::feed::load_last_position;
 use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
+use crate::format::erasure::Sweep;
 use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
 use crate::format::purge::{PurgeId, PurgeProgress};
 use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
@@ -64,7 +66,7 @@ fn compute_trim_time_ms(database: DatabaseId, oldest_time_ms: Option<u64>, reten
 
 impl Descriptor {
     /// Returns the quorum time at which the next maintenance run is due. No overdue key is removed before
-    /// `min_expiry_time_ms`, and an unfinished purge continues at `purge_time_ms`.
+    /// `min_expiry_time_ms`, and an unfinished purge or erasure continues at `purge_time_ms`.
     pub fn get_maintenance_time_ms(
         &self,
         database: DatabaseId,
@@ -78,7 +80,7 @@ impl Descriptor {
             self.get_feed_trim_time_ms(database),
             self.get_request_trim_time_ms(database),
             self.get_expiry_time_ms().map(|time_ms| time_ms.max(min_expiry_time_ms)),
-            (!self.contents.purges.is_empty()).then_some(purge_time_ms),
+            self.contents.has_background_ranges().then_some(purge_time_ms),
         ];
         times_ms.into_iter().flatten().min()
     }
@@ -122,6 +124,11 @@ pub(crate) struct TrimPlan {
     trimmed_feed_bytes: u64,
     trimmed_request_bytes: u64,
     purge_progress: Vec<(PurgeId, PurgeProgress)>,
+    sweep: Option<Sweep>,
+    /// The size by which the sweep has shortened permanent records.
+    erased_bytes: u64,
+    /// The key suffix before which `writes` trim the records of UUIDv7s.
+    request_trim_end: StoreKey,
     /// The floors after the deletions, as far as the snapshot shows them.
     contents: Contents,
 }
@@ -131,6 +138,11 @@ impl TrimPlan {
     pub fn update_contents(&self, contents: &mut Contents, later: &Floors) {
         let planned = &self.contents;
         self.purge_progress.iter().for_each(|(id, progress)| contents.purges.record_progress(*id, progress));
+        if let Some(sweep) = &self.sweep {
+            contents.erasure_queue.record_progress(sweep);
+            contents.size_bytes = contents.size_bytes.strict_sub(self.erased_bytes);
+            contents.excess_growth_bytes = contents.excess_growth_bytes.saturating_sub(self.erased_bytes);
+        }
         contents.feed_bytes -= self.trimmed_feed_bytes;
         contents.set_trimmed_position(planned.get_trimmed_position());
         contents.feed_early_trim_time_ms = planned.feed_early_trim_time_ms;
@@ -170,7 +182,7 @@ pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     pub time_ms: u64,
     pub max_overdue_key_count: usize,
-    /// The rows and index records of purges that the scan visits.
+    /// The rows and index records of purges that the scan visits. It also bounds the work of erasures.
     pub max_purge_row_count: usize,
     /// The scan replaces it with its remainder.
     pub expiry_grant: Option<ExpiryGrant>,
@@ -194,6 +206,9 @@ impl MaintenanceScan {
             trimmed_feed_bytes: 0,
             trimmed_request_bytes: 0,
             purge_progress: Vec::new(),
+            sweep: None,
+            erased_bytes: 0,
+            request_trim_end: StoreKey::new(),
             contents,
         };
         Self {
@@ -216,6 +231,7 @@ impl MaintenanceScan {
         } else if self.max_overdue_key_count > 0 && is_due(self.applied.get_expiry_time_ms()) {
             self.scan_deadlines(view)?;
         }
+        let max_row_count = self.max_purge_row_count;
         self.scan_purges(view)?;
         if is_due(self.applied.get_feed_trim_time_ms(database)) {
             self.scan_feed(view)?;
@@ -226,7 +242,7 @@ impl MaintenanceScan {
                 None => self.scan_requests(view)?,
             }
         }
-        Ok(())
+        self.sweep_records(view, max_row_count)
     }
 
     fn scan_granted_range(&mut self, view: StoreView<'_>, grant: ExpiryGrant) -> Result<(), ReadError> {
@@ -361,6 +377,7 @@ impl MaintenanceScan {
         if record_count > 0 {
             end.push(0);
             append_write((Section::RequestTrim, &start, Some(&end)), &mut plan.writes);
+            plan.request_trim_end = end;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use kuroshio_proto::{Bundle, DatabaseSettings, MAX_ELEMENT_BYTES, RequestId, Spa
 
 use crate::evaluator::Evaluation;
 use crate::format::descriptor::Contents;
+use crate::format::recorded_reply::measure_result_keys;
 use crate::format::request_record::get_charged_bytes;
 use crate::format::row_bounds::RowBounds;
 use crate::requests::Request;
@@ -98,7 +99,10 @@ pub(crate) fn exceeds_size_margin(
     max_size_bytes: u64,
     contents: &Contents,
 ) -> bool {
-    let record_bytes = charged_bytes + REPLY_TAG_BYTES + codec::measure_encoding(&evaluation.outcome);
+    let record_bytes = charged_bytes
+        + measure_result_keys(bundle, &evaluation.outcome)
+        + REPLY_TAG_BYTES
+        + codec::measure_encoding(&evaluation.outcome);
     let growth_bytes = (record_bytes as u64).saturating_add_signed(evaluation.size_change_bytes);
     growth_bytes > 0 && check_size_margin(Some(bundle), max_size_bytes, contents, growth_bytes).is_err()
 }

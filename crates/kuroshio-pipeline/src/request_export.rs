@@ -16,10 +16,12 @@ use kuroshio_proto::{
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use crate::format::descriptor::{Descriptor, Header};
+use crate::format::erasure::ErasureFilter;
 use crate::format::layout::{Section, StoreView};
+use crate::format::recorded_reply::decode_record_sequence;
 use crate::format::request_record::{
-    BUCKET_MS, RequestRecord, decode_permanent_record, decode_record_sequence, export_record, get_bucket_ms,
-    scan_timed_records, visit_records,
+    BUCKET_MS, RequestRecord, decode_permanent_record, export_record, get_bucket_ms, scan_timed_records,
+    visit_records,
 };
 use crate::job::convert_blocking_error;
 use crate::requests::Request;
@@ -45,11 +47,17 @@ pub(crate) fn read_request_ids(
 ) -> Result<Option<ReadResponse>, ReadError> {
     let Some(first_id) = find_first_request_id(request) else { return Ok(None) };
     let read = &request.ranges[0];
-    let header = Descriptor::load_record(view)?.header;
-    let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new(), value_bytes: 0 };
+    let Descriptor { header, contents, .. } = Descriptor::load_record(view)?;
+    let filter = &ErasureFilter::from(&contents.erasure_queue);
+    let mut page =
+        Page { filter, first_id, limit: read.limit as usize, entries: BTreeMap::new(), value_bytes: 0 };
     view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
         let (bundle_hash, reply) = decode_permanent_record(record)?;
-        page.insert_entry(id_text, &export_record(bundle_hash, reply)?, decode_record_sequence(reply)?);
+        page.insert_entry(
+            id_text,
+            &export_record(bundle_hash, reply, filter)?,
+            decode_record_sequence(reply)?,
+        );
         Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     let min_time_ms = header.time_ms.min(now_ms) + HORIZON_MARGIN_MS;
@@ -85,6 +93,8 @@ pub(crate) fn find_first_request_id(request: &ReadRequest) -> Option<&[u8]> {
 #[derive(Default)]
 pub(crate) struct FeedExport {
     unapplied_records: HashMap<RequestId, RequestRecord>,
+    /// It must cover the snapshot from which the records are read.
+    pub filter: ErasureFilter,
 }
 
 impl FeedExport {
@@ -115,7 +125,7 @@ impl FeedExport {
             Some(RequestRecord { bundle_hash, reply })
                 if !reply.is_empty() && decode_record_sequence(&reply)? == sequence =>
             {
-                export_record(bundle_hash, &reply)?
+                export_record(bundle_hash, &reply, &self.filter)?
             }
             _ if is_committed => ExportedOutcome::Status(RequestStatus::Committed),
             _ => ExportedOutcome::Status(RequestStatus::NotCommitted),
@@ -130,6 +140,7 @@ fn parse_request_id(id_text: &[u8]) -> Option<RequestId> {
 
 /// The first ids from `first_id`, in the order of their text. The last entry of a full page belongs to the next one.
 struct Page<'a> {
+    filter: &'a ErasureFilter,
     first_id: &'a [u8],
     limit: usize,
     entries: BTreeMap<Key, Entry>,
@@ -173,7 +184,7 @@ impl Page<'_> {
         // Only the outcomes of a deleted database are purged.
         let sequence = if reply.is_empty() { 0 } else { decode_record_sequence(reply)? };
         if sequence > initial_sequence {
-            self.insert_entry(id_text, &export_record(bundle_hash, reply)?, sequence);
+            self.insert_entry(id_text, &export_record(bundle_hash, reply, self.filter)?, sequence);
         } else if may_include_deleted_bundle(initial_sequence, sequence) {
             self.insert_entry(id_text, &ExportedOutcome::Status(RequestStatus::Unknown), initial_sequence);
         }

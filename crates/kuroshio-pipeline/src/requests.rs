@@ -18,7 +18,9 @@ use kuroshio_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::evaluator::Work;
-use crate::format::request_record::{RequestRecord, decode_record_sequence, export_record};
+use crate::format::erasure::{ErasureFilter, ErasureQueue};
+use crate::format::recorded_reply::decode_record_sequence;
+use crate::format::request_record::{RequestRecord, export_record};
 use crate::gate::{Gate, Waiter, encode_full_queue, encode_unknown};
 use crate::id_hash::localize_hash;
 
@@ -77,9 +79,20 @@ impl Request {
         waiters.max_by_key(|waiter| gate.get_deadline_us(waiter)).expect("an unanswered request has a waiter")
     }
 
-    /// Adds another copy.
-    pub fn join_waiter(&mut self, database: DatabaseId, waiter: Waiter, kind: WaiterKind, gate: &mut Gate) {
-        if let Some(record) = &self.record {
+    /// Adds another copy. The record is not applied yet, so `committed` holds every committed erasure that follows it.
+    pub fn join_waiter(
+        &mut self,
+        database: DatabaseId,
+        waiter: Waiter,
+        kind: WaiterKind,
+        committed: &ErasureQueue,
+        gate: &mut Gate,
+    ) {
+        if let Some(record) = &mut self.record {
+            let erased_reply = ErasureFilter::from(committed).erase_reply(&record.reply);
+            if let Some(reply) = erased_reply.expect("this leader encoded the reply") {
+                record.reply = reply.into();
+            }
             gate.hold_reply(database, waiter, select_reply(&self.id, record, kind));
         } else if self.waiters.len() < MAX_WAITER_COUNT {
             self.waiters.push((waiter, kind));
@@ -154,7 +167,8 @@ pub(crate) fn hide_deleted_record(
     if let Some(record) = discard_deleted_record(record, initial_sequence)?
         && (initial_sequence == 0
             || request_id.get_time_ms().is_none()
-            || export_record(None, &record.reply)? != ExportedOutcome::Status(RequestStatus::Unknown))
+            || export_record(None, &record.reply, &ErasureFilter::default())?
+                != ExportedOutcome::Status(RequestStatus::Unknown))
     {
         return Ok(Some(record));
     }

@@ -9,15 +9,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{
-    BundleHash, KeyRange, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
+    Bundle, BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
     prefetch_later_element,
 };
 use smallvec::SmallVec;
 
 use crate::bundle_writes::RowWrite;
 use crate::format::entry::{append_put_header, append_write, measure_put};
-use crate::format::feed_record::{append_event, append_feed_header, measure_event, measure_feed_header};
+use crate::format::feed_record::{
+    PseudoChange, append_event, append_feed_header, measure_event, measure_feed_header,
+};
 use crate::format::layout::{Section, join_suffix};
+use crate::format::recorded_reply::append_result_keys;
 use crate::format::request_record::{
     RECORD_OVERHEAD_BYTES, RequestRecord, encode_timed_records, get_bucket_ms, measure_record,
     measure_timed_header, measure_timed_record,
@@ -52,7 +55,7 @@ impl EventRequest {
 
 /// The result of one sequence number.
 struct Event {
-    purge_count: usize,
+    pseudo_change_count: usize,
     write_count: usize,
     request: Option<EventRequest>,
 }
@@ -64,9 +67,9 @@ pub(crate) struct ResolvedBatch {
     min_exported_time_ms: u64,
     /// The writes of all events, in sequence order.
     pub row_writes: Vec<RowWrite>,
-    /// The purged ranges of all events, and the number of those that belong to the next one.
-    purges: Vec<KeyRange>,
-    next_purge_count: usize,
+    /// The pseudo changes of all events, and the number of those that belong to the next one.
+    pseudo_changes: Vec<PseudoChange>,
+    next_pseudo_change_count: usize,
     /// The encoded writes other than the feed record and the request records.
     pub other_writes: Vec<u8>,
     /// Held so that the thread that encodes the batch frees them.
@@ -101,8 +104,8 @@ impl ResolvedBatch {
                 time_ms + HORIZON_MARGIN_MS
             },
             row_writes: Vec::with_capacity(2 * bundle_count),
-            purges: Vec::new(),
-            next_purge_count: 0,
+            pseudo_changes: Vec::new(),
+            next_pseudo_change_count: 0,
             other_writes: Vec::new(),
             finished_bundles: Vec::new(),
             events: Vec::with_capacity(bundle_count),
@@ -129,10 +132,10 @@ impl ResolvedBatch {
         self.events.len()
     }
 
-    /// Adds a purge of `range` to the next event.
-    pub fn add_purge(&mut self, range: KeyRange) {
-        self.purges.push(range);
-        self.next_purge_count += 1;
+    /// Adds `change` to the next event.
+    pub fn add_pseudo_change(&mut self, change: PseudoChange) {
+        self.pseudo_changes.push(change);
+        self.next_pseudo_change_count += 1;
     }
 
     /// Adds the event of a system bundle, which made the last `write_count` of `row_writes`.
@@ -140,18 +143,22 @@ impl ResolvedBatch {
         self.add_event(write_count, None);
     }
 
-    /// Like [`Self::add_system_event`], for `request`. Returns the size of the encoded outcome.
+    /// Like [`Self::add_system_event`], for `request`. Returns the size of the recorded reply.
     pub fn add_request_event(
         &mut self,
         write_count: usize,
         (index, request): (RequestIndex, &Request),
+        bundle: Option<&Bundle>,
         outcome: Outcome,
         restored_record: Option<Box<RequestRecord>>,
     ) -> usize {
         let (is_committed, start) = (matches!(outcome, Outcome::Committed(_)), self.replies.len());
         match &restored_record {
             Some(record) => self.replies.extend_from_slice(&record.reply),
-            None => codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut self.replies),
+            None => {
+                bundle.inspect(|bundle| append_result_keys(bundle, &outcome, &mut self.replies));
+                codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut self.replies);
+            }
         }
         let bundle_hash = restored_record.map_or(request.bundle_hash, |record| record.bundle_hash);
         let (id, reply_bytes) = (request.id.clone(), self.replies.len() - start);
@@ -176,12 +183,15 @@ impl ResolvedBatch {
     fn add_event(&mut self, write_count: usize, request: Option<EventRequest>) {
         let exported_id =
             request.as_ref().and_then(|request| request.get_exported_id(self.min_exported_time_ms));
-        let purge_count = std::mem::take(&mut self.next_purge_count);
-        let purges = &self.purges[self.purges.len() - purge_count..];
-        self.event_bytes +=
-            measure_event(exported_id, purges, &self.row_writes[self.row_writes.len() - write_count..]);
+        let pseudo_change_count = std::mem::take(&mut self.next_pseudo_change_count);
+        let pseudo_changes = &self.pseudo_changes[self.pseudo_changes.len() - pseudo_change_count..];
+        self.event_bytes += measure_event(
+            exported_id,
+            pseudo_changes,
+            &self.row_writes[self.row_writes.len() - write_count..],
+        );
         self.events.last().into_iter().for_each(prefetch_later_element);
-        self.events.push(Event { purge_count, write_count, request });
+        self.events.push(Event { pseudo_change_count, write_count, request });
     }
 
     /// Returns a lower bound of [`Self::measure_writes`] in constant time.
@@ -231,13 +241,16 @@ impl ResolvedBatch {
         let range =
             append_put_header(Section::Feed, &last_sequence.to_be_bytes(), self.measure_feed_record(), entry);
         append_feed_header(self.first_versionstamp, self.time_ms, entry);
-        let (mut later_writes, mut later_purges) = (&mut self.row_writes[..], &self.purges[..]);
-        for Event { purge_count, write_count, request } in &self.events {
+        let (mut later_writes, mut later_pseudo_changes) =
+            (&mut self.row_writes[..], &self.pseudo_changes[..]);
+        for Event { pseudo_change_count, write_count, request } in &self.events {
             let writes = later_writes.split_off_mut(..*write_count).expect("every event added its writes");
             writes.sort_unstable_by(|first, second| first.0.cmp(&second.0));
             append_event(
                 request.as_ref().and_then(|request| request.get_exported_id(self.min_exported_time_ms)),
-                later_purges.split_off(..*purge_count).expect("every event added its purges"),
+                later_pseudo_changes
+                    .split_off(..*pseudo_change_count)
+                    .expect("every event added its pseudo changes"),
                 writes,
                 entry,
             );

@@ -115,7 +115,7 @@ pub(crate) enum Refusal {
     RateLimited {
         max_commits_per_s: u32,
     },
-    /// With the purges of the bundle, the unfinished ones would have these totals.
+    /// With the purges and erasures of the bundle, the unfinished ones would have these totals.
     TooManyPurges {
         purge_count: usize,
         size_bytes: usize,
@@ -187,7 +187,7 @@ pub(crate) struct Sequencer {
     is_paused: bool,
     /// The theoretical arrival time of the generic cell rate algorithm.
     rate_time_ns: u64,
-    /// The sequence number and the size of each stamped purge that may not be evaluated yet.
+    /// The sequence number and the size of each stamped purge or erasure that may not be evaluated yet.
     stamped_purges: Vec<(u64, usize)>,
 }
 
@@ -330,6 +330,8 @@ impl Sequencer {
                     (plan.revision, plan.loss_count) == (self.header.revision, self.header.loss_count);
                 if is_current {
                     self.raise_horizon(plan.horizon_ms);
+                    let charge = DiskCharge { input_bytes: plan.writes.len() as u64, max_expansion_bytes: 0 };
+                    cut.context.disk.charge_input(DiskPriority::Delete, charge, &mut cut.batch.disk_charge);
                 }
                 cut.batch.final_effect = FinalEffect::Trim(is_current.then_some(plan));
                 CutStep::End

@@ -311,6 +311,9 @@ fn read_feed_page(
         return Ok(ReadProgress::Suspended);
     }
     let mut read = FeedRead::new(request, after, bounds, applied.header.get_position(), limit.clone());
+    if let Selection::Export(export) = &mut read.selection {
+        export.filter = (&applied.contents.erasure_queue).into();
+    }
     let records = unapplied.into_iter().flat_map(|feed| &feed.records);
     read.unapplied_records.extend(
         records

@@ -54,6 +54,14 @@ impl Bundle {
         })
     }
 
+    /// Iterates over the ranges of the purges and erasures, which the database stores until their work is done.
+    pub fn iter_background_ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        self.mutations.iter().filter_map(|mutation| match mutation {
+            Mutation::PurgeRange { range } | Mutation::Erase { range, .. } => Some(range),
+            _ => None,
+        })
+    }
+
     /// Iterates over the expiries of the mutations, and of their leases.
     pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
         self.mutations.iter().filter_map(|mutation| match mutation {
@@ -65,6 +73,7 @@ impl Bundle {
             Mutation::Delete { .. }
             | Mutation::DeleteRange { .. }
             | Mutation::PurgeRange { .. }
+            | Mutation::Erase { .. }
             | Mutation::Pop { .. }
             | Mutation::Patch { .. }
             | Mutation::SetScore { .. }
@@ -257,5 +266,12 @@ pub enum Mutation {
     PurgeRange {
         /// The purged range.
         range: KeyRange,
+    },
+    /// Removes the values of a range from the recorded outcomes of earlier bundles. It changes no key.
+    Erase {
+        /// The erased range.
+        range: KeyRange,
+        /// If set, the outcomes from this sequence number on keep their values. A restore sets it.
+        before_sequence: Option<u64>,
     },
 }

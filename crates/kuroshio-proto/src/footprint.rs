@@ -52,13 +52,14 @@ impl Footprint {
         const MAX_NEW_ROW_COUNT: usize = 2 + 2 * 8 + 2;
         let row_bytes = request_bytes + 2 * MAX_ELEMENT_BYTES;
         Self {
+            max_result_bytes: request_bytes + MAX_ELEMENT_BYTES,
             max_growth_bytes: MAX_NEW_ROW_COUNT * row_bytes,
             max_feed_bytes: row_bytes + compute_max_written_bytes(row_bytes, effect == SpaceEffect::Grows),
             ..Self::from_request(request_bytes, effect)
         }
     }
 
-    /// Describes a mutation that writes only what its request holds, and returns at most a number.
+    /// Describes a mutation that writes only what its request holds, and returns nothing.
     fn from_request(request_bytes: usize, effect: SpaceEffect) -> Self {
         Self {
             request_bytes,
@@ -85,8 +86,13 @@ impl Mutation {
                 max_feed_bytes: MAX_RANGE_KEY_BYTES,
                 ..Footprint::from_request(range.get_size_bytes(), Deletes)
             },
-            Self::PurgeRange { range } => Footprint::from_request(range.get_size_bytes(), Deletes),
-            Self::Counter { key, .. } => Footprint::from_request(key.len(), Grows),
+            Self::PurgeRange { range } | Self::Erase { range, .. } => {
+                Footprint::from_request(range.get_size_bytes(), Deletes)
+            }
+            Self::Counter { key, .. } => Footprint {
+                max_result_bytes: key.len() + MAX_ELEMENT_BYTES,
+                ..Footprint::from_request(key.len(), Grows)
+            },
             Self::Push { prefix, value, .. } | Self::SetVersionstamped { prefix, value, .. } => Footprint {
                 max_result_bytes: MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
                 ..Footprint::from_request(prefix.len() + value.get_size_bytes(), Grows)

@@ -30,9 +30,9 @@ pub const CLAIM_KEY_BYTES: usize = 26;
 /// The live keys that the range checks, range deletions and pops of one bundle visit in total, and the
 /// cap of a counting read.
 pub const MAX_RANGE_KEY_COUNT: u32 = 10_000;
-/// The purges of one bundle, and the unfinished ones of a database.
+/// The purges and erasures of one bundle, and the unfinished ones of a database.
 pub const MAX_PURGE_COUNT: usize = 100;
-/// The total size of the bounds of those purges. Every batch of their database stores them.
+/// The total size of their bounds. Every batch of their database stores them.
 pub const MAX_PURGE_BYTES: usize = 16 * 1024;
 /// The total size of the keys and values that a bundle's pops return.
 pub const MAX_RESULT_BYTES: usize = 1024 * 1024;

@@ -191,6 +191,8 @@ pub struct DatabaseStatus {
     pub effective_feed_retention_ms: u64,
     /// The purges that have rows left to remove.
     pub purge_count: u64,
+    /// The erasures that have records left to rewrite.
+    pub erasure_count: u64,
     /// The revision of the latest `Configure` or `Delete`.
     pub revision: u64,
     /// The number of moves begun.

@@ -1,10 +1,10 @@
 //! The final, durable outcome of a bundle.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Entry, Key, Value, Versionstamp};
 
-/// The recorded result of a sequenced bundle. Every retry returns an equal outcome.
+/// The recorded result of a sequenced bundle. Every retry returns an equal outcome, unless it [is erased](Self::is_erased).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The mutations applied.
@@ -55,6 +55,10 @@ pub enum MutationResult {
     Entries(Vec<Entry>),
     /// The resulting score of a member.
     Score(i64),
+    /// Replaces a counter or a score that was erased.
+    Erased,
+    /// Replaces `Entries` of which some were erased, and holds the others.
+    RemainingEntries(Vec<Entry>),
 }
 
 /// The details of a bundle that took a sequence number and had no effect.
@@ -99,10 +103,43 @@ pub enum RejectionReason {
 }
 
 /// A check that did not hold.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(from = "(u32, CheckedEntry<Entry>)")]
 pub struct FailedCheck {
     /// The index in `Bundle::checks`.
     pub index: u32,
-    /// The current entry of the checked key. It is `None` for an absent key and for a range check.
+    /// The current entry of the checked key. It is `None` for an absent key, for a range check, and if it `is_erased`.
     pub entry: Option<Entry>,
+    /// Whether the key had an entry, which an erasure has removed.
+    pub is_erased: bool,
+}
+
+/// The stored form of [`FailedCheck::entry`]. Its first two variants are encoded like an `Option`.
+#[derive(Serialize, Deserialize)]
+enum CheckedEntry<E> {
+    Absent,
+    Present(E),
+    Erased,
+}
+
+impl Serialize for FailedCheck {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let entry = match &self.entry {
+            Some(entry) => CheckedEntry::Present(entry),
+            None if self.is_erased => CheckedEntry::Erased,
+            None => CheckedEntry::Absent,
+        };
+        (self.index, entry).serialize(serializer)
+    }
+}
+
+impl From<(u32, CheckedEntry<Entry>)> for FailedCheck {
+    fn from((index, entry): (u32, CheckedEntry<Entry>)) -> Self {
+        let is_erased = matches!(entry, CheckedEntry::Erased);
+        Self {
+            index,
+            entry: if let CheckedEntry::Present(entry) = entry { Some(entry) } else { None },
+            is_erased,
+        }
+    }
 }

@@ -65,6 +65,7 @@ impl Mutation {
             | Self::SetScore { .. }
             | Self::RemoveScore { .. }
             | Self::Claim { .. }
+            | Self::Erase { .. }
             | Self::PurgeRange { .. } => ProtocolVersion::FIRST,
         }
     }

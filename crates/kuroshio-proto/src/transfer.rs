@@ -11,6 +11,8 @@
 //! **A purge** is exported as a pseudo change, before the other changes of its event. The key is the byte 0xFE, which begins
 //! no tuple either, and then the start of the range. The value is its end.
 //!
+//! **An erasure** is exported as a pseudo change too. The key is the byte 0xFD, and the value is the encoded [`Erasure`].
+//!
 //! **A record upload** is a bundle of a load whose first mutation sets the load key. It writes no key, and makes an
 //! [`ExportedOutcome`] the record of its request id. The encoding is cut into `bytes` values: first those of the keys in its
 //! further checks, which earlier bundles have written if one bundle is too small, and then those of its mutations.
@@ -19,8 +21,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, Change, Check, Entry, InvalidRequest, Key, KeyRange, Mutation, MutationResult,
-    Outcome, ReadRequest, Value, codec,
+    Bundle, BundleHash, Change, Check, Entry, Erasure, InvalidRequest, Key, KeyRange, Mutation,
+    MutationResult, Outcome, ReadRequest, Value, codec,
 };
 
 /// The tuple part `"$load"`, and the tag of a string part.
@@ -32,6 +34,8 @@ const UNKNOWN_OUTCOME_KEY_SUFFIX: &[u8] = b"\x02$unknown\x00";
 const BUNDLE_COUNT_KEY_SUFFIX: &[u8] = b"\x02$count\x00";
 const REQUEST_KEY_TAG: u8 = 0xff;
 const PURGE_KEY_TAG: u8 = 0xfe;
+/// The key of the pseudo change of every erasure.
+pub const ERASURE_KEY: &[u8] = &[0xfd];
 /// The high 16 bits of a load id that encodes a [`LoadEnd`].
 const LOAD_END_TAG: u64 = 0xffff;
 
@@ -149,6 +153,15 @@ pub enum ExportedOutcome {
         /// The outcome in the database that executed the request.
         outcome: Outcome,
     },
+    /// The whole record, if it has the keys of counters or scores.
+    OriginalWithKeys {
+        /// As in `Original`.
+        bundle_hash: Option<BundleHash>,
+        /// As in `Original`.
+        outcome: Outcome,
+        /// The key of each counter and score in `outcome`, by which an erasure finds them.
+        result_keys: Vec<Key>,
+    },
 }
 
 /// Whether the data of a backup includes a request.
@@ -178,10 +191,12 @@ fn is_valid_entry(entry: &Entry) -> bool {
 fn is_valid_outcome(outcome: &Outcome) -> bool {
     match outcome {
         Outcome::Committed(commit) => commit.results.iter().all(|result| match result {
-            MutationResult::Empty | MutationResult::Score(_) => true,
+            MutationResult::Empty | MutationResult::Score(_) | MutationResult::Erased => true,
             MutationResult::Value(value) => is_valid_value(value),
             MutationResult::Key(key) => key.validate_tuple().is_ok(),
-            MutationResult::Entries(entries) => entries.iter().all(is_valid_entry),
+            MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
+                entries.iter().all(is_valid_entry)
+            }
         }),
         Outcome::NotCommitted(rejection) => {
             rejection.failed_checks.iter().flat_map(|check| &check.entry).all(is_valid_entry)
@@ -191,7 +206,7 @@ fn is_valid_outcome(outcome: &Outcome) -> bool {
 
 impl ExportedOutcome {
     /// Converts the record of an executed request.
-    pub fn from_record(bundle_hash: Option<BundleHash>, outcome: Outcome) -> Self {
+    pub fn from_record(bundle_hash: Option<BundleHash>, outcome: Outcome, result_keys: Vec<Key>) -> Self {
         if let Outcome::NotCommitted(rejection) = &outcome
             && rejection.failed_checks.iter().flat_map(|check| &check.entry).any(|entry| {
                 entry.key.strip_suffix(UNKNOWN_OUTCOME_KEY_SUFFIX).and_then(parse_load_key).is_some()
@@ -199,13 +214,20 @@ impl ExportedOutcome {
         {
             return Self::Status(RequestStatus::Unknown);
         }
-        Self::Original { bundle_hash, outcome }
+        match result_keys.is_empty() {
+            true => Self::Original { bundle_hash, outcome },
+            false => Self::OriginalWithKeys { bundle_hash, outcome, result_keys },
+        }
     }
 
     /// Decodes and validates a client's `bytes`.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match codec::decode(bytes).ok()? {
-            Self::Original { outcome, .. } if !is_valid_outcome(&outcome) => None,
+            Self::Original { outcome, .. } | Self::OriginalWithKeys { outcome, .. }
+                if !is_valid_outcome(&outcome) =>
+            {
+                None
+            }
             exported => Some(exported),
         }
     }
@@ -250,6 +272,14 @@ pub fn parse_purge_change(change: &Change) -> Option<KeyRange> {
     let start = Key::copy_from_slice(parse_purge_key(&change.key)?);
     let Some(Value::Bytes(end)) = &change.value else { return None };
     Some(KeyRange { start, end: Key::copy_from_slice(end) })
+}
+
+/// Returns the erasure if `change` is its pseudo change.
+pub fn parse_erasure_change(change: &Change) -> Option<Erasure> {
+    match &change.value {
+        Some(Value::Bytes(erasure)) if *change.key == *ERASURE_KEY => codec::decode(erasure).ok(),
+        _ => None,
+    }
 }
 
 impl Bundle {

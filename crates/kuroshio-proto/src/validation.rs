@@ -31,9 +31,14 @@ impl Bundle {
             + validate_list("mutations", &self.mutations, MAX_MUTATION_COUNT, validate_mutation)?;
         let operation_count = self.iter_patches().map(<[_]>::len).sum();
         validate_integer("the number of patch operations", operation_count, 0, MAX_PATCH_OPERATION_COUNT)?;
-        validate_integer("the number of purges", self.iter_purges().count(), 0, MAX_PURGE_COUNT)?;
-        let purge_bytes = self.iter_purges().map(|(_, range)| range.get_size_bytes()).sum();
-        validate_size("the list of purged ranges", purge_bytes, MAX_PURGE_BYTES)?;
+        validate_integer(
+            "the number of purges and erasures",
+            self.iter_background_ranges().count(),
+            0,
+            MAX_PURGE_COUNT,
+        )?;
+        let purge_bytes = self.iter_background_ranges().map(KeyRange::get_size_bytes).sum();
+        validate_size("the list of purged and erased ranges", purge_bytes, MAX_PURGE_BYTES)?;
         validate_size("bundle", size_bytes, MAX_BUNDLE_BYTES).map(drop)
     }
 }
@@ -93,7 +98,12 @@ fn validate_mutation(mutation: &Mutation) -> SizeResult {
             Ok(validate_written_key(key)? + validate_write(value, expiry)?)
         }
         Mutation::Delete { key } => validate_written_key(key),
-        Mutation::DeleteRange { range } | Mutation::PurgeRange { range } => validate_range(range),
+        Mutation::Erase { range, .. } if range.is_empty() => {
+            Err(InvalidRequest::new("range is empty, expected a start before the exclusive end"))
+        }
+        Mutation::DeleteRange { range } | Mutation::PurgeRange { range } | Mutation::Erase { range, .. } => {
+            validate_range(range)
+        }
         Mutation::Counter { key, operation, expiry } => {
             if let CounterOperation::Add(_, Bounds { min: Some(min), max: Some(max), .. }) = operation {
                 validate_integer("min", *min, i64::MIN, *max)?;

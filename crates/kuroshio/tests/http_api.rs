@@ -149,6 +149,7 @@ async fn server_agrees_with_the_openapi_file() {
     check_reads(&client).await;
     check_feed(&client).await;
     check_batch(&client).await;
+    check_erasure(&client).await;
     check_errors(&client).await;
     check_unknown_query_parameters(&client).await;
     check_tokens(&client).await;
@@ -270,6 +271,17 @@ async fn check_request_ids(client: &ValidatingClient) {
         client.expect_reply("POST", &commit_path, build_bundle(old_id, 1), 410).await["reason"],
         "request_id_expired"
     );
+}
+
+async fn check_erasure(client: &ValidatingClient) {
+    let erasure = json!({"request_id": "forget", "range": {"prefix": ["gold"]}});
+    assert_eq!(
+        client.expect_reply("POST", &format!("{GAME}/erase"), erasure, 200).await["results"],
+        json!([{}])
+    );
+    let outcome =
+        client.expect_reply("GET", &format!("{GAME}/requests/quest%2F17%20%C3%A9"), Json::Null, 200).await;
+    assert_eq!((&outcome["sequence"], &outcome["results"]), (&json!(1), &json!([{"erased": true}])));
 }
 
 async fn check_bundles(client: &ValidatingClient) {
@@ -421,6 +433,7 @@ async fn check_tokens(client: &ValidatingClient) {
         ("POST", "/v1/databases/a-1/read", json!({}), 200),
         ("POST", "/v1/databases/a-1/commit", json!({"request_id": "a"}), 403),
         ("POST", "/v1/databases/a-1/cancel", json!({"request_id": "a"}), 403),
+        ("POST", "/v1/databases/a-1/erase", json!({"request_id": "a", "range": {"prefix": []}}), 403),
         ("PUT", "/v1/databases/a-3", json!({"home_region": "us-east"}), 403),
         ("POST", "/v1/databases/a-1/move", json!({"home_region": "us-west"}), 403),
         ("DELETE", "/v1/databases/a-1", Json::Null, 403),

@@ -59,6 +59,8 @@ export interface DatabaseDescription extends DatabaseRecord {
   feedBytes: Integer | null;
   /** The purges that have rows left to remove. */
   purgeCount: Integer | null;
+  /** The erasures that have stored records left to rewrite. */
+  erasureCount: Integer | null;
   /** `feedRetentionMs`, or the shorter time that `maxFeedBytes` leaves. */
   effectiveFeedRetentionMs: Integer | null;
 }
@@ -113,6 +115,7 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   max_request_bytes: WireInteger;
   feed_bytes: WireInteger | null;
   purge_count: WireInteger | null;
+  erasure_count: WireInteger | null;
   effective_feed_retention_ms: WireInteger | null;
 }
 
@@ -203,6 +206,7 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     maxRequestBytes: decodeInteger(reply.max_request_bytes),
     feedBytes: reply.feed_bytes === null ? null : decodeInteger(reply.feed_bytes),
     purgeCount: reply.purge_count === null ? null : decodeInteger(reply.purge_count),
+    erasureCount: reply.erasure_count === null ? null : decodeInteger(reply.erasure_count),
     effectiveFeedRetentionMs:
       reply.effective_feed_retention_ms === null ? null : decodeInteger(reply.effective_feed_retention_ms),
   };

@@ -189,6 +189,12 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     return this.#appendMutation(JSON.stringify({ op: "purge_range", range: encodeRange("range", range) }));
   }
 
+  /** Removes the values of `range` from the recorded outcomes of earlier bundles. It changes no key. */
+  eraseRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
+    checkArgumentCount("eraseRange", arguments.length, 1);
+    return this.#appendMutation(JSON.stringify({ op: "erase", range: encodeRange("range", range) }));
+  }
+
   /** Adds `amount` to a counter, which is 0 if absent. The result is its new value. */
   addToCounter(key: Key, amount: Integer, options?: AddOptions): BundleBuilder<[...Results, { value: bigint }]> {
     checkArgumentCount("addToCounter", arguments.length, 3);

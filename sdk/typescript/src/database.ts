@@ -205,6 +205,12 @@ export class Database {
     }
   }
 
+  /** Removes the values of `range` from the recorded outcomes. It changes no key. */
+  async eraseRange(range: KeyRange, requestId: string = generateRequestId()): Promise<CommitOutcome> {
+    checkArgumentCount("eraseRange", arguments.length, 2);
+    return await this.commit(new BundleBuilder().eraseRange(range), requestId);
+  }
+
   /** Returns the recorded outcome of `requestId`. If there is none, no copy of that request can commit from now on. */
   async cancel(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("cancel", arguments.length, 1);

@@ -12,6 +12,8 @@ export interface MutationResult {
   key?: Key;
   entries?: Entry[];
   score?: bigint;
+  /** An erasure has removed `value`, `score` or some of `entries`. Only a retry or a lookup can show this. */
+  erased?: true;
 }
 
 /** The mutations applied once, and are durable. */
@@ -23,6 +25,8 @@ export interface Committed<Results = MutationResult[]> {
   timeMs: number;
   /** One element per mutation. */
   results: Results;
+  /** Set if one of `results` is `erased`, and then lacks what its type states. */
+  erased?: true;
 }
 
 /** The bundle took a sequence number, and its rejection is recorded. */
@@ -42,8 +46,10 @@ export interface Rejected {
     | "result_too_large";
   sequence: bigint;
   timeMs: number;
-  /** Every failed check, with the key's current entry; `null` for an absent key or a range. */
-  failedChecks: { index: number; entry: Entry | null }[];
+  /** Every failed check, with the key's current entry; `null` for an absent key, a range or an `erased` entry. */
+  failedChecks: { index: number; entry: Entry | null; erased?: true }[];
+  /** Set if one of `failedChecks` is `erased`. */
+  erased?: true;
   mutationIndex?: number;
 }
 
@@ -74,27 +80,33 @@ export type ReadingOutcome<Outcome> = Outcome &
 export type CommitAndReadOutcome<Results = MutationResult[]> =
   ReadingOutcome<Committed<Results> | Rejected> | ((Invalid | Unknown) & { read?: undefined; readError?: undefined });
 
-export type WireOutcome = { sequence: WireInteger; time_ms: number } & (
+export type WireOutcome = { sequence: WireInteger; time_ms: number; erased?: true } & (
   | {
       status: "committed";
       versionstamp: string;
-      results: { value?: WireValue; key?: WireKey; entries?: WireEntry[]; score?: WireInteger }[];
+      results: { value?: WireValue; key?: WireKey; entries?: WireEntry[]; score?: WireInteger; erased?: true }[];
     }
   | {
       status: "not_committed";
       reason: Rejected["reason"];
       mutation_index?: number;
-      failed_checks: { index: number; entry: WireEntry | null }[];
+      failed_checks: { index: number; entry: WireEntry | null; erased?: true }[];
     }
 );
 
 /** Throws if `reply` is not a recorded outcome. */
 export function decodeOutcome(requestId: string, reply: WireOutcome): Committed | Rejected {
+  const outcome = decodeRecordedFields(requestId, reply);
+  return reply.erased ? { ...outcome, erased: true } : outcome;
+}
+
+function decodeRecordedFields(requestId: string, reply: WireOutcome): Committed | Rejected {
   const sequence = BigInt(reply.sequence);
   const timeMs = reply.time_ms;
   switch (reply.status) {
     case "committed": {
-      const results = reply.results.map(({ value, key, entries, score }): MutationResult => {
+      const results = reply.results.map(({ value, key, entries, score, erased }): MutationResult => {
+        if (erased) return entries ? { entries: entries.map(decodeEntry), erased } : { erased };
         if (score !== undefined) return { score: BigInt(score) };
         if (value) return { value: decodeValue(value) as bigint };
         return key ? { key: decodeKey(key) } : entries ? { entries: entries.map(decodeEntry) } : {};
@@ -102,10 +114,9 @@ export function decodeOutcome(requestId: string, reply: WireOutcome): Committed 
       return { status: reply.status, requestId, sequence, timeMs, versionstamp: reply.versionstamp, results };
     }
     case "not_committed": {
-      const failedChecks = reply.failed_checks.map(({ index, entry }) => ({
-        index,
-        entry: entry && decodeEntry(entry),
-      }));
+      const failedChecks = reply.failed_checks.map(({ index, entry, erased }) =>
+        erased ? { index, entry: null, erased } : { index, entry: entry && decodeEntry(entry) },
+      );
       const mutationIndex = reply.mutation_index;
       return { status: reply.status, reason: reply.reason, requestId, sequence, timeMs, failedChecks, mutationIndex };
     }

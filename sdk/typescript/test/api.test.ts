@@ -400,3 +400,20 @@ test("a lookup of an id that no URL path can hold is sent as a batch", async () 
     assert.deepEqual(await database.lookup(requestId), { ...outcome, status: "committed" });
   }
 });
+
+test("a retry after an erasure marks the erased values, which no transaction takes for absent", async () => {
+  const { database, otherDatabase } = await cluster.createDatabase();
+  const grant = new BundleBuilder().addToCounter(["player", "gold"], 5).pushValue(["player", "mail"], "private");
+  const commit = requireCommitted(await otherDatabase.commit(grant.popEntries(["player", "mail"], 1)));
+  const failingBundle = new BundleBuilder().checkVersionstamp(["player", "gold"], null);
+  const rejection = await otherDatabase.commit(failingBundle, "order");
+  requireCommitted(await database.eraseRange({ prefix: ["player"] }));
+
+  const results = [{ erased: true }, commit.results[1], { entries: [], erased: true }];
+  assert.deepEqual(await database.lookup(commit.requestId), { ...commit, results, erased: true });
+  const failedChecks = [{ index: 0, entry: null, erased: true }];
+  assert.deepEqual(await database.commit(failingBundle, "order"), { ...rejection, failedChecks, erased: true });
+  const values: unknown[] = [];
+  await database.transact(async (transaction) => values.push(await transaction.getValue(["player", "gold"])));
+  assert.deepEqual(values, [5n]);
+});

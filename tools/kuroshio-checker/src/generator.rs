@@ -183,6 +183,9 @@ impl Generator {
         if self.random.random_ratio(1, 40) && self.options.max_ttl_ms.is_some() {
             return self.generate_purge();
         }
+        if self.random.random_ratio(1, 50) {
+            return self.generate_erasure();
+        }
         let check_count = [0, 0, 0, 1, 1, 2][self.random.random_range(0..6)];
         let mutation_count = [0, 1, 1, 1, 1, 2, 2, 2, 3, 5][self.random.random_range(0..10)];
         Bundle {
@@ -194,17 +197,31 @@ impl Generator {
     /// Returns any bundle with one more mutation, which is a purge, and with its [marker](crate::purges).
     fn generate_purge(&mut self) -> Bundle {
         let mut bundle = self.generate_bundle();
-        let range = if self.random.random_ratio(1, 4) {
-            KeyRange::from_prefix(&key!["board"])
-        } else {
-            self.generate_range()
-        };
+        let range = self.generate_range_or_boards();
         bundle
             .mutations
             .insert(self.random.random_range(0..=bundle.mutations.len()), Mutation::PurgeRange { range });
         let value = Value::from(self.random.random::<[u8; 12]>().to_vec());
         bundle.mutations.push(Mutation::Set { key: build_purge_marker_key(), value, expiry: None });
         bundle
+    }
+
+    /// Returns an erasure, alone or before the mutations of any bundle.
+    fn generate_erasure(&mut self) -> Bundle {
+        let mut bundle =
+            if self.random.random_ratio(1, 4) { self.generate_bundle() } else { Bundle::default() };
+        let range = Some(self.generate_range_or_boards()).filter(|range| !range.is_empty());
+        let range = range.unwrap_or_else(|| KeyRange::from_prefix(&Key::default()));
+        bundle.mutations.insert(0, Mutation::Erase { range, before_sequence: None });
+        bundle
+    }
+
+    fn generate_range_or_boards(&mut self) -> KeyRange {
+        if self.random.random_ratio(1, 4) {
+            KeyRange::from_prefix(&key!["board"])
+        } else {
+            self.generate_range()
+        }
     }
 
     fn generate_check(&mut self) -> Check {

@@ -10,7 +10,7 @@
 //!    equal the model's, and the order must agree with real time.
 //!
 //! `application` adds the calls of client libraries that hide sequence numbers to the same replay, and `lifetimes`
-//! checks in it that no key expires early.
+//! checks in it that no key expires early. `erasures` checks which values each answer may and must lack.
 //!
 //! The model is written from the specification, and shares no code with the server's evaluator. It does not
 //! model size quotas, `MAX_RANGE_KEY_COUNT`, `MAX_RESULT_BYTES` or `READ_PAGE_BYTES`: a workload must stay
@@ -21,6 +21,7 @@
 //! The tests of other crates use the same [`Model`], by itself or in a [`SerialDatabase`].
 
 mod application;
+mod erasures;
 mod feed;
 mod generator;
 mod history;

@@ -31,7 +31,13 @@ pub(crate) struct Lifetimes {
 pub(crate) fn list_outcome_entries(outcome: &Outcome) -> Vec<&Entry> {
     match outcome {
         Outcome::Committed(commit) => (commit.results.iter())
-            .flat_map(|result| if let MutationResult::Entries(entries) = result { &entries[..] } else { &[] })
+            .flat_map(|result| {
+                if let MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) = result {
+                    &entries[..]
+                } else {
+                    &[]
+                }
+            })
             .collect(),
         Outcome::NotCommitted(rejection) => {
             rejection.failed_checks.iter().flat_map(|check| &check.entry).collect()

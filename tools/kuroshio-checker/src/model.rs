@@ -165,7 +165,7 @@ impl Model {
             }
             Check::CountAtMost { range, count } => self.list_entries(range).len() <= *count as usize,
         };
-        (!holds).then(|| FailedCheck { index, entry: entry.cloned() })
+        (!holds).then(|| FailedCheck { index, entry: entry.cloned(), is_erased: false })
     }
 
     /// Returns the first key for which the feed's `changes` misreport `writes`. The feed may add or omit the
@@ -297,6 +297,7 @@ impl Transaction<'_> {
             }
             Mutation::DeleteRange { range } => self.remove_entries(&self.list_entries(range)),
             Mutation::PurgeRange { range } => self.purge_range(range),
+            Mutation::Erase { .. } => {}
             Mutation::Counter { key, operation, expiry } => {
                 let entry = self.get_entry(key);
                 let value = Value::Int(compute_counter(extract_counter(entry)?, *operation)?);

@@ -12,6 +12,7 @@ use kuroshio_proto::{
 };
 
 use crate::application::{ApplicationWrite, collect_writes, index_commits};
+use crate::erasures::{ErasureIndex, erase_values, lacks_value};
 use crate::feed::{check_empty_pages, check_feed_retention, merge_feed_pages};
 use crate::lifetimes::{Evaluation, Lifetimes};
 use crate::matching::Matching;
@@ -61,6 +62,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         .count();
     let mut replay = Replay {
         model: Model::default(),
+        erasures: ErasureIndex::new(&requests),
         observations: Observations::new(history, &writes, &timeline),
         timeline,
         latest_start_us: 0,
@@ -185,6 +187,7 @@ fn check_read_freshness(
 
 struct Replay<'a> {
     model: Model,
+    erasures: ErasureIndex<'a>,
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
     lifetimes: Lifetimes,
@@ -284,6 +287,13 @@ impl Replay<'_> {
         });
         let (call, evaluation) = result?;
         self.lifetimes.check_evaluation(&evaluation, call.start_us, self.get_visible_us(sequence))?;
+        self.erasures.check_answers(
+            request,
+            get_bundle(call),
+            &evaluation.outcome,
+            &self.timeline,
+            &mut self.summary,
+        )?;
         self.order_request(request.find_start_us())?;
         if let (Operation::Commit { bundle, .. }, Outcome::Committed(_)) = (&call.operation, outcome) {
             self.purge_ranges(bundle);
@@ -343,7 +353,11 @@ impl Replay<'_> {
             ));
         }
         require!(
-            outcome == expected,
+            outcome == expected
+                || *outcome
+                    == erase_values(expected, get_bundle(call), |index, key| lacks_value(
+                        outcome, index, key
+                    )),
             WrongOutcome,
             "{} has {outcome:?}, expected {expected:?}",
             describe_call(call)
@@ -417,6 +431,12 @@ impl Replay<'_> {
         self.summary.term_change_count +=
             u64::from(previous_term.is_some_and(|term| term != versionstamp.term));
     }
+}
+
+/// Returns an empty bundle for a cancellation.
+fn get_bundle(call: &Call) -> &Bundle {
+    static EMPTY_BUNDLE: Bundle = Bundle { checks: Vec::new(), mutations: Vec::new() };
+    if let Operation::Commit { bundle, .. } = &call.operation { bundle } else { &EMPTY_BUNDLE }
 }
 
 fn format_key(key: &Key) -> String {

@@ -17,6 +17,8 @@ pub enum ViolationKind {
     UnexplainedEffect,
     /// An outcome differs from the model's.
     WrongOutcome,
+    /// An outcome shows an erased value, or lacks one that no erasure covers.
+    WrongErasure,
     /// A read differs from the model's state at its sequence number.
     WrongRead,
     /// A feed page is malformed, or an event differs from the model's or from another copy.
@@ -73,6 +75,8 @@ pub struct Summary {
     pub rejection_counts: BTreeMap<String, u64>,
     /// Outcomes that were compared with an earlier answer for the same request id.
     pub repeated_outcome_count: u64,
+    /// Answers that lacked an erased value.
+    pub erased_outcome_count: u64,
     /// Request ids for which no call returned an outcome.
     pub unresolved_count: u64,
     /// Reads that were compared with the model.
@@ -95,6 +99,7 @@ impl Summary {
             *self.rejection_counts.entry(reason.clone()).or_default() += count;
         }
         self.repeated_outcome_count += other.repeated_outcome_count;
+        self.erased_outcome_count += other.erased_outcome_count;
         self.unresolved_count += other.unresolved_count;
         self.read_count += other.read_count;
         self.feed_event_count += other.feed_event_count;

@@ -13,7 +13,7 @@ use crate::{Call, History, HistoryOptions, Summary, Violation};
 pub(crate) struct Request<'a> {
     pub(crate) id: &'a RequestId,
     calls: Vec<&'a Call>,
-    /// The outcome that every final answer returned.
+    /// The outcome that every final answer returned, apart from erasures. It is erased only if all were.
     pub(crate) outcome: Option<&'a Outcome>,
 }
 
@@ -109,6 +109,11 @@ impl<'a> Request<'a> {
         })
     }
 
+    /// Iterates over the calls that returned an outcome.
+    pub(crate) fn iter_answers(&self) -> impl Iterator<Item = (&'a Call, &'a Outcome)> {
+        iter_answers(&self.calls)
+    }
+
     pub(crate) fn describe_calls(&self) -> String {
         self.calls.iter().map(|call| describe_call(call)).collect::<Vec<_>>().join(", ")
     }
@@ -165,18 +170,23 @@ fn can_have_effect(call: &Call) -> bool {
     call.get_unknown_reason().is_none_or(|reason| !reason.excludes_effect())
 }
 
+fn iter_answers<'a>(calls: &[&'a Call]) -> impl Iterator<Item = (&'a Call, &'a Outcome)> {
+    calls.iter().filter_map(|&call| match &call.result {
+        Ok(Response::Outcome(outcome)) => Some((call, outcome)),
+        _ => None,
+    })
+}
+
+/// The replay compares the erased answers.
 fn find_common_outcome<'a>(
     calls: &[&'a Call],
     summary: &mut Summary,
 ) -> Result<Option<&'a Outcome>, Violation> {
-    let mut answers = calls.iter().filter_map(|&call| match &call.result {
-        Ok(Response::Outcome(outcome)) => Some((call, outcome)),
-        _ => None,
-    });
-    let Some((first_call, first_outcome)) = answers.next() else { return Ok(None) };
-    for (call, outcome) in answers {
+    let first_answer = iter_answers(calls).min_by_key(|(_, outcome)| outcome.is_erased());
+    let Some((first_call, first_outcome)) = first_answer else { return Ok(None) };
+    for (call, outcome) in iter_answers(calls).filter(|(call, _)| !std::ptr::eq(*call, first_call)) {
         require!(
-            outcome == first_outcome,
+            outcome == first_outcome || outcome.is_erased(),
             UnstableOutcome,
             "{} returned {first_outcome:?}, but {} returned {outcome:?}",
             describe_call(first_call),

@@ -46,12 +46,18 @@ impl fmt::Display for CampaignReport {
             writeln!(formatter, "{:40} {percent:7.2}% {total:12}", format!("{counter:?}"))?;
         }
         let Summary {
-            call_count, committed_count, read_count, feed_event_count, repeated_outcome_count, ..
+            call_count,
+            committed_count,
+            read_count,
+            feed_event_count,
+            repeated_outcome_count,
+            erased_outcome_count,
+            ..
         } = self.history;
         writeln!(
             formatter,
             "checked {call_count} calls: {committed_count} commits, {repeated_outcome_count} repeated outcomes, \
-             {read_count} reads, {feed_event_count} feed events"
+             {erased_outcome_count} erased outcomes, {read_count} reads, {feed_event_count} feed events"
         )?;
         writeln!(formatter, "simulated {} s in {} events", self.duration_us / 1_000_000, self.event_count)?;
         for (seed, message) in &self.failures {

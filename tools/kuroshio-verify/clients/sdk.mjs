@@ -97,6 +97,7 @@ function appendMutation(target, mutation) {
   else if (op === "delete") target.deleteKey(key);
   else if (op === "delete_range") target.deleteRange(range);
   else if (op === "purge_range") target.purgeRange(range);
+  else if (op === "erase") target.eraseRange(range);
   else if (op === "add") target.addToCounter(key, BigInt(amount), options);
   else if (op === "min") target.keepMinimum(key, BigInt(amount), options);
   else if (op === "max") target.keepMaximum(key, BigInt(amount), options);

@@ -96,6 +96,7 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
         Mutation::DeleteRange { range } => {
             (json!({"op": "delete_range", "range": format_range(range)}), None)
         }
+        Mutation::Erase { range, .. } => (json!({"op": "erase", "range": format_range(range)}), None),
         Mutation::PurgeRange { range } => (json!({"op": "purge_range", "range": format_range(range)}), None),
         Mutation::Counter { key, operation, expiry } => {
             let (name, amount, bounds) = match *operation {
@@ -209,6 +210,11 @@ pub(crate) fn parse_optional_entry(entry: &Json) -> Result<Option<Entry>> {
 }
 
 fn parse_mutation_result(result: &Json) -> Result<MutationResult> {
+    if result["erased"] == true {
+        let entries =
+            result.get("entries").map(|_| parse_list(result, "entries", parse_entry)).transpose()?;
+        return Ok(entries.map_or(MutationResult::Erased, MutationResult::RemainingEntries));
+    }
     Ok(match result.as_object().context("a result is not an object")?.keys().next().map(String::as_str) {
         None => MutationResult::Empty,
         Some("value") => MutationResult::Value(parse_field(result, "value")?),
@@ -245,6 +251,7 @@ fn parse_outcome(reply: &Json) -> Result<Outcome> {
                 Ok(FailedCheck {
                     index: parse_field(check, "index")?,
                     entry: parse_optional_entry(&check["entry"])?,
+                    is_erased: check["erased"] == true,
                 })
             })?,
         }),

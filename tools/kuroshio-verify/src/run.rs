@@ -332,6 +332,7 @@ impl Run {
         println!("committed bundles    {}", summary.committed_count);
         println!("rejected bundles     {:?}", summary.rejection_counts);
         println!("repeated outcomes    {}", summary.repeated_outcome_count);
+        println!("erased outcomes      {}", summary.erased_outcome_count);
         println!("expired unresolved   {}", summary.unresolved_count);
         println!("reads                {}", summary.read_count);
         println!("feed events          {}", summary.feed_event_count);

@@ -59,7 +59,7 @@ impl RunIndexes {
         let find_failure = |(index, &bundle_index): (u32, &usize)| {
             let failure =
                 rejection.failed_checks.iter().find(|check| check.index as usize == bundle_index)?;
-            Some(FailedCheck { index, entry: failure.entry.clone() })
+            Some(FailedCheck { index, ..failure.clone() })
         };
         Rejection {
             failed_checks: (0..).zip(&self.check_indexes).filter_map(find_failure).collect(),

@@ -166,7 +166,7 @@ impl<'a> CacheUpdate<'a> {
         let commit = match outcome {
             Outcome::Committed(commit) => commit,
             Outcome::NotCommitted(rejection) => {
-                for check in &rejection.failed_checks {
+                for check in rejection.failed_checks.iter().filter(|check| !check.is_erased) {
                     if let Some(Some(key)) = self.keys.get(check.index as usize) {
                         self.insert_state(
                             key,

@@ -289,6 +289,12 @@ impl ReadSet {
         let key_count = keys.len();
         for (index, key) in keys.into_iter().enumerate() {
             let content = match find_failure(index) {
+                // The next run reads the key.
+                Some(check) if check.is_erased => {
+                    self.database.client.0.cache.remove_state(&self.database.name, &key);
+                    self.keys.remove(&key);
+                    continue;
+                }
                 Some(check) => convert_to_state(check.entry.clone()),
                 None => self.keys[&key].content.clone(),
             };

@@ -11,6 +11,7 @@ pub struct MockDatabase {
     pub max_page_length: Option<usize>,
     /// Applies each commit and answers it with this reason.
     pub commit_refusal: Option<UnknownReason>,
+    pub erases_failed_checks: bool,
 }
 
 impl Default for MockDatabase {
@@ -20,6 +21,7 @@ impl Default for MockDatabase {
             last_outcome: None,
             max_page_length: None,
             commit_refusal: None,
+            erases_failed_checks: false,
         }
     }
 }
@@ -28,7 +30,13 @@ impl MockDatabase {
     pub fn apply_operation(&mut self, operation: &Operation) -> OperationResult {
         match operation {
             Operation::Commit { bundle, .. } => {
-                let outcome = self.apply_bundle(bundle);
+                let mut outcome = self.apply_bundle(bundle);
+                if let (Outcome::NotCommitted(rejection), true) = (&mut outcome, self.erases_failed_checks) {
+                    rejection
+                        .failed_checks
+                        .iter_mut()
+                        .for_each(|check| check.is_erased = check.entry.take().is_some());
+                }
                 let response = Response::Outcome(self.last_outcome.insert(outcome).clone());
                 self.commit_refusal
                     .map_or(Ok(response), |reason| Err(Unknown::new(reason, "from the mock").into()))

@@ -64,6 +64,16 @@ async fn spend_gold(transaction: &mut Transaction) -> Result<i64, &'static str> 
 }
 
 #[tokio::test]
+async fn key_of_an_erased_failed_check_is_read_again() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 1000);
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(900), 2));
+    fixture.set_value(key!["gold"], 500);
+    fixture.model.lock().erases_failed_checks = true;
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(400), 3));
+}
+
+#[tokio::test]
 async fn cold_and_stale_transactions_cost_two_trips_and_a_warm_one_costs_one() {
     let fixture = Fixture::start(|_| {}).await;
     fixture.set_value(key!["gold"], 1000);

@@ -155,6 +155,10 @@ impl Kuroshio for GrpcApi {
         self.fetch_outcome(request, DatabaseOperation::try_from).await
     }
 
+    async fn erase(&self, request: Request<v1::EraseRequest>) -> CallResult<v1::Outcome> {
+        self.commit(request.map(Into::into)).await
+    }
+
     async fn cancel(&self, request: Request<v1::OutcomeRequest>) -> CallResult<v1::Outcome> {
         self.fetch_outcome(request, v1::OutcomeRequest::parse_cancellation).await
     }

@@ -11,7 +11,9 @@ use kuroshio_catalog::{Access, Binding};
 use kuroshio_json::{
     CommitReply, CommitRequest, Element, FromJson, ReadReply, ToJson, format_json, write_object,
 };
-use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, OutcomeReply, ReadRequest, RequestId};
+use kuroshio_proto::{
+    Bundle, FencedRoute, InvalidRequest, KeyRange, Operation, OutcomeReply, ReadRequest, RequestId,
+};
 
 use super::extract::{CallParameters, PathParameters, read_json};
 use super::read_text::insert_entries;
@@ -37,7 +39,26 @@ pub fn require_request_id(request_id: Option<RequestId>) -> Result<RequestId, In
     request_id.ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))
 }
 
-pub async fn commit_bundle(
+/// The short form of a commit whose only mutation is an erasure.
+pub struct EraseRequest {
+    request_id: Option<RequestId>,
+    range: KeyRange,
+}
+
+impl FromJson for EraseRequest {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(&["request_id", "range"])?;
+        Ok(Self { request_id: object.parse_optional("request_id")?, range: object.parse_required("range")? })
+    }
+}
+
+impl From<EraseRequest> for CommitRequest {
+    fn from(EraseRequest { request_id, range }: EraseRequest) -> Self {
+        Self { request_id, bundle: Bundle::from_erased_range(range), read: None }
+    }
+}
+
+pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static>(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
@@ -46,8 +67,8 @@ pub async fn commit_bundle(
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let route = database.route;
-    let (CommitRequest { request_id, bundle, read }, reservation) =
-        read_json(&service, &session, body).await?;
+    let (form, reservation) = read_json::<Form>(&service, &session, body).await?;
+    let CommitRequest { request_id, bundle, read } = form.into();
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
     let operation = Operation::new_commit_with_read(request_id, bundle, read);

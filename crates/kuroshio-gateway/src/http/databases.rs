@@ -168,6 +168,7 @@ pub async fn describe_database(
         object.add_field("max_request_bytes", &database.settings.get_max_request_bytes());
         object.add_field("feed_bytes", &database.feed_bytes);
         object.add_field("purge_count", &database.purge_count);
+        object.add_field("erasure_count", &database.erasure_count);
         object.add_field("effective_feed_retention_ms", &database.effective_feed_retention_ms);
     }))
 }

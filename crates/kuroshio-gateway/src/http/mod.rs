@@ -61,7 +61,8 @@ pub fn build_router(
             HttpResult::Ok(next.run(request).await)
         }))
         // The following handlers parse their query string.
-        .route("/v1/databases/{name}/commit", post(data::commit_bundle))
+        .route("/v1/databases/{name}/commit", post(data::commit_bundle::<kuroshio_json::CommitRequest>))
+        .route("/v1/databases/{name}/erase", post(data::commit_bundle::<data::EraseRequest>))
         .route("/v1/databases/{name}/cancel", post(data::cancel_request))
         .route("/v1/databases/{name}/requests/{*request_id}", get(data::look_up_request))
         .route("/v1/databases/{name}/read", post(data::read_entries))

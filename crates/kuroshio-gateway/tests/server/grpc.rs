@@ -133,7 +133,16 @@ async fn unary_calls_and_the_stream_share_outcomes() {
     assert_eq!(commit.results, [MutationResult::Value(Value::Int(100))]);
     let expected = CommitOutcome::Committed(commit);
     assert_eq!(database.commit_with_id(request_id.clone(), build_addition()).await, expected);
-    assert_eq!(database.lookup(request_id).await, expected);
+    assert_eq!(database.lookup(request_id.clone()).await, expected);
+
+    let range = Some(KeyRange::from_prefix(&Key::default()).into());
+    let erasure =
+        v1::EraseRequest { database: "game".into(), request_id: "forget".into(), range, incarnation: None };
+    stub.erase(authorize_request(ADMIN_TOKEN, erasure)).await.unwrap();
+    let CommitOutcome::Committed(commit) = database.lookup(request_id).await else {
+        panic!("expected a commit")
+    };
+    assert_eq!(commit.results, [MutationResult::Erased]);
 
     let cancelled_id = generate_request_id();
     let cancellation = database.cancel(cancelled_id.clone()).await;

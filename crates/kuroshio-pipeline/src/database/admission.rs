@@ -24,6 +24,7 @@ use crate::budget::{estimate_cost_bytes, estimate_read_cost_bytes};
 use crate::commit_read::PendingRead;
 use crate::context::Context;
 use crate::evaluator::Work;
+use crate::format::erasure::ErasureFilter;
 use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
     Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy, encode_full_queue,
@@ -134,7 +135,13 @@ impl Database {
         let kind = bundle_hash.map_or(WaiterKind::Cancellation, WaiterKind::Commit);
         if let Some(request) = self.requests.find_request(&id) {
             context.metrics.duplicate_count += 1;
-            return request.join_waiter(self.id, waiter, kind, &mut context.gate);
+            return request.join_waiter(
+                self.id,
+                waiter,
+                kind,
+                &self.committed.contents.erasure_queue,
+                &mut context.gate,
+            );
         }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
         let waiters = smallvec![(waiter, kind)];
@@ -188,16 +195,31 @@ impl Database {
                 indexes.iter().map(|&index| context.gate.get_requester(&self.requests[index].waiters[0].0));
             let reservations =
                 requesters.map(|requester| context.create_result_reservation(requester)).collect();
-            let task = Task::FindRequests { ids, indexes, reservations, records: Vec::new() };
+            let task = Task::FindRequests {
+                ids,
+                indexes,
+                reservations,
+                filter: self.build_erasure_filter(),
+                records: Vec::new(),
+            };
             self.dispatch_task(task, Some(reads.len()), context)?;
         }
         Ok(())
+    }
+
+    /// Returns the filter for the records in the snapshot of a task that starts now.
+    pub(super) fn build_erasure_filter(&self) -> ErasureFilter {
+        ErasureFilter::from_queues(
+            &self.applied.contents.erasure_queue,
+            &self.committed.contents.erasure_queue,
+        )
     }
 
     pub(super) fn complete_id_lookups(
         &mut self,
         indexes: Vec<RequestIndex>,
         records: Vec<RecordLookup>,
+        filter: &ErasureFilter,
         context: &mut Context,
     ) -> Result<(), StorageError> {
         self.progress.lookup_count -= indexes.len();
@@ -206,6 +228,13 @@ impl Database {
         let mut new_indexes = Vec::new();
         for (index, record) in indexes.into_iter().zip(records) {
             let record = match record {
+                // A copy that was sent after a newer erasure may have joined the request.
+                Ok(Some(_))
+                    if filter.started_count != self.committed.contents.erasure_queue.started_count =>
+                {
+                    self.arrivals.push(Input::Request(index));
+                    continue;
+                }
                 Ok(record) => record,
                 Err(outcome) => {
                     self.defer_lookup(DeferredLookup::Request(index), outcome, context);
@@ -294,8 +323,8 @@ impl Database {
             Refusal::TooManyPurges { purge_count, size_bytes } => encode_unknown(
                 UnknownReason::RateLimited,
                 format!(
-                    "the database would have {purge_count} unfinished purges with {size_bytes} bytes of bounds, expected \
-                     at most {MAX_PURGE_COUNT} with {MAX_PURGE_BYTES}"
+                    "the database would have {purge_count} unfinished purges and erasures with {size_bytes} bytes of \
+                     bounds, expected at most {MAX_PURGE_COUNT} with {MAX_PURGE_BYTES}"
                 ),
             ),
             Refusal::RateLimited { max_commits_per_s } => encode_unknown(

@@ -18,7 +18,7 @@ use kuroshio_storage::StorageError;
 use super::Database;
 use super::expansion::MAX_RANGE_WRITE_BYTES;
 use super::fetches::MIN_ROUND_BYTES;
-use super::purges::{begin_purges, index_writes};
+use super::purges::{begin_background_ranges, index_writes};
 use super::score_prefetch::ScorePrefetch;
 use crate::budget::release_bytes;
 use crate::context::Context;
@@ -473,16 +473,22 @@ impl Database {
         let (contents, time_ms) = (&mut self.evaluated.contents, resolved.time_ms);
         floors.time_ms = Some(time_ms);
         let Evaluation { outcome, write_count, mut size_change_bytes, restored_record } = evaluation;
-        if let (Work::Bundle(committed), Outcome::Committed(_)) = (&bundle.work, &outcome) {
-            begin_purges(committed, bundle.versionstamp.sequence, &mut contents.purges, resolved);
+        let client_bundle = if let Work::Bundle(bundle) = &bundle.work { Some(bundle) } else { None };
+        if let (Some(committed), Outcome::Committed(_)) = (client_bundle, &outcome) {
+            begin_background_ranges(committed, bundle.versionstamp.sequence, contents, resolved);
         }
         match bundle.request {
             Some(index) => {
                 context.metrics.rejected_bundle_count +=
                     u64::from(matches!(outcome, Outcome::NotCommitted(_)));
                 let request = &self.requests[index];
-                let outcome_bytes =
-                    resolved.add_request_event(write_count, (index, request), outcome, restored_record);
+                let outcome_bytes = resolved.add_request_event(
+                    write_count,
+                    (index, request),
+                    client_bundle,
+                    outcome,
+                    restored_record,
+                );
                 size_change_bytes +=
                     get_charged_bytes(&request.id, time_ms).map_or(0, |bytes| bytes + outcome_bytes) as i64;
                 if let RequestId::Timed(_) = request.id {

@@ -80,7 +80,13 @@ impl Database {
         self.progress.lookup_count += requests.len();
         let (ids, indexes, reservations) = requests.into_iter().collect();
         self.dispatch_task(
-            Task::FindRequests { ids, indexes, reservations, records: Vec::new() },
+            Task::FindRequests {
+                ids,
+                indexes,
+                reservations,
+                filter: self.build_erasure_filter(),
+                records: Vec::new(),
+            },
             None,
             context,
         )

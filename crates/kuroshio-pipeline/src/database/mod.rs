@@ -285,8 +285,8 @@ impl Database {
                 self.schedule_maintenance(context);
             }
             Task::LoadSlice(load) => self.recent_ids.complete_slice(load),
-            Task::FindRequests { indexes, records, .. } => {
-                self.complete_id_lookups(indexes, records, context)?
+            Task::FindRequests { indexes, records, filter, .. } => {
+                self.complete_id_lookups(indexes, records, &filter, context)?
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::Read { query, read, output, .. } => {

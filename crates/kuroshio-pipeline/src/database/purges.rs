@@ -1,11 +1,13 @@
-//! Begins the purges of a database, indexes the later writes into their ranges, and paces the removal of their rows.
+//! Begins the purges and erasures of a database, indexes the later writes into purged ranges, and paces their maintenance runs.
 
 use kuroshio_budget::DiskPriority;
-use kuroshio_proto::Bundle;
+use kuroshio_proto::transfer::{ERASURE_KEY, build_purge_key};
+use kuroshio_proto::{Bundle, Key, codec};
 
 use super::{Database, PAUSED_EXPIRY_INTERVAL_MS};
 use crate::context::Context;
 use crate::evaluator::RowSource;
+use crate::format::descriptor::Contents;
 use crate::format::purge::{PurgeId, PurgeSet};
 use crate::maintenance::EXPIRY_BUNDLE_KEY_COUNT;
 use crate::overlay::Overlay;
@@ -25,18 +27,23 @@ pub(super) struct PurgePacing {
     row_count: usize,
 }
 
-/// Adds the purges of `bundle`, which has committed as `sequence`, to `purges` and to the next event of `resolved`.
-pub(super) fn begin_purges(
+/// Adds the purges and erasures of `bundle`, which has committed as `sequence`, to `contents` and to the next event of `resolved`.
+pub(super) fn begin_background_ranges(
     bundle: &Bundle,
     sequence: u64,
-    purges: &mut PurgeSet,
+    contents: &mut Contents,
     resolved: &mut ResolvedBatch,
 ) {
-    for (index, range) in
-        bundle.iter_purges().filter(|(_, range)| !range.is_empty() && !bundle.is_record_upload())
-    {
-        purges.begin_purge(PurgeId { sequence, mutation_index: index as u16 }, range);
-        resolved.add_purge(range.clone());
+    if bundle.iter_background_ranges().next().is_none() || bundle.is_record_upload() {
+        return;
+    }
+    for (index, range) in bundle.iter_purges().filter(|(_, range)| !range.is_empty()) {
+        contents.purges.begin_purge(PurgeId { sequence, mutation_index: index as u16 }, range);
+        resolved.add_pseudo_change((build_purge_key(range), range.end.0.clone()));
+    }
+    for erasure in bundle.iter_erasures(sequence) {
+        contents.erasure_queue.begin_erasure(&erasure);
+        resolved.add_pseudo_change((Key::copy_from_slice(ERASURE_KEY), codec::encode(&erasure)));
     }
 }
 
@@ -66,10 +73,10 @@ pub(super) fn index_writes(
 }
 
 impl Database {
-    /// Reserves the next run of an unfinished purge. The databases of a shard take turns.
+    /// Reserves the next run of an unfinished purge or erasure. The databases of a shard take turns.
     pub(super) fn reserve_purge_run(&mut self, context: &mut Context) {
         let pacing = &mut self.purge_pacing;
-        if self.applied.contents.purges.is_empty() {
+        if !self.applied.contents.has_background_ranges() {
             *pacing = PurgePacing::default();
         } else if pacing.start_us.is_none() {
             pacing.row_count = (2 * pacing.row_count).clamp(EXPIRY_BUNDLE_KEY_COUNT, MAX_RUN_ROW_COUNT);

@@ -253,6 +253,7 @@ impl Database {
         let last_index = batches.partition_point(|batch| batch.descriptor.header.sequence < last_sequence);
         let indexes = first_index..(last_index + 1).min(self.committed_batch_count);
         if let Selection::Export(export) = &mut read.selection {
+            export.filter = self.build_erasure_filter();
             let requests = indexes.clone().flat_map(|index| &batches[index].requests);
             export.add_unapplied_requests(requests.map(|&index| &self.requests[index]));
         }
@@ -275,7 +276,13 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         if let Some(request) = self.requests.find_request(&id) {
-            request.join_waiter(self.id, query.waiter, WaiterKind::Lookup, &mut context.gate);
+            request.join_waiter(
+                self.id,
+                query.waiter,
+                WaiterKind::Lookup,
+                &self.committed.contents.erasure_queue,
+                &mut context.gate,
+            );
             self.release_memory(query.cost_bytes, context);
             return Ok(());
         }
@@ -293,7 +300,14 @@ impl Database {
         let initial_sequence = header.settings.initial_sequence;
         let reservation = reservation
             .unwrap_or_else(|| context.create_result_reservation(context.gate.get_requester(&query.waiter)));
-        let task = Task::Lookup { query, id, initial_sequence, reservation, reply: Ok(reply) };
+        let task = Task::Lookup {
+            query,
+            id,
+            initial_sequence,
+            reservation,
+            filter: self.build_erasure_filter(),
+            reply: Ok(reply),
+        };
         self.dispatch_task(task, Some(1), context)
     }
 }

@@ -4,7 +4,7 @@
 //! pop of the queue meets it, and the ended leases of a queue are one range, in the order of their ends. Nothing runs when a
 //! lease ends. Like a TTL, a lease starts at an upper bound of the time, and ends by a lower bound.
 
-use kuroshio_proto::{Entry, Key, KeyRange, key};
+use kuroshio_proto::{Entry, Key, KeyPart, KeyRange, key};
 
 use super::{Abort, RowSource, Transaction};
 
@@ -25,6 +25,14 @@ impl Leases {
     pub fn build_range(&self, start_ms: u64, end_ms: u64) -> KeyRange {
         KeyRange { start: self.build_prefix(start_ms), end: self.build_prefix(end_ms) }
     }
+}
+
+/// Returns the key that the entry had in its queue, if `key` is that of a claimed entry.
+pub(crate) fn find_queue_key(key: &Key) -> Option<Key> {
+    let parts = Key::copy_from_slice(key.strip_prefix(b"\x02$claim\x00")?).decode_parts().ok()?;
+    let (&KeyPart::Number(part_count), parts) = parts.split_first()? else { return None };
+    let (prefix, [_, suffix @ ..]) = parts.split_at_checked(part_count as usize)? else { return None };
+    Some(Key::from_parts(&[prefix, suffix].concat()))
 }
 
 impl<S: RowSource> Transaction<'_, S> {

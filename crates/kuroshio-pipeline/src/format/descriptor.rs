@@ -8,6 +8,7 @@ use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::Reader;
+use super::erasure::ErasureQueue;
 use super::layout::{Section, StoreView};
 use super::legacy_descriptor::read_legacy_descriptor;
 use super::purge::PurgeSet;
@@ -153,6 +154,7 @@ pub(crate) struct Contents {
     pub purges: PurgeSet,
     /// The largest key and value that were written.
     pub row_bounds: RowBounds,
+    pub erasure_queue: ErasureQueue,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -187,6 +189,11 @@ impl TimedRecords {
 }
 
 impl Contents {
+    /// Returns whether maintenance has work of a purge or an erasure left.
+    pub fn has_background_ranges(&self) -> bool {
+        !self.purges.is_empty() || !self.erasure_queue.erasures.is_empty()
+    }
+
     /// Returns the oldest position that the feed serves.
     pub fn get_trimmed_position(&self) -> FeedPosition {
         FeedPosition { sequence: self.feed_trimmed_sequence, history_id: self.feed_trimmed_history_id }
@@ -295,6 +302,7 @@ impl Descriptor {
             effective_feed_retention_ms: shortened_retention_ms
                 .unwrap_or(self.header.settings.feed_retention_ms),
             purge_count: self.contents.purges.count_unfinished_purges() as u64,
+            erasure_count: self.contents.erasure_queue.erasures.len() as u64,
             revision: self.header.revision,
             move_count: self.header.move_generation,
             min_next_time_ms: 0,

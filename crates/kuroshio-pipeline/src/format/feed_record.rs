@@ -4,12 +4,13 @@
 //! change the key and the encoded row (empty for a removal). The applier derives the row writes from this
 //! record, so a Raft entry holds each value once. A bundle with an exported request id begins with one more
 //! change, whose key is empty and whose row is the id and whether it committed. The [pseudo changes](kuroshio_proto::transfer)
-//! of its purges follow, each with the end of its range in place of a row.
+//! of its purges follow, each with the end of its range in place of a row, and those of its erasures.
 
 use std::borrow::Cow;
 
-use kuroshio_proto::transfer::{build_purge_key, parse_purge_key};
-use kuroshio_proto::{FeedPosition, KeyRange, Versionstamp, codec, prefetch_memory};
+use bytes::Bytes;
+use kuroshio_proto::transfer::{ERASURE_KEY, parse_purge_key};
+use kuroshio_proto::{FeedPosition, Key, Versionstamp, codec, prefetch_memory};
 use kuroshio_storage::StorageError;
 
 use super::row::Row;
@@ -22,6 +23,9 @@ const PREFETCH_DISTANCE_BYTES: usize = 2048;
 /// An exported request id, with whether its bundle committed.
 type ExportedId<'a> = (Cow<'a, str>, bool);
 
+/// The key and the value of the pseudo change of a purge or an erasure.
+pub(crate) type PseudoChange = (Key, Bytes);
+
 pub(crate) fn append_feed_header(first_versionstamp: Versionstamp, time_ms: u64, record: &mut Vec<u8>) {
     codec::encode_into(&(first_versionstamp, time_ms), record);
 }
@@ -32,18 +36,18 @@ pub(crate) fn measure_feed_header(first_versionstamp: Versionstamp, time_ms: u64
 
 pub(crate) fn append_event(
     exported_id: Option<ExportedId<'_>>,
-    purges: &[KeyRange],
+    pseudo_changes: &[PseudoChange],
     writes: &[RowWrite],
     record: &mut Vec<u8>,
 ) {
-    codec::encode_into(&(purges.len() + writes.len() + usize::from(exported_id.is_some())), record);
+    codec::encode_into(&(pseudo_changes.len() + writes.len() + usize::from(exported_id.is_some())), record);
     if let Some(exported_id) = exported_id {
         append_slice(&[], record);
         codec::encode_into(&(codec::measure_encoding(&exported_id), exported_id), record);
     }
-    for range in purges {
-        append_slice(&build_purge_key(range), record);
-        append_slice(&range.end, record);
+    for (key, value) in pseudo_changes {
+        append_slice(key, record);
+        append_slice(value, record);
     }
     for (key, row) in writes {
         append_slice(key, record);
@@ -57,16 +61,16 @@ pub(crate) fn append_event(
 /// Returns the size of the output of [`append_event`]. It reads no key or value.
 pub(crate) fn measure_event(
     exported_id: Option<ExportedId<'_>>,
-    purges: &[KeyRange],
+    pseudo_changes: &[PseudoChange],
     writes: &[RowWrite],
 ) -> usize {
     let measure_change = |key_bytes, row_bytes| measure_slice(key_bytes) + measure_slice(row_bytes);
     let write_sizes = writes
         .iter()
         .map(|(key, row)| measure_change(key.len(), row.as_ref().map_or(0, Row::measure_record)));
-    measure_length(purges.len() + writes.len() + usize::from(exported_id.is_some()))
+    measure_length(pseudo_changes.len() + writes.len() + usize::from(exported_id.is_some()))
         + exported_id.map_or(0, |exported_id| measure_change(0, codec::measure_encoding(&exported_id)))
-        + purges.iter().map(|range| measure_change(1 + range.start.len(), range.end.len())).sum::<usize>()
+        + pseudo_changes.iter().map(|(key, value)| measure_change(key.len(), value.len())).sum::<usize>()
         + write_sizes.sum::<usize>()
 }
 
@@ -77,6 +81,8 @@ pub(crate) struct FeedRecordReader<'a> {
     pub request: Option<(&'a [u8], bool)>,
     /// The pseudo changes of that event's purges.
     pub purges: Vec<(&'a [u8], &'a [u8])>,
+    /// The values of the pseudo changes of its erasures.
+    pub erasures: Vec<&'a [u8]>,
     next_versionstamp: Versionstamp,
     reader: Reader<'a>,
 }
@@ -85,7 +91,14 @@ impl<'a> FeedRecordReader<'a> {
     pub fn new(record: &'a [u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
         let (next_versionstamp, time_ms) = reader.read_value()?;
-        Ok(Self { time_ms, request: None, purges: Vec::new(), next_versionstamp, reader })
+        Ok(Self {
+            time_ms,
+            request: None,
+            purges: Vec::new(),
+            erasures: Vec::new(),
+            next_versionstamp,
+            reader,
+        })
     }
 
     /// Returns the versionstamp of the next event, or `None` at the end of the record.
@@ -105,6 +118,7 @@ impl<'a> FeedRecordReader<'a> {
     ) -> Result<(), StorageError> {
         self.request = None;
         self.purges.clear();
+        self.erasures.clear();
         for _ in 0..self.reader.read_value::<usize>()? {
             let (key, row): (&[u8], &[u8]) = self.reader.read_value()?;
             if let Some(later_bytes) =
@@ -116,6 +130,8 @@ impl<'a> FeedRecordReader<'a> {
                 self.request = Some(Reader(row).read_value()?);
             } else if parse_purge_key(key).is_some() {
                 self.purges.push((key, row));
+            } else if key == ERASURE_KEY {
+                self.erasures.push(row);
             } else {
                 visitor(key, Some(row).filter(|row| !row.is_empty()))?;
             }

@@ -6,10 +6,12 @@
 
 pub(crate) mod descriptor;
 pub(crate) mod entry;
+pub(crate) mod erasure;
 pub(crate) mod feed_record;
 pub(crate) mod layout;
 pub(crate) mod legacy_descriptor;
 pub(crate) mod purge;
+pub(crate) mod recorded_reply;
 pub(crate) mod request_record;
 pub(crate) mod row;
 pub(crate) mod row_bounds;

@@ -6,18 +6,18 @@
 //!
 //! The records of UUIDv7s outlast the deletion of their database, so that no id executes twice. Their outcomes are then
 //! never returned, and maintenance purges them: it leaves the id, with an empty reply.
-//!
-//! The reply of a restored record begins with a [`RestoredPrefix`], because its outcome has a sequence number of another database.
 
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::transfer::{ExportedOutcome, RequestStatus};
-use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, codec};
+use kuroshio_proto::{BundleHash, RequestId, codec};
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
+use super::erasure::ErasureFilter;
 use super::layout::{Section, StoreView, split_suffix};
+use super::recorded_reply::{RecordedReply, find_result, is_erased_reply};
 use super::{Reader, append_slice, measure_slice};
 use crate::UNRESERVED_RESULT_BYTES;
 
@@ -34,12 +34,6 @@ const MIN_PURGE_RATIO: usize = 2;
 /// The size of the records after which a scan leaves the event loop.
 const MAX_INLINE_SCAN_BYTES: usize = 1 << 20;
 
-/// The first byte of a [`RestoredPrefix`]. That of an `OperationResult` is 0 or 1.
-const RESTORED_TAG: u8 = 2;
-
-/// [`RESTORED_TAG`], the sequence number of the record upload, and the request's status unless its outcome follows.
-type RestoredPrefix = (u8, u64, Option<RequestStatus>);
-
 /// The record of an id, if it has one.
 pub(crate) type RecordLookup = Result<Option<RequestRecord>, UnreservedOutcome>;
 
@@ -54,33 +48,27 @@ pub(crate) struct UnreservedOutcome {
 pub(crate) struct RequestRecord {
     /// `None` for a cancellation, which matches every bundle.
     pub bundle_hash: Option<BundleHash>,
-    /// The outcome, encoded as an `OperationResult`. Empty if it was purged.
+    /// The encoded [`RecordedReply`]. Empty if it was purged.
     pub reply: Bytes,
 }
 
 impl RequestRecord {
     /// Returns the record that the upload of `exported` writes at `sequence`.
     pub fn from_export(exported: ExportedOutcome, sequence: u64) -> Self {
-        match exported {
-            ExportedOutcome::Status(status) => Self {
-                bundle_hash: None,
-                reply: codec::encode::<RestoredPrefix>(&(RESTORED_TAG, sequence, Some(status))),
-            },
-            ExportedOutcome::Original { bundle_hash, outcome } => {
-                let reply: (RestoredPrefix, OperationResult) =
-                    ((RESTORED_TAG, sequence, None), Ok(Response::Outcome(outcome)));
-                Self { bundle_hash, reply: codec::encode(&reply) }
+        let (bundle_hash, outcome, result_keys) = match exported {
+            ExportedOutcome::Status(status) => (None, Err(status), Vec::new()),
+            ExportedOutcome::Original { bundle_hash, outcome } => (bundle_hash, Ok(outcome), Vec::new()),
+            ExportedOutcome::OriginalWithKeys { bundle_hash, outcome, result_keys } => {
+                (bundle_hash, Ok(outcome), result_keys)
             }
-        }
+        };
+        let reply = RecordedReply { restored_sequence: Some(sequence), result_keys, outcome };
+        Self { bundle_hash, reply: reply.encode_reply().into() }
     }
 
     /// Returns the encoded `OperationResult`, or the request's status if a restore lacked its outcome.
     pub fn get_result(&self) -> Result<Bytes, RequestStatus> {
-        match split_restored_reply(&self.reply) {
-            None => Ok(self.reply.clone()),
-            Some(((.., None), result)) => Ok(self.reply.slice_ref(result)),
-            Some(((.., Some(status)), _)) => Err(status),
-        }
+        find_result(&self.reply).map(|result| self.reply.slice_ref(result))
     }
 
     pub fn encode_into(&self, output: &mut Vec<u8>) {
@@ -160,10 +148,29 @@ pub(crate) fn purge_outcomes(value: &[u8]) -> Result<Option<Vec<u8>>, StorageErr
     Ok((purged_value.len() * MIN_PURGE_RATIO <= value.len()).then_some(purged_value))
 }
 
-/// Returns whether `value` is a result of [`purge_outcomes`].
-pub(crate) fn is_purged(value: &[u8]) -> bool {
-    let first_record = Reader(value).read_value::<(u64, &[u8], Option<BundleHash>, &[u8])>();
-    first_record.is_ok_and(|(.., reply)| reply.is_empty())
+/// Returns a `value` of [`encode_timed_records`] without its erased values, if it has any, and the number of its records.
+pub(crate) fn erase_timed_records(
+    value: &[u8],
+    filter: &ErasureFilter,
+) -> Result<(Option<Vec<u8>>, usize), StorageError> {
+    let (mut reader, mut output, mut record_count) = (Reader(value), Vec::with_capacity(value.len()), 0);
+    codec::encode_into(&reader.read_value::<u64>()?, &mut output);
+    for record in reader.into_values::<(&[u8], Option<BundleHash>, &[u8])>() {
+        let (uuid, bundle_hash, reply) = record?;
+        append_slice(uuid, &mut output);
+        codec::encode_into(&bundle_hash, &mut output);
+        append_slice(filter.erase_reply(reply)?.as_deref().unwrap_or(reply), &mut output);
+        record_count += 1;
+    }
+    Ok(((output != value).then_some(output), record_count))
+}
+
+/// Returns whether `value` is a result of [`purge_outcomes`] or [`erase_timed_records`].
+pub(crate) fn is_rewritten(value: &[u8]) -> bool {
+    let mut reader = Reader(value);
+    reader.read_value::<u64>().is_ok()
+        && (reader.into_values::<(&[u8], Option<BundleHash>, &[u8])>().map_while(Result::ok))
+            .any(|(.., reply)| reply.is_empty() || is_erased_reply(reply))
 }
 
 /// Visits the id, hash and reply of each UUIDv7 in the buckets that start in `time_range_ms`.
@@ -193,42 +200,21 @@ pub(crate) fn scan_timed_records(
     if scanned_bytes > max_bytes { Err(ReadError::NotCached) } else { Ok(()) }
 }
 
-/// Returns `None` unless `reply` is that of a restored record.
-fn split_restored_reply(reply: &[u8]) -> Option<(RestoredPrefix, &[u8])> {
-    (reply.first() == Some(&RESTORED_TAG)).then(|| codec::decode_prefix(reply).ok())?
-}
-
-/// Returns the sequence number at which this database, or a deleted one of its name, recorded `reply`.
-pub(crate) fn decode_record_sequence(reply: &[u8]) -> Result<u64, StorageError> {
-    match split_restored_reply(reply) {
-        Some(((_, sequence, _), _)) => Ok(sequence),
-        None => Ok(decode_outcome(reply)?.get_sequence()),
-    }
-}
-
 /// Returns what a backup keeps of a record.
 pub(crate) fn export_record(
     bundle_hash: Option<BundleHash>,
     reply: &[u8],
+    filter: &ErasureFilter,
 ) -> Result<ExportedOutcome, StorageError> {
-    let result = match split_restored_reply(reply) {
-        Some(((.., Some(status)), _)) => return Ok(ExportedOutcome::Status(status)),
-        restored => restored.map_or(reply, |(_, result)| result),
-    };
-    Ok(ExportedOutcome::from_record(bundle_hash, decode_outcome(result)?))
+    let reply = RecordedReply::decode_reply(filter.erase_reply(reply)?.as_deref().unwrap_or(reply))?;
+    Ok(reply.outcome.map_or_else(ExportedOutcome::Status, |outcome| {
+        ExportedOutcome::from_record(bundle_hash, outcome, reply.result_keys)
+    }))
 }
 
 /// Returns the hash and the reply in the stored `value` of a permanent id.
 pub(crate) fn decode_permanent_record(value: &[u8]) -> Result<(Option<BundleHash>, &[u8]), StorageError> {
     Reader(value).read_value()
-}
-
-/// Returns the outcome in the `reply` of a record.
-fn decode_outcome(reply: &[u8]) -> Result<Outcome, StorageError> {
-    match Reader(reply).read_value::<OperationResult>()? {
-        Ok(Response::Outcome(outcome)) => Ok(outcome),
-        _ => Err(StorageError::Corruption("a request record holds no outcome".to_owned())),
-    }
 }
 
 /// Returns whether one store read finds both ids.
@@ -271,6 +257,7 @@ pub(crate) fn find_records(
     view: StoreView<'_>,
     request_ids: &[RequestId],
     reservations: &mut [Reservation],
+    filter: &ErasureFilter,
 ) -> Result<Vec<RecordLookup>, ReadError> {
     let mut records = vec![Ok(None); request_ids.len()];
     let set_record = |index: usize, bundle_hash, reply: &[u8]| {
@@ -280,6 +267,11 @@ pub(crate) fn find_records(
             .ok_or(UnreservedOutcome { size_bytes: reply.len() });
     };
     visit_records(view, request_ids, set_record)?;
+    for (_, reply) in records.iter_mut().flatten().flatten() {
+        if let Some(erased_reply) = filter.erase_reply(reply)? {
+            *reply = erased_reply;
+        }
+    }
     let build_record = |(bundle_hash, reply), reservation: &mut Reservation| RequestRecord {
         bundle_hash,
         reply: reservation.take_all().attach_to(reply),

@@ -57,9 +57,8 @@ impl Sequencer {
         if let (Some(bundle), None) = (bundle, load_id) {
             require_timely_expiries(bundle, cut)?;
         }
-        let purges = bundle.into_iter().flat_map(Bundle::iter_purges);
-        let purges =
-            Vec::from_iter(purges.map(|(_, range)| (self.header.sequence + 1, range.get_size_bytes())));
+        let purges = bundle.into_iter().flat_map(Bundle::iter_background_ranges);
+        let purges = Vec::from_iter(purges.map(|range| (self.header.sequence + 1, range.get_size_bytes())));
         if !purges.is_empty() {
             self.check_purge_limits(&purges, &cut.usage)?;
         }
@@ -99,8 +98,12 @@ impl Sequencer {
     ) -> Result<(), Refusal> {
         self.stamped_purges.retain(|(sequence, _)| *sequence > usage.evaluated_sequence);
         let sizes = self.stamped_purges.iter().chain(added_purges).map(|(_, size_bytes)| size_bytes);
-        let purge_count = usage.evaluated.purges.get_purges().len() + sizes.clone().count();
-        let size_bytes = usage.evaluated.purges.measure_keys() + sizes.sum::<usize>();
+        let purge_count = usage.evaluated.purges.get_purges().len()
+            + usage.evaluated.erasure_queue.erasures.len()
+            + sizes.clone().count();
+        let size_bytes = usage.evaluated.purges.measure_keys()
+            + usage.evaluated.erasure_queue.measure_keys()
+            + sizes.sum::<usize>();
         if purge_count > MAX_PURGE_COUNT || size_bytes > MAX_PURGE_BYTES {
             return Err(Refusal::TooManyPurges { purge_count, size_bytes });
         }

@@ -95,7 +95,7 @@ proptest! {
         let mut feed_read = FeedRead { limit, after: 0.into(), last_sequence: 3, selection: Selection::Export(Default::default()), includes_purges: true, trimmed: 0.into(), applied: 3.into(), unapplied_records: Vec::new(), suspended: None };
         let results = [
             Row::load_record(view, &get_key()).is_ok(),
-            find_records(view, &list_ids(), &mut create_reservations()).is_ok(),
+            find_records(view, &list_ids(), &mut create_reservations(), &Default::default()).is_ok(),
             feed_read.read_page(view).is_ok(),
             MaintenanceScan::new(descriptor, u64::MAX, 0).scan_records(view).is_ok(),
             ScheduleScan::default().scan_descriptors(view).is_ok(),

@@ -9,6 +9,7 @@ mod commit_reads;
 mod configuration;
 mod decoders;
 mod descriptions;
+mod erasures;
 mod full_disk;
 mod generator;
 pub(crate) mod host;

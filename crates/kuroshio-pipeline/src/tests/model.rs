@@ -430,7 +430,8 @@ impl Model {
         let mut owners = BTreeMap::new();
         let mut feed_record = None;
         let mut add_owner = |id, (hash, reply): (Option<BundleHash>, &[u8])| {
-            let Ok(Response::Outcome(outcome)) = codec::decode::<OperationResult>(reply).unwrap() else {
+            let result = crate::format::recorded_reply::find_result(reply).unwrap();
+            let Ok(Response::Outcome(outcome)) = codec::decode::<OperationResult>(result).unwrap() else {
                 panic!("the record of {id} is not an outcome")
             };
             owners.insert(outcome.get_sequence(), (id, hash, outcome, reply.len()));

@@ -21,7 +21,7 @@ fn start_filled_host() -> Host {
     host
 }
 
-fn fetch_status(host: &mut Host) -> DatabaseStatus {
+pub fn fetch_status(host: &mut Host) -> DatabaseStatus {
     let Ok(Response::Database(status)) = host.execute_operation(Operation::Describe) else {
         panic!("expected a status")
     };

@@ -1,4 +1,4 @@
-//! `kuroshio commit`: sends one bundle, and reports its outcome as text and as the exit code.
+//! `kuroshio commit` and `erase`: each sends one bundle, and reports its outcome as text and as the exit code.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::{
-    CommitOutcome, CommitReadResult, Database, InvalidRequest, NotCommitted, Outcome, RangeRead,
-    RequestError, RequestId, Unknown, UnknownReason, generate_request_id,
+    Bundle, CommitOutcome, CommitReadResult, Database, InvalidRequest, Key, KeyRange, NotCommitted, Outcome,
+    RangeRead, RequestError, RequestId, Unknown, UnknownReason, generate_request_id,
 };
 use kuroshio_json::{CommitReply, CommitRequest, ErrorReply, MaskedJson, parse_json};
 use kuroshio_progress::print_notice;
@@ -16,13 +16,14 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::CommonArguments;
 use super::output::{escape_text, format_text, print_lines, print_table};
+use super::read::parse_key;
 
 const NOT_COMMITTED_EXIT_CODE: u8 = 3;
 const UNKNOWN_EXIT_CODE: u8 = 4;
 /// The limit of the HTTP API on a request body.
 const MAX_INPUT_BYTES: usize = 8 << 20;
 /// The fields of an outcome, in the order of their display.
-const OUTCOME_FIELDS: [&str; 11] = [
+const OUTCOME_FIELDS: [&str; 12] = [
     "status",
     "reason",
     "message",
@@ -32,6 +33,7 @@ const OUTCOME_FIELDS: [&str; 11] = [
     "mutation_index",
     "failed_checks",
     "results",
+    "erased",
     "read",
     "read_error",
 ];
@@ -41,6 +43,28 @@ pub struct CommitArguments {
     database: String,
     /// The bundle in the JSON form of the HTTP API. Without it, or with `-`, it is read from standard input.
     bundle: Option<String>,
+    #[command(flatten)]
+    request: RequestArguments,
+}
+
+#[derive(clap::Args)]
+pub struct EraseArguments {
+    database: String,
+    /// Erases the longer keys that begin with this JSON array, and not the key itself.
+    #[arg(value_parser = parse_key, required_unless_present = "start", conflicts_with_all = ["start", "end"])]
+    prefix: Option<Key>,
+    /// The inclusive lower bound.
+    #[arg(long, value_name = "KEY", value_parser = parse_key, requires = "end")]
+    start: Option<Key>,
+    /// The exclusive upper bound.
+    #[arg(long, value_name = "KEY", value_parser = parse_key, requires = "start")]
+    end: Option<Key>,
+    #[command(flatten)]
+    request: RequestArguments,
+}
+
+#[derive(clap::Args)]
+struct RequestArguments {
     /// Pass the same id and bundle again to resolve an unknown outcome [default: the bundle's, or a new UUIDv7]
     #[arg(long, value_name = "ID")]
     request_id: Option<RequestId>,
@@ -137,17 +161,33 @@ async fn bind_database(
     Ok(database.bind_incarnation(incarnation))
 }
 
+pub async fn run_erase(arguments: EraseArguments) -> Result<ExitCode> {
+    let EraseArguments { database, prefix, start, end, request: arguments } = arguments;
+    let bounds = start.zip(end).map(|(start, end)| KeyRange { start, end });
+    let range = bounds.or(prefix.as_ref().map(KeyRange::from_prefix)).expect("clap requires a range");
+    let request = CommitRequest { request_id: None, bundle: Bundle::from_erased_range(range), read: None };
+    send_request(database, request, arguments).await
+}
+
 pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
-    let CommitArguments { database, bundle, request_id, incarnation, common } = arguments;
+    let CommitArguments { database, bundle, request: arguments } = arguments;
     let parse_result: Result<CommitRequest, InvalidRequest> = parse_json(&read_input(bundle)?);
-    let request = match parse_result {
-        Ok(request) => request,
-        Err(error) if error.is_inconclusive => return Err(error.into()),
+    match parse_result {
+        Ok(request) => send_request(database, request, arguments).await,
+        Err(error) if error.is_inconclusive => Err(error.into()),
         Err(error) => {
             let outcome = CommitOutcome::NotCommitted(NotCommitted::Invalid(error));
-            return Ok(report_outcome(outcome, None, None, common.json));
+            Ok(report_outcome(outcome, None, None, arguments.common.json))
         }
-    };
+    }
+}
+
+async fn send_request(
+    database: String,
+    request: CommitRequest,
+    arguments: RequestArguments,
+) -> Result<ExitCode> {
+    let RequestArguments { request_id, incarnation, common } = arguments;
     if let (Some(flag_id), Some(bundle_id)) = (&request_id, &request.request_id) {
         ensure!(
             flag_id == bundle_id,

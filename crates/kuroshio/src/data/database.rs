@@ -138,6 +138,7 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("max_request_bytes", json!(description.max_request_bytes)),
         ("feed_bytes", json!(description.feed_bytes)),
         ("purge_count", json!(description.purge_count)),
+        ("erasure_count", json!(description.erasure_count)),
         ("effective_feed_retention_ms", json!(description.effective_feed_retention_ms)),
     ]);
     record

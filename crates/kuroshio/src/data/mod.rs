@@ -28,6 +28,8 @@ pub enum DataCommand {
     Ranks(ranks::RanksArguments),
     /// Commit a bundle. The exit code is 0 if it committed, 3 if it did not, and 4 if that is unknown.
     Commit(commit::CommitArguments),
+    /// Remove the values of a key range from the recorded outcomes. The exit codes are those of `commit`.
+    Erase(commit::EraseArguments),
     /// Print the change feed.
     Watch(read::WatchArguments),
     /// Copy a Deno KV database, from a URL or a SQLite file, into a new database.
@@ -44,6 +46,7 @@ impl DataCommand {
             Self::Get(arguments) => return read::run_get(arguments).await,
             Self::Ranks(arguments) => return ranks::run_ranks(arguments).await,
             Self::Commit(arguments) => return commit::run_commit(arguments).await,
+            Self::Erase(arguments) => return commit::run_erase(arguments).await,
             Self::Db(arguments) => database::run_database(arguments).await?,
             Self::Token(arguments) => token::run_token(arguments).await?,
             Self::List(arguments) => read::run_list(arguments).await?,

@@ -17,6 +17,7 @@ mod backup_points;
 mod clock_offset;
 mod daily;
 mod deletion;
+mod erasures;
 mod game_actions;
 mod import;
 mod import_sources;

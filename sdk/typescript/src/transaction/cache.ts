@@ -108,8 +108,8 @@ export class ValueCache {
       const insertState = (key: KeyText, state: KeyState, isCanonical: boolean) =>
         this.#insertState(`${databaseName}/${key}`, state, outcome.sequence, startIndex, isCanonical);
       if (outcome.status === "not_committed") {
-        for (const { index, entry } of outcome.failedChecks) {
-          if (checkedKeys[index]) insertState(checkedKeys[index], convertToState(entry), true);
+        for (const { index, entry, erased } of outcome.failedChecks) {
+          if (checkedKeys[index] && !erased) insertState(checkedKeys[index], convertToState(entry), true);
         }
         return;
       }

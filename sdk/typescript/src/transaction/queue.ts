@@ -244,7 +244,7 @@ export function getFailedMutationIndex(outcome: CommitOutcome): number | undefin
 function judgeRun(group: Group, member: Member, outcome: CommitOutcome, indexes: RunIndexes): Waiter[] {
   if (outcome.status === "not_committed" && outcome.reason === "check_failed") {
     const failedChecks = outcome.failedChecks
-      .map(({ index, entry }) => ({ index: indexes.checkIndexes.indexOf(index), entry }))
+      .map((check) => ({ ...check, index: indexes.checkIndexes.indexOf(check.index) }))
       .filter(({ index }) => index >= 0);
     const isConflict = !group.isSeparate && failedChecks.length > 0;
     return requestRepetition(member, { rejection: { ...outcome, failedChecks }, isConflict });

@@ -217,10 +217,14 @@ export class ReadSet {
 
   /** Learns from a rejection of the checks. It lists every failed check, so the others held. */
   applyRejection({ failedChecks, sequence }: Rejected): void {
-    const failures = new Map(failedChecks.map(({ index, entry }) => [index, entry]));
+    const failures = new Map(failedChecks.map((check) => [check.index, check]));
     const states = this.#listUsedStates();
     states.forEach(([key, state], index) => {
-      this.#recordState(key, failures.has(index) ? convertToState(failures.get(index)) : state, sequence);
+      const failure = failures.get(index);
+      if (!failure?.erased) return this.#recordState(key, failure ? convertToState(failure.entry) : state, sequence);
+      // The next run reads the key.
+      this.cache.removeState(this.database.name, key);
+      this.#keys.delete(key);
     });
     this.#confirmPages((index) => (failures.has(states.length + index) ? undefined : sequence));
   }

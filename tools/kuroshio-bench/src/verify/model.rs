@@ -321,7 +321,11 @@ impl<'plan> Model<'plan> {
                 }
             };
             if !is_satisfied {
-                failed_checks.push(FailedCheck { index, entry: self.get_entry(key, time_ms) });
+                failed_checks.push(FailedCheck {
+                    index,
+                    entry: self.get_entry(key, time_ms),
+                    is_erased: false,
+                });
             }
         }
         failed_checks

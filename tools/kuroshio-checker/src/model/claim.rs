@@ -14,6 +14,13 @@ pub(crate) fn parse_lease_key(key: &Key) -> Option<(u64, Key)> {
     Some((*deadline_ms as u64, Key::from_parts(suffix)))
 }
 
+/// Returns the key that a claimed entry had in its queue.
+pub(crate) fn find_queue_key(key: &Key) -> Option<Key> {
+    let suffix = parse_lease_key(key)?.1;
+    let parts = Key::copy_from_slice(&key[..key.len() - suffix.len()]).decode_parts().ok()?;
+    Some(Key::from_parts(&parts[2..parts.len() - 1]).append_bytes(&suffix))
+}
+
 impl Transaction<'_> {
     pub(super) fn claim_entries(
         &mut self,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::*;
 
+use crate::erasures::{covers_key, erase_values, iter_erased_ranges};
 use crate::{Call, ClockBounds, History, HistoryOptions, SerialDatabase};
 
 pub(super) const ORIGIN_UNIX_MS: u64 = 1_800_000_000_000;
@@ -89,8 +90,19 @@ impl SerialServer {
             };
         }
         let outcome = self.database.execute_request(bundle, self.get_time_ms());
+        if let (Some(bundle), Outcome::Committed(_)) = (bundle, &outcome) {
+            iter_erased_ranges(bundle).for_each(|range| self.erase_range(range));
+        }
         self.records.insert(request_id.clone(), (bundle.cloned(), outcome.clone()));
         Ok(Response::Outcome(outcome))
+    }
+
+    pub(super) fn erase_range(&mut self, range: &KeyRange) {
+        for (bundle, outcome) in self.records.values_mut() {
+            if let Some(bundle) = bundle {
+                *outcome = erase_values(outcome, bundle, |_, key| covers_key(range, key));
+            }
+        }
     }
 
     fn serve_changes(&self, request: &ChangesRequest) -> ChangesResponse {

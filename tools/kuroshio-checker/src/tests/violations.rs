@@ -83,7 +83,26 @@ fn generated_histories_pass_and_reach_every_rejection_reason() {
             ]
         );
         assert!(summary.committed_count > 3000 && summary.repeated_outcome_count > 500, "{summary:?}");
+        assert!(summary.erased_outcome_count > 100, "{summary:?}");
         assert_eq!(summary.unresolved_count == 0, resolves_requests);
+    }
+}
+
+#[test]
+fn value_must_be_erased_exactly_if_an_erasure_covers_it() {
+    for (erased_prefix, is_erased) in [("k", false), ("k", true), ("other", false), ("other", true)] {
+        let mut server = SerialServer::new();
+        commit_add(&mut server, "a", key!["k", 1]);
+        let records = server.records.clone();
+        let erasure = Bundle::from_erased_range(KeyRange::from_prefix(&key![erased_prefix]));
+        server.commit_bundle("b", vec![], erasure.mutations);
+        server.records.extend(records);
+        if is_erased {
+            server.erase_range(&KeyRange::from_prefix(&key!["k"]));
+        }
+        commit_add(&mut server, "a", key!["k", 1]);
+        let kind = check_history(&server.close_history(true)).err().map(|violation| violation.kind);
+        assert_eq!(kind, (is_erased != (erased_prefix == "k")).then_some(WrongErasure));
     }
 }
 

@@ -1,0 +1,139 @@
+//! The unfinished erasures of a database.
+//!
+//! No index leads from a key to the records that hold its values, because every commit would pay for it. So the descriptor
+//! lists an erasure until a *sweep* has visited all records, and meanwhile every reader of a record applies an
+//! [`ErasureFilter`]. One sweep serves all erasures that precede its start.
+
+use kuroshio_proto::{Entry, Erasure, Key, KeyRange, MutationResult, Outcome};
+use kuroshio_storage::StorageError;
+use serde::{Deserialize, Serialize};
+
+use super::recorded_reply::RecordedReply;
+use crate::evaluator::find_queue_key;
+
+/// The key suffix of the next record that a sweep visits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SweepCursor {
+    Permanent(Key),
+    Timed(Key),
+}
+
+/// One pass over the request records.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sweep {
+    /// It finishes this many of the oldest erasures.
+    pub erasure_count: usize,
+    /// The database's values at its start. They bound the records of UUIDv7s, so that new ones do not prolong it.
+    pub last_sequence: u64,
+    pub id_time_limit_ms: u64,
+    /// `None` at its end.
+    pub cursor: Option<SweepCursor>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ErasureQueue {
+    /// In the order of their start.
+    pub erasures: Vec<Erasure>,
+    /// The number of all erasures so far, finished or not.
+    pub started_count: u64,
+    pub sweep: Option<Box<Sweep>>,
+}
+
+impl ErasureQueue {
+    pub fn begin_erasure(&mut self, erasure: &Erasure) {
+        // The keys of a request retain all of its memory.
+        let [start, end] = [&erasure.range.start, &erasure.range.end].map(|key| Key::copy_from_slice(key));
+        self.erasures.push(Erasure { range: KeyRange { start, end }, ..*erasure });
+        self.started_count += 1;
+    }
+
+    pub fn record_progress(&mut self, sweep: &Sweep) {
+        self.sweep = sweep.cursor.is_some().then(|| Box::new(sweep.clone()));
+        if self.sweep.is_none() {
+            self.erasures.drain(..sweep.erasure_count);
+        }
+    }
+
+    /// Returns the size of all stored bounds.
+    pub fn measure_keys(&self) -> usize {
+        self.erasures.iter().map(|erasure| erasure.range.get_size_bytes()).sum()
+    }
+}
+
+/// The erasures that the stored records may not reflect yet.
+#[derive(Default)]
+pub(crate) struct ErasureFilter {
+    erasures: Vec<Erasure>,
+    /// That of the newest added queue.
+    pub started_count: u64,
+}
+
+impl From<&ErasureQueue> for ErasureFilter {
+    fn from(queue: &ErasureQueue) -> Self {
+        Self { erasures: queue.erasures.clone(), started_count: queue.started_count }
+    }
+}
+
+impl ErasureFilter {
+    /// Returns the filter for a snapshot that lies between the `applied` and the `committed` state.
+    pub fn from_queues(applied: &ErasureQueue, committed: &ErasureQueue) -> Self {
+        let mut filter = Self::from(committed);
+        if applied.erasures != committed.erasures {
+            filter.erasures.extend_from_slice(&applied.erasures);
+        }
+        filter
+    }
+
+    /// Returns the `reply` of a record without its erased values, or `None` if it has none. The result is shorter.
+    pub fn erase_reply(&self, reply: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        if self.erasures.is_empty() || reply.is_empty() {
+            return Ok(None);
+        }
+        let mut decoded = RecordedReply::decode_reply(reply)?;
+        let Ok(outcome) = &mut decoded.outcome else { return Ok(None) };
+        Ok(self.erase_values(outcome, &mut decoded.result_keys).then(|| decoded.encode_reply()))
+    }
+
+    /// Returns whether the outcome `sequence` must not show a value of `key`.
+    fn covers_key(&self, key: &Key, sequence: u64) -> bool {
+        self.erasures
+            .iter()
+            .any(|erasure| sequence < erasure.before_sequence && erasure.range.contains_key(key))
+            || find_queue_key(key).is_some_and(|key| self.covers_key(&key, sequence))
+    }
+
+    /// Returns whether it changed `outcome`.
+    fn erase_values(&self, outcome: &mut Outcome, result_keys: &mut Vec<Key>) -> bool {
+        let (sequence, mut has_changed) = (outcome.get_sequence(), false);
+        let mut is_erased = |key: &Key| {
+            let is_covered = self.covers_key(key, sequence);
+            has_changed |= is_covered;
+            is_covered
+        };
+        match outcome {
+            Outcome::NotCommitted(rejection) => {
+                for check in &mut rejection.failed_checks {
+                    check.is_erased |= check.entry.take_if(|entry| is_erased(&entry.key)).is_some();
+                }
+            }
+            Outcome::Committed(commit) => {
+                let mut keys = std::mem::take(result_keys).into_iter();
+                for result in &mut commit.results {
+                    match result {
+                        MutationResult::Value(_) | MutationResult::Score(_) => match keys.next() {
+                            Some(key) if is_erased(&key) => *result = MutationResult::Erased,
+                            key => result_keys.extend(key),
+                        },
+                        MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
+                            if entries.extract_if(.., |Entry { key, .. }| is_erased(key)).count() > 0 {
+                                *result = MutationResult::RemainingEntries(std::mem::take(entries));
+                            }
+                        }
+                        MutationResult::Empty | MutationResult::Key(_) | MutationResult::Erased => {}
+                    }
+                }
+            }
+        }
+        has_changed
+    }
+}

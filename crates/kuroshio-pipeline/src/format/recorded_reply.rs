@@ -1,0 +1,136 @@
+//! The reply in a request record: an encoded `OperationResult`, after up to two prefixes.
+//!
+//! 1. A restored record has a [`RestoredPrefix`], because its outcome has a sequence number of another database.
+//! 2. An outcome does not name the keys of its counters and scores, by which an erasure finds them. So a tag and those
+//!    *result keys* precede it. The records of release `08ba9a9b` and earlier lack them.
+
+use std::borrow::Cow;
+
+use kuroshio_proto::rank_tree::build_member_key;
+use kuroshio_proto::transfer::RequestStatus;
+use kuroshio_proto::{Bundle, Key, Mutation, OperationResult, Outcome, Response, codec};
+use kuroshio_storage::StorageError;
+
+use super::{Reader, append_slice, measure_length, measure_slice};
+
+/// The first byte of a [`RestoredPrefix`]. That of an `OperationResult` is 0 or 1.
+const RESTORED_TAG: u8 = 2;
+/// Precedes the result keys.
+const KEYS_TAG: u8 = 3;
+/// Precedes the remaining result keys of an erased outcome, which may be none.
+const ERASED_TAG: u8 = 4;
+
+/// [`RESTORED_TAG`], the sequence number of the record upload, and the request's status unless its outcome follows.
+type RestoredPrefix = (u8, u64, Option<RequestStatus>);
+
+/// The decoded form of a reply.
+pub(crate) struct RecordedReply {
+    /// The sequence number of the record upload.
+    pub restored_sequence: Option<u64>,
+    pub result_keys: Vec<Key>,
+    /// The request's status, if a restore lacked its outcome.
+    pub outcome: Result<Outcome, RequestStatus>,
+}
+
+impl RecordedReply {
+    pub fn decode_reply(reply: &[u8]) -> Result<Self, StorageError> {
+        let (restored_sequence, remainder) = split_restored_prefix(reply);
+        let mut reader = match remainder {
+            Ok(remainder) => Reader(remainder),
+            Err(status) => {
+                return Ok(Self { restored_sequence, result_keys: Vec::new(), outcome: Err(status) });
+            }
+        };
+        let result_keys = match reader.0 {
+            [KEYS_TAG | ERASED_TAG, ..] => reader.read_value::<(u8, _)>()?.1,
+            _ => Vec::new(),
+        };
+        match reader.read_value::<OperationResult>()? {
+            Ok(Response::Outcome(outcome)) => {
+                Ok(Self { restored_sequence, result_keys, outcome: Ok(outcome) })
+            }
+            _ => Err(StorageError::Corruption("a request record holds no outcome".to_owned())),
+        }
+    }
+
+    pub fn encode_reply(self) -> Vec<u8> {
+        let mut reply = Vec::new();
+        if let Some(sequence) = self.restored_sequence {
+            let status = self.outcome.as_ref().err().copied();
+            codec::encode_into::<RestoredPrefix>(&(RESTORED_TAG, sequence, status), &mut reply);
+        }
+        let Ok(outcome) = self.outcome else { return reply };
+        if outcome.is_erased() {
+            codec::encode_into(&(ERASED_TAG, self.result_keys), &mut reply);
+        } else if !self.result_keys.is_empty() {
+            codec::encode_into(&(KEYS_TAG, self.result_keys), &mut reply);
+        }
+        codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut reply);
+        reply
+    }
+}
+
+/// Returns the sequence number of a restored record, and what follows its prefix.
+fn split_restored_prefix(reply: &[u8]) -> (Option<u64>, Result<&[u8], RequestStatus>) {
+    if reply.first() == Some(&RESTORED_TAG)
+        && let Ok(((_, sequence, status), remainder)) = codec::decode_prefix::<RestoredPrefix>(reply)
+    {
+        return (Some(sequence), status.map_or(Ok(remainder), Err));
+    }
+    (None, Ok(reply))
+}
+
+/// Returns the encoded `OperationResult` in `reply`, or the request's status if a restore lacked its outcome.
+pub(crate) fn find_result(reply: &[u8]) -> Result<&[u8], RequestStatus> {
+    let remainder = split_restored_prefix(reply).1?;
+    let [KEYS_TAG | ERASED_TAG, keys @ ..] = remainder else { return Ok(remainder) };
+    let mut reader = Reader(keys);
+    let key_count = reader.read_value::<usize>().map_err(|_| RequestStatus::Unknown)?;
+    for _ in 0..key_count {
+        reader.read_value::<&[u8]>().map_err(|_| RequestStatus::Unknown)?;
+    }
+    Ok(reader.0)
+}
+
+/// Returns whether an erasure has changed `reply`.
+pub(crate) fn is_erased_reply(reply: &[u8]) -> bool {
+    matches!(split_restored_prefix(reply).1, Ok([ERASED_TAG, ..]))
+}
+
+/// Returns the sequence number at which this database, or a deleted one of its name, recorded `reply`.
+pub(crate) fn decode_record_sequence(reply: &[u8]) -> Result<u64, StorageError> {
+    match split_restored_prefix(reply).0 {
+        Some(sequence) => Ok(sequence),
+        None => Ok(RecordedReply::decode_reply(reply)?.outcome.map_or(0, |outcome| outcome.get_sequence())),
+    }
+}
+
+/// Iterates over the result keys of `bundle`, whose outcome is `outcome`.
+fn iter_result_keys<'a>(
+    bundle: &'a Bundle,
+    outcome: &Outcome,
+) -> impl Iterator<Item = Cow<'a, Key>> + use<'a> {
+    let mutations = if let Outcome::Committed(_) = outcome { &bundle.mutations[..] } else { &[] };
+    mutations.iter().filter_map(|mutation| match mutation {
+        Mutation::Counter { key, .. } => Some(Cow::Borrowed(key)),
+        Mutation::SetScore { prefix, member, .. } => Some(Cow::Owned(build_member_key(prefix, member))),
+        _ => None,
+    })
+}
+
+/// Appends the prefix that `outcome` of `bundle` needs, if any.
+pub(crate) fn append_result_keys(bundle: &Bundle, outcome: &Outcome, output: &mut Vec<u8>) {
+    if let key_count @ 1.. = iter_result_keys(bundle, outcome).count() {
+        codec::encode_into(&(KEYS_TAG, key_count), output);
+        iter_result_keys(bundle, outcome).for_each(|key| append_slice(&key, output));
+    }
+}
+
+/// Returns the size of the output of [`append_result_keys`].
+pub(crate) fn measure_result_keys(bundle: &Bundle, outcome: &Outcome) -> usize {
+    let add_key = |(count, size_bytes), key: Cow<'_, Key>| (count + 1, size_bytes + measure_slice(key.len()));
+    match iter_result_keys(bundle, outcome).fold((0, 0), add_key) {
+        (0, _) => 0,
+        (key_count, key_bytes) => 1 + measure_length(key_count) + key_bytes,
+    }
+}

@@ -1,0 +1,142 @@
+//! Checks which values the answers to a request lack.
+//!
+//! An answer must lack a value if a later erasure of its key was durable before the call started. It may lack one if such
+//! an erasure was sent before the call ended.
+
+use kuroshio_proto::{Bundle, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, key};
+
+use crate::model::claim::find_queue_key;
+use crate::report::require;
+use crate::requests::{Request, RequestIndex};
+use crate::timeline::{Timeline, describe_call};
+use crate::{Summary, Violation};
+
+/// Returns whether an erasure of `range` removes the values of `key`.
+pub(crate) fn covers_key(range: &KeyRange, key: &Key) -> bool {
+    range.contains_key(key) || find_queue_key(key).is_some_and(|key| range.contains_key(&key))
+}
+
+/// Iterates over the erased ranges of `bundle`.
+pub(crate) fn iter_erased_ranges(bundle: &Bundle) -> impl Iterator<Item = &KeyRange> {
+    bundle.mutations.iter().filter_map(|mutation| match mutation {
+        Mutation::Erase { range, .. } => Some(range),
+        _ => None,
+    })
+}
+
+/// Returns the `outcome` of `bundle` without the values for which `is_erased(index of the check or mutation, key)`.
+pub(crate) fn erase_values(
+    outcome: &Outcome,
+    bundle: &Bundle,
+    is_erased: impl Fn(usize, &Key) -> bool,
+) -> Outcome {
+    let mut outcome = outcome.clone();
+    match &mut outcome {
+        Outcome::NotCommitted(rejection) => {
+            for (index, check) in rejection.failed_checks.iter_mut().enumerate() {
+                if check.entry.as_ref().is_some_and(|entry| is_erased(index, &entry.key)) {
+                    (check.entry, check.is_erased) = (None, true);
+                }
+            }
+        }
+        Outcome::Committed(commit) => {
+            for (index, (result, mutation)) in commit.results.iter_mut().zip(&bundle.mutations).enumerate() {
+                let key = match mutation {
+                    Mutation::Counter { key, .. } => Some(key.clone()),
+                    Mutation::SetScore { prefix, member, .. } => {
+                        Some(prefix.append_bytes(&key!["$member"]).append_bytes(member.as_key()))
+                    }
+                    _ => None,
+                };
+                let (erased_entries, entries): (Vec<_>, _) =
+                    get_entries(result).iter().cloned().partition(|entry| is_erased(index, &entry.key));
+                if key.is_some_and(|key| is_erased(index, &key)) {
+                    *result = MutationResult::Erased;
+                } else if !erased_entries.is_empty() {
+                    *result = MutationResult::RemainingEntries(entries);
+                }
+            }
+        }
+    }
+    outcome
+}
+
+fn get_entries(result: &MutationResult) -> &[Entry] {
+    match result {
+        MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => entries,
+        _ => &[],
+    }
+}
+
+/// Returns whether `answer` marks the value of `key` in its element `index` as erased.
+pub(crate) fn lacks_value(answer: &Outcome, index: usize, key: &Key) -> bool {
+    match answer {
+        Outcome::NotCommitted(rejection) => {
+            rejection.failed_checks.get(index).is_some_and(|check| check.is_erased)
+        }
+        Outcome::Committed(commit) => commit.results.get(index).is_some_and(|result| {
+            result.is_erased() && get_entries(result).iter().all(|entry| entry.key != *key)
+        }),
+    }
+}
+
+/// An erasure that has committed, or may have.
+struct SentErasure<'a> {
+    range: &'a KeyRange,
+    start_us: u64,
+    /// `u64::MAX` if the request is unresolved.
+    sequence: u64,
+}
+
+/// In the order of their sequence numbers.
+pub(crate) struct ErasureIndex<'a>(Vec<SentErasure<'a>>);
+
+impl<'a> ErasureIndex<'a> {
+    pub fn new(requests: &RequestIndex<'a>) -> Self {
+        let mut erasures = Vec::new();
+        for request in requests.resolved.values().chain(&requests.unresolved) {
+            if let Some(Outcome::NotCommitted(_)) = request.outcome {
+                continue;
+            }
+            let sequence = request.outcome.map_or(u64::MAX, Outcome::get_sequence);
+            for (bundle, call) in request.list_candidates() {
+                let start_us = call.start_us;
+                erasures.extend(iter_erased_ranges(bundle).map(|range| SentErasure {
+                    range,
+                    start_us,
+                    sequence,
+                }));
+            }
+        }
+        Self(erasures)
+    }
+
+    /// Compares each answer to `request` with the `original` outcome of its `bundle`.
+    pub fn check_answers(
+        &self,
+        request: &Request,
+        bundle: &Bundle,
+        original: &Outcome,
+        timeline: &Timeline,
+        summary: &mut Summary,
+    ) -> Result<(), Violation> {
+        let erasures =
+            &self.0[self.0.partition_point(|erasure| erasure.sequence <= original.get_sequence())..];
+        for (call, answer) in request.iter_answers() {
+            let durable_sequence = timeline.find_sequence_before(call.start_us);
+            let expected = erase_values(original, bundle, |index, key| {
+                let max_sequence = if lacks_value(answer, index, key) { u64::MAX } else { durable_sequence };
+                (erasures.iter().take_while(|erasure| erasure.sequence <= max_sequence))
+                    .any(|erasure| erasure.start_us <= call.end_us && covers_key(erasure.range, key))
+            });
+            require!(
+                *answer == expected,
+                WrongErasure,
+                "{} has {answer:?}, expected {expected:?}",
+                describe_call(call)
+            );
+            summary.erased_outcome_count += u64::from(answer.is_erased());
+        }
+        Ok(())
+    }
+}
