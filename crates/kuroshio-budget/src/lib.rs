@@ -1,17 +1,19 @@
-//! A bound on the memory of buffers that pass between threads. It performs no I/O and takes no lock.
+//! A bound on the memory of buffers that pass between threads. It performs no I/O, and takes a lock only for a
+//! [`MemoryClaim`].
 //!
 //! A holder may reserve at most twice the memory that is still free. One holder can therefore use two thirds of the
-//! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Bulk reservations stop at three
-//! quarters of the limit, so they never exclude small ones, not even those of the same holder.
+//! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Each [`MemoryPriority`] leaves a part
+//! to the higher ones, so large reservations never exclude small ones, not even those of the same holder.
 //!
 //! [`DiskBudget`] bounds the disk space.
 
 mod disk;
 mod partition;
+mod wait_queue;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
@@ -21,10 +23,12 @@ pub use self::disk::{
     DiskBudget, DiskCredit, DiskPriority, DiskReservation, DiskSpace, ENTRY_SPACE_FACTOR, SpaceKind,
 };
 pub use self::partition::PartitionCharge;
+pub use self::wait_queue::MemoryClaim;
+use self::wait_queue::WaitQueue;
 
 /// The number of counters to which holders are hashed.
 pub const SHARE_COUNT: usize = 1 << 12;
-/// A holder of less than one part in this many of a limit may add a buffer that exceeds its share.
+/// A holder of less than 1/16 of a limit may add a buffer that exceeds its share.
 const SMALL_HOLDER_DIVISOR: usize = 16;
 
 /// Returns the index of the counter of `holder`, by Fibonacci hashing.
@@ -38,10 +42,24 @@ pub fn compute_free_bytes(max_bytes: usize, total_bytes: usize, holder_bytes: us
     max_bytes.saturating_sub(total_bytes + holder_bytes / 2)
 }
 
-/// Like [`compute_free_bytes`], for an addition that is itself large enough to count toward the holder's share.
-fn compute_max_addition(limit_bytes: usize, total_bytes: usize, holder_bytes: usize) -> usize {
-    let free_bytes = compute_free_bytes(limit_bytes, total_bytes, holder_bytes);
-    if holder_bytes < limit_bytes / SMALL_HOLDER_DIVISOR { free_bytes } else { free_bytes - free_bytes / 3 }
+/// The part of a budget up to which a reservation may grow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemoryPriority {
+    /// 3/4.
+    Bulk,
+    /// 9/10.
+    Medium,
+    /// The whole budget.
+    Small,
+    /// Any size while the holder's share is not full, for work that can be neither refused nor divided.
+    Overcommit,
+}
+
+impl MemoryPriority {
+    /// Returns `Bulk` above [`SMALL_RESULT_BYTES`], and otherwise `Small`.
+    pub fn from_size(size_bytes: usize) -> Self {
+        if size_bytes > SMALL_RESULT_BYTES { Self::Bulk } else { Self::Small }
+    }
 }
 
 /// The bytes that are reserved, and their limit.
@@ -54,6 +72,9 @@ pub struct ByteBudget {
     share_bytes: Box<[AtomicUsize]>,
     /// The same for each [`PartitionCharge`].
     partition_bytes: Box<[AtomicUsize]>,
+    /// No claim fits unless `reserved_bytes` is below this. It is 0 without claims, so a release then takes no lock.
+    wake_threshold_bytes: AtomicUsize,
+    wait_queue: Mutex<WaitQueue>,
 }
 
 impl std::fmt::Debug for ByteBudget {
@@ -67,7 +88,16 @@ impl ByteBudget {
     pub fn new(name: &'static str, max_bytes: usize) -> Arc<Self> {
         let [share_bytes, partition_bytes] =
             std::array::from_fn(|_| (0..SHARE_COUNT).map(|_| AtomicUsize::new(0)).collect());
-        Arc::new(Self { name, max_bytes, reserved_bytes: AtomicUsize::new(0), share_bytes, partition_bytes })
+        let (reserved_bytes, wake_threshold_bytes, wait_queue) = Default::default();
+        Arc::new(Self {
+            name,
+            max_bytes,
+            reserved_bytes,
+            share_bytes,
+            partition_bytes,
+            wake_threshold_bytes,
+            wait_queue,
+        })
     }
 
     /// Returns an empty reservation of `holder`. With `None`, only the limit of the whole budget applies.
@@ -78,13 +108,27 @@ impl ByteBudget {
 
     /// Returns the sum of all reservations.
     pub fn get_reserved_bytes(&self) -> usize {
-        self.reserved_bytes.load(Relaxed)
+        self.reserved_bytes.load(SeqCst)
     }
 
     /// Returns [`compute_free_bytes`] for the holder with `share_index`, which is the same in every budget.
     pub fn get_free_bytes(&self, share_index: Option<usize>) -> usize {
-        let holder_bytes = share_index.map_or(0, |index| self.share_bytes[index].load(Relaxed));
-        compute_free_bytes(self.max_bytes, self.get_reserved_bytes(), holder_bytes)
+        self.get_free_bytes_within(share_index, MemoryPriority::Small)
+    }
+
+    /// Like [`Self::get_free_bytes`], within the limit of `priority`.
+    pub fn get_free_bytes_within(&self, share_index: Option<usize>, priority: MemoryPriority) -> usize {
+        compute_free_bytes(
+            self.get_limit_bytes(priority),
+            self.get_reserved_bytes(),
+            self.get_holder_bytes(share_index),
+        )
+    }
+
+    /// Returns the error for `size_bytes` that do not fit.
+    pub fn build_refusal(&self, size_bytes: usize) -> Unknown {
+        let message = format!("{self:?}, and {size_bytes} more exceed the requester's share");
+        Unknown::new(UnknownReason::Overloaded, message).mark_shortage(Shortage::Buffers)
     }
 
     /// Returns the limit.
@@ -92,12 +136,53 @@ impl ByteBudget {
         self.max_bytes
     }
 
-    fn measure_buffer(&self, buffer_bytes: usize) -> usize {
+    /// Returns the size with which a buffer counts: half of the budget at most, so that an idle node can hold any buffer.
+    pub fn measure_buffer(&self, buffer_bytes: usize) -> usize {
         buffer_bytes.min(self.max_bytes / 2)
     }
 
-    fn get_max_bulk_bytes(&self) -> usize {
-        self.max_bytes / 4 * 3
+    fn get_limit_bytes(&self, priority: MemoryPriority) -> usize {
+        match priority {
+            MemoryPriority::Bulk => self.max_bytes / 4 * 3,
+            MemoryPriority::Medium => self.max_bytes - self.max_bytes / 10,
+            MemoryPriority::Small | MemoryPriority::Overcommit => self.max_bytes,
+        }
+    }
+
+    fn get_holder_bytes(&self, share_index: Option<usize>) -> usize {
+        share_index.map_or(0, |index| self.share_bytes[index].load(SeqCst))
+    }
+
+    fn get_max_addition(&self, share_index: Option<usize>, priority: MemoryPriority) -> usize {
+        self.compute_max_addition(self.get_reserved_bytes(), share_index, priority)
+    }
+
+    /// Like [`compute_free_bytes`], for an addition that is itself large enough to count toward the holder's share.
+    fn compute_max_addition(
+        &self,
+        total_bytes: usize,
+        share_index: Option<usize>,
+        priority: MemoryPriority,
+    ) -> usize {
+        let (limit_bytes, holder_bytes) =
+            (self.get_limit_bytes(priority), self.get_holder_bytes(share_index));
+        match compute_free_bytes(limit_bytes, total_bytes, holder_bytes) {
+            1.. if priority == MemoryPriority::Overcommit => usize::MAX,
+            free_bytes if holder_bytes < limit_bytes / SMALL_HOLDER_DIVISOR => free_bytes,
+            free_bytes => free_bytes - free_bytes / 3,
+        }
+    }
+
+    fn try_add_bytes(&self, share_index: Option<usize>, size_bytes: usize, priority: MemoryPriority) -> bool {
+        let add_within_limit = |total_bytes: usize| {
+            (size_bytes <= self.compute_max_addition(total_bytes, share_index, priority))
+                .then(|| total_bytes + size_bytes)
+        };
+        let is_added = self.reserved_bytes.fetch_update(SeqCst, SeqCst, add_within_limit).is_ok();
+        if is_added && let Some(index) = share_index {
+            self.share_bytes[index].fetch_add(size_bytes, SeqCst);
+        }
+        is_added
     }
 }
 
@@ -132,59 +217,61 @@ impl Reservation {
 
     /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
     pub fn get_free_bulk_bytes(&self) -> usize {
-        let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
-        compute_max_addition(self.budget.get_max_bulk_bytes(), self.budget.get_reserved_bytes(), holder_bytes)
+        self.budget.get_max_addition(self.share_index, MemoryPriority::Bulk)
     }
 
     /// Grows by `size_bytes`, or refuses with `Overloaded` and stays unchanged.
     pub fn add_bytes(&mut self, size_bytes: usize) -> Result<(), Unknown> {
-        self.add_bytes_within(size_bytes, self.budget.max_bytes)
+        self.add_bytes_within(size_bytes, MemoryPriority::Small)
     }
 
     /// Like [`Self::add_bytes`], and leaves a quarter of the budget free.
     pub fn add_bulk_bytes(&mut self, size_bytes: usize) -> Result<(), Unknown> {
-        self.add_bytes_within(size_bytes, self.budget.get_max_bulk_bytes())
+        self.add_bytes_within(size_bytes, MemoryPriority::Bulk)
     }
 
-    /// Grows or shrinks to the size of one buffer, or refuses with `Overloaded` and stays unchanged. A buffer counts
-    /// as half of the budget at most, so that an idle node can hold one of any size.
+    /// Grows or shrinks to [`ByteBudget::measure_buffer`], or refuses with `Overloaded` and stays unchanged.
     pub fn resize_to(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
-        self.resize_within(buffer_bytes, self.budget.max_bytes)
+        self.resize_within(buffer_bytes, MemoryPriority::Small)
     }
 
     /// Like [`Self::resize_to`], and leaves a quarter of the budget free.
     pub fn resize_to_bulk(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
-        self.resize_within(buffer_bytes, self.budget.get_max_bulk_bytes())
+        self.resize_within(buffer_bytes, MemoryPriority::Bulk)
     }
 
     /// Like [`Self::resize_to`], or like [`Self::resize_to_bulk`] for a buffer above [`SMALL_RESULT_BYTES`].
     pub fn resize_by_size_class(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
-        if buffer_bytes > SMALL_RESULT_BYTES {
-            self.resize_to_bulk(buffer_bytes)
-        } else {
-            self.resize_to(buffer_bytes)
-        }
+        self.resize_within(buffer_bytes, MemoryPriority::from_size(buffer_bytes))
     }
 
     /// Grows by `size_bytes` even beyond the limit, for memory that is already in use and cannot be discarded.
     pub fn force_bytes(&mut self, size_bytes: usize) {
-        self.budget.reserved_bytes.fetch_add(size_bytes, Relaxed);
-        self.record_growth(size_bytes);
+        self.budget.reserved_bytes.fetch_add(size_bytes, SeqCst);
+        if let Some(share) = self.get_share() {
+            share.fetch_add(size_bytes, SeqCst);
+        }
+        self.size_bytes += size_bytes;
     }
 
     /// Shrinks by `size_bytes`, which the reservation must hold.
     pub fn release_bytes(&mut self, size_bytes: usize) {
-        drop(self.split_off(size_bytes));
+        if size_bytes == 0 {
+            return;
+        }
+        self.subtract_bytes(size_bytes);
+        if let Some(share) = self.get_share() {
+            share.fetch_sub(size_bytes, SeqCst);
+        }
+        let total_bytes = self.budget.reserved_bytes.fetch_sub(size_bytes, SeqCst) - size_bytes;
+        if total_bytes < self.budget.wake_threshold_bytes.load(SeqCst) {
+            self.budget.update_queue(|_| ());
+        }
     }
 
     /// Moves `size_bytes`, which the reservation must hold, to a new reservation.
     pub fn split_off(&mut self, size_bytes: usize) -> Self {
-        assert!(
-            size_bytes <= self.size_bytes,
-            "size_bytes {size_bytes} exceeds the reserved {}",
-            self.size_bytes
-        );
-        self.size_bytes -= size_bytes;
+        self.subtract_bytes(size_bytes);
         Self { budget: self.budget.clone(), share_index: self.share_index, size_bytes }
     }
 
@@ -223,37 +310,31 @@ impl Reservation {
         self.attach_to(buffer)
     }
 
-    fn resize_within(&mut self, buffer_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
+    fn resize_within(&mut self, buffer_bytes: usize, priority: MemoryPriority) -> Result<(), Unknown> {
         let target_bytes = self.budget.measure_buffer(buffer_bytes);
         if target_bytes > self.size_bytes {
-            return self.add_bytes_within(target_bytes - self.size_bytes, limit_bytes);
+            return self.add_bytes_within(target_bytes - self.size_bytes, priority);
         }
         self.release_bytes(self.size_bytes - target_bytes);
         Ok(())
     }
 
-    /// Like [`Self::add_bytes`], with `limit_bytes` instead of the limit of the budget, which it must not exceed.
-    pub fn add_bytes_within(&mut self, size_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
-        let ByteBudget { name, max_bytes, reserved_bytes, .. } = &*self.budget;
-        let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
-        let add_within_limit = |total: usize| {
-            (size_bytes <= compute_max_addition(limit_bytes, total, holder_bytes)).then(|| total + size_bytes)
-        };
-        reserved_bytes.fetch_update(Relaxed, Relaxed, add_within_limit).map_err(|total| {
-            let message = format!(
-                "{name} hold {total} of {max_bytes} bytes, and {size_bytes} more exceed the requester's share"
-            );
-            Unknown::new(UnknownReason::Overloaded, message).mark_shortage(Shortage::Buffers)
-        })?;
-        self.record_growth(size_bytes);
+    /// Like [`Self::add_bytes`], within the limit of `priority`. It does not queue behind claims.
+    pub fn add_bytes_within(&mut self, size_bytes: usize, priority: MemoryPriority) -> Result<(), Unknown> {
+        if !self.budget.try_add_bytes(self.share_index, size_bytes, priority) {
+            return Err(self.budget.build_refusal(size_bytes));
+        }
+        self.size_bytes += size_bytes;
         Ok(())
     }
 
-    fn record_growth(&mut self, size_bytes: usize) {
-        if let Some(share) = self.get_share() {
-            share.fetch_add(size_bytes, Relaxed);
-        }
-        self.size_bytes += size_bytes;
+    fn subtract_bytes(&mut self, size_bytes: usize) {
+        assert!(
+            size_bytes <= self.size_bytes,
+            "size_bytes {size_bytes} exceeds the reserved {}",
+            self.size_bytes
+        );
+        self.size_bytes -= size_bytes;
     }
 
     fn get_share(&self) -> Option<&AtomicUsize> {
@@ -263,12 +344,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        if self.size_bytes > 0 {
-            self.budget.reserved_bytes.fetch_sub(self.size_bytes, Relaxed);
-            if let Some(share) = self.get_share() {
-                share.fetch_sub(self.size_bytes, Relaxed);
-            }
-        }
+        self.release_bytes(self.size_bytes);
     }
 }
 

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use kuroshio_proto::{Unknown, UnknownReason};
 
-use crate::{ByteBudget, Reservation, SHARE_COUNT, compute_free_bytes, compute_share_index};
+use crate::{ByteBudget, MemoryPriority, Reservation, SHARE_COUNT, compute_share_index};
 
 /// A partition may hold this multiple of the memory that is still free for its holder.
 const FREE_BYTES_FACTOR: usize = 8;
-/// Partitions are not counted while at most one part in this many of the budget is reserved.
+/// Partitions are not counted while at most 1/4 of the budget is reserved.
 const UNCOUNTED_DIVISOR: usize = 4;
 
 /// Reserved bytes that count toward a partition until this is dropped.
@@ -20,28 +20,28 @@ pub struct PartitionCharge {
     size_bytes: usize,
 }
 
-impl Reservation {
+impl ByteBudget {
     /// Returns whether partitions are counted once the budget has `added_bytes` more.
     pub fn needs_partition_charge(&self, added_bytes: usize) -> bool {
-        self.budget.get_reserved_bytes() + added_bytes > self.budget.max_bytes / UNCOUNTED_DIVISOR
+        self.get_reserved_bytes() + added_bytes > self.max_bytes / UNCOUNTED_DIVISOR
     }
+}
 
-    /// Counts `size_bytes` toward `partition`, or refuses with `Overloaded`. The holder must have reserved them already, as a
-    /// bulk reservation if `is_bulk`.
+impl Reservation {
+    /// Counts `size_bytes` toward `partition`, or refuses with `Overloaded`. The holder must have reserved them already, with
+    /// `priority`.
     pub fn charge_partition(
         &self,
         partition: u64,
         size_bytes: usize,
-        is_bulk: bool,
+        priority: MemoryPriority,
     ) -> Result<Option<PartitionCharge>, Unknown> {
-        if !self.needs_partition_charge(0) {
+        if !self.budget.needs_partition_charge(0) {
             return Ok(None);
         }
         let budget = &self.budget;
         let index = (compute_share_index(partition) + self.share_index.unwrap_or(0)) % SHARE_COUNT;
-        let limit_bytes = if is_bulk { budget.get_max_bulk_bytes() } else { budget.max_bytes };
-        let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
-        let free_bytes = compute_free_bytes(limit_bytes, budget.get_reserved_bytes(), holder_bytes);
+        let free_bytes = budget.get_free_bytes_within(self.share_index, priority);
         if budget.partition_bytes[index].load(Relaxed) / FREE_BYTES_FACTOR > free_bytes {
             let message = format!("{budget:?}, and {size_bytes} more exceed the database's share");
             return Err(Unknown::new(UnknownReason::Overloaded, message));

@@ -1,8 +1,8 @@
 //! The part of a replica that other threads use: its inbox and its latest report.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll, Wake};
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -59,6 +59,8 @@ pub struct ShardHandle {
     /// The routers and the transport bound what they put in it.
     inbox: Mutex<Vec<ShardInput>>,
     waker: AtomicWaker,
+    /// Whether the replica's waker has requested a turn.
+    is_woken: AtomicBool,
     /// The monotonic time at which the running turn began, or at which the next one is due.
     pub(crate) turn_us: AtomicU64,
     /// `None` while the replica is opening.
@@ -67,12 +69,20 @@ pub struct ShardHandle {
     cpu_us: AtomicU64,
 }
 
+impl Wake for ShardHandle {
+    fn wake(self: Arc<Self>) {
+        self.is_woken.store(true, Ordering::SeqCst);
+        self.wake_task();
+    }
+}
+
 impl ShardHandle {
     pub(crate) fn new(shard: ShardId) -> Arc<Self> {
         Arc::new(Self {
             shard,
             inbox: Mutex::default(),
             waker: AtomicWaker::new(),
+            is_woken: AtomicBool::new(false),
             turn_us: AtomicU64::new(u64::MAX),
             report: Mutex::default(),
             cpu_us: AtomicU64::new(0),
@@ -99,10 +109,16 @@ impl ShardHandle {
         !self.inbox.lock().is_empty()
     }
 
-    /// For a host that runs the loop as a task: is ready once an input is queued and [`Self::wake_task`] was called.
+    /// Returns whether the replica's waker has requested a turn since the previous call.
+    pub fn take_wakeup(&self) -> bool {
+        self.is_woken.load(Ordering::SeqCst) && self.is_woken.swap(false, Ordering::SeqCst)
+    }
+
+    /// For a host that runs the loop as a task: is ready after a wakeup, or once an input is queued and [`Self::wake_task`]
+    /// was called.
     pub fn poll_inputs(&self, context: &mut Context<'_>) -> Poll<()> {
         self.waker.register(context.waker());
-        if self.has_inputs() { Poll::Ready(()) } else { Poll::Pending }
+        if self.has_inputs() || self.take_wakeup() { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Wakes the task that waits in [`Self::poll_inputs`].

@@ -181,6 +181,7 @@ impl NodeCore {
             config.pipeline.parallel_bundle_count = usize::MAX;
         }
         (self.config.adjust_replica_config)(&mut config);
+        config.waker = handle.clone().into();
         config.node_speed = self.node_speed.clone();
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;

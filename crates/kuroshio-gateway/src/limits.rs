@@ -6,8 +6,6 @@ use std::time::Duration;
 use kuroshio_budget::ByteBudget;
 use kuroshio_feed::FeedMemory;
 
-/// New feed requests leave one part in this many of their budget to the input and the replies of admitted ones.
-const HEADROOM_DIVISOR: usize = 10;
 /// Holds the reservation of a full page of the feed beside the pages of other streams.
 const MIN_STREAM_PAGE_BUDGET_BYTES: usize = 24 << 20;
 /// Holds 3,500 concurrent calls of one token, or the unread input of a whole HTTP/2 connection.
@@ -15,11 +13,6 @@ const MIN_OPEN_REQUEST_BUDGET_BYTES: usize = 32 << 20;
 /// Holds a full page of the feed with its encodings.
 const MIN_FEED_TAIL_BUDGET_BYTES: usize = 16 << 20;
 const ANONYMOUS_BUDGET_BYTES: usize = 4 << 20;
-
-/// Returns the bytes of the `budget` of feed requests within which a new one is admitted.
-pub fn compute_feed_limit(budget: &ByteBudget) -> usize {
-    budget.get_max_bytes() - budget.get_max_bytes() / HEADROOM_DIVISOR
-}
 
 /// The memory budgets of one gateway.
 #[derive(Debug, Clone)]

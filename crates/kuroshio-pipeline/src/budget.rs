@@ -14,7 +14,6 @@ use kuroshio_proto::{Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
 use kuroshio_scheduler::BulkRate;
 
 use crate::ResultLimit;
-use crate::expansion_budget::ExpansionBudget;
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
@@ -32,7 +31,7 @@ pub struct NodeBudget {
     results: Arc<ByteBudget>,
     copies: Arc<ByteBudget>,
     /// By whether a shard spans regions.
-    expansions: [Arc<ExpansionBudget>; 2],
+    expansions: [Arc<ByteBudget>; 2],
     move_chunks: Arc<ByteBudget>,
     large_apply_lock: Mutex<Option<u64>>,
     bulk_rate: Arc<BulkRate>,
@@ -56,7 +55,9 @@ impl NodeBudget {
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
             copies: ByteBudget::new("the read replicas", max_cache_bytes / 8 * 7),
-            expansions: std::array::from_fn(|_| ExpansionBudget::new(max_in_flight_bytes / 2)),
+            expansions: std::array::from_fn(|_| {
+                ByteBudget::new("the expanded bundles of the leader's node", max_in_flight_bytes / 2)
+            }),
             move_chunks: ByteBudget::new("the unacknowledged chunks of moves", max_in_flight_bytes / 4),
             large_apply_lock: Mutex::default(),
             log_stall_us: AtomicU64::new(0),
@@ -75,7 +76,7 @@ impl NodeBudget {
 
     /// Returns the budget of the bundles that need far more memory than their size. They count as in flight too.
     /// Shards that span regions have their own, because a slow link can keep it full for minutes.
-    pub(crate) fn get_expansion_budget(&self, spans_regions: bool) -> &Arc<ExpansionBudget> {
+    pub(crate) fn get_expansion_budget(&self, spans_regions: bool) -> &Arc<ByteBudget> {
         &self.expansions[usize::from(spans_regions)]
     }
 

@@ -3,20 +3,18 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use indexmap::IndexSet;
-use kuroshio_budget::DiskPriority;
-use kuroshio_budget::Reservation;
+use kuroshio_budget::{ByteBudget, DiskPriority, Reservation};
 use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
 use crate::disk_share::DiskShare;
-use crate::expansion_budget::ExpansionBudget;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
 use crate::gate::{Gate, Waiter};
 use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
+use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
 use crate::writer::Writer;
 use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
@@ -40,7 +38,7 @@ pub(crate) struct Context {
     /// Shared by the tasks of one call of `advance_stages`, so it lies between the applied and the committed state.
     pub snapshot: Option<Arc<dyn StoreSnapshot>>,
     pub budget: BudgetShare,
-    pub expansion_budget: Arc<ExpansionBudget>,
+    pub expansion_budget: Arc<ByteBudget>,
     /// The state of the fullest disk of the shard at the last call of `advance_stages`.
     pub disk: DiskShare,
     pub gate: Gate,
@@ -60,10 +58,7 @@ pub(crate) struct Context {
     pub move_assignments: Vec<MoveAssignment>,
     /// The databases in which a move, a read, evaluation or expiry continues only after their batches are applied.
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,
-    /// The databases whose next bundle waits for the node's expansion budget, in the order of their arrival.
-    pub databases_awaiting_memory: IndexSet<DatabaseId, foldhash::fast::RandomState>,
-    /// The databases with recorded outcomes that wait for the node's budget of read results.
-    pub databases_awaiting_results: IndexSet<DatabaseId, foldhash::fast::RandomState>,
+    pub memory_waiters: MemoryWaiters,
     pub metrics: PipelineMetrics,
 }
 

@@ -7,6 +7,7 @@ mod heads;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::task::Waker;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -26,6 +27,7 @@ use crate::disk_share::DiskShare;
 use crate::gate::{Gate, Query, QueryKind};
 use crate::job::Task;
 use crate::maintenance::{Schedule, ScheduleScan};
+use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
 use crate::writer::{EncodedEntry, Writer};
 use crate::{
@@ -36,8 +38,6 @@ use crate::{
 const MAINTENANCE_JOB_COUNT: usize = 64;
 /// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
 const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
-/// The interval at which databases test the node's budgets, which other threads release without notice.
-const MEMORY_POLL_INTERVAL_US: u64 = 10_000;
 /// The CLOCK steps of one call of `advance_stages`, besides those that make up for the cache's growth.
 const MIN_CLOCK_STEP_COUNT: usize = 64;
 const GROWTH_BYTES_PER_CLOCK_STEP: usize = 32;
@@ -103,8 +103,7 @@ impl Pipeline {
             unfinished_job_count: 0,
             move_assignments: Vec::new(),
             databases_awaiting_apply: BTreeSet::new(),
-            databases_awaiting_memory: Default::default(),
-            databases_awaiting_results: Default::default(),
+            memory_waiters: MemoryWaiters::new(Waker::noop().clone()),
             metrics: PipelineMetrics::default(),
             config,
         };
@@ -131,6 +130,12 @@ impl Pipeline {
     /// States whether the shard's entries are replicated to other regions.
     pub fn with_remote_replicas(mut self, spans_regions: bool) -> Self {
         self.context.expansion_budget = self.context.budget.node.get_expansion_budget(spans_regions).clone();
+        self
+    }
+
+    /// Sets the waker by which any thread requests a call of [`Self::advance_stages`], once awaited memory is free.
+    pub fn with_waker(mut self, waker: Waker) -> Self {
+        self.context.memory_waiters = MemoryWaiters::new(waker);
         self
     }
 
@@ -237,9 +242,7 @@ impl Pipeline {
             let wait_ms = time_ms.saturating_sub(quorum_time.estimate_ms).max(MIN_MAINTENANCE_WAIT_MS);
             now.monotonic_us.saturating_add(wait_ms.saturating_mul(1000))
         });
-        let memory_us = (!self.context.databases_awaiting_memory.is_empty()
-            || !self.context.databases_awaiting_results.is_empty())
-        .then_some(now.monotonic_us + MEMORY_POLL_INTERVAL_US);
+        let memory_us = self.context.memory_waiters.deadline_us;
         let poll_us = poll_timers.first().map(|((deadline_us, _), _)| *deadline_us);
         let disk_us = self.context.disk.has_ready_database().then_some(now.monotonic_us);
         [poll_us, maintenance_us, memory_us, disk_us].into_iter().flatten().min()
@@ -454,12 +457,13 @@ impl Pipeline {
         if let Some(id) = self.context.disk.pop_ready_database() {
             self.wake_database(id);
         }
-        if !self.context.databases_awaiting_memory.is_empty() && !self.context.expansion_budget.is_full() {
-            for id in std::mem::take(&mut self.context.databases_awaiting_memory) {
-                self.wake_database(id);
-            }
-        }
-        for id in std::mem::take(&mut self.context.databases_awaiting_results) {
+        for id in self
+            .context
+            .memory_waiters
+            .take_ready_databases(self.context.now.monotonic_us)
+            .into_iter()
+            .flatten()
+        {
             self.wake_database(id);
         }
         while let Some(&(key, id)) = self.context.poll_timers.first()

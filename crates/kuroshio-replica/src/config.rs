@@ -1,6 +1,7 @@
 //! The parameters of a replica.
 
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use kuroshio_budget::DiskBudget;
@@ -74,6 +75,8 @@ pub struct ReplicaConfig {
     pub disk_budget: Arc<DiskBudget>,
     /// The speed of the node. By default it is never slow.
     pub node_speed: Arc<SharedNodeSpeed>,
+    /// Requests a turn of the replica from any thread, once memory that it awaits is free. By default it does nothing.
+    pub waker: Waker,
     /// The source of nonces, replica ids and timer jitter. It must differ at every `Replica::open`.
     pub seed: u64,
     /// The intervals and timeouts.
@@ -121,6 +124,7 @@ impl ReplicaConfig {
             disk,
             disk_budget: Arc::default(),
             node_speed: Arc::default(),
+            waker: Waker::noop().clone(),
             seed,
             timing: Timing::for_round_trip(Duration::ZERO),
             pipeline: PipelineConfig::default(),

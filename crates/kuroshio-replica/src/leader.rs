@@ -248,6 +248,7 @@ impl Leader {
                 )
                 .with_remote_replicas(spans_regions)
                 .with_disk_budget(&context.config.disk_budget)
+                .with_waker(context.config.waker.clone())
                 .with_entry_prefix(&Entry::from_data(self.term, &[]).0),
             );
             self.heartbeat_us = context.clock.time_us;

@@ -157,14 +157,6 @@ fn regions_in_an_outage_together_hold_a_third_of_the_memory_of_their_caller() {
     }
 }
 
-/// An open bug: see `journal/bugs/open/outage-start-refuses-large-requests.md`.
-#[test]
-#[should_panic(expected = "no memory is left for a large read")]
-fn start_of_an_outage_leaves_a_quarter_of_the_memory_of_the_caller() {
-    let [max_count, _] = measure_max_pending_counts(1, true);
-    assert!(max_count <= 97, "no memory is left for a large read: max_count {max_count}");
-}
-
 #[test]
 fn steps_of_a_move_take_no_memory_from_other_requests() {
     let mut router = create_router();

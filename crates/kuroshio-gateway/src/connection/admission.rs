@@ -11,15 +11,14 @@ use axum::response::Response;
 use axum::{BoxError, Router};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_proto::Unknown;
 use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
 use super::refusal_pacer::{RefusalPacer, is_refusal};
-use crate::limits::{GatewayMemory, compute_feed_limit};
-use crate::service::Service;
-use crate::service::exchange::describe_discarded_result;
+use crate::limits::GatewayMemory;
+use crate::service::{Service, describe_discarded_result};
 
 /// The task of a request, the future of its handler and a reply of up to `MAX_UNRESERVED_REPLY_BYTES`.
 const REQUEST_BYTES: usize = 4096;
@@ -29,7 +28,7 @@ const HEADER_OVERHEAD_BYTES: usize = 112;
 /// first request of a new token.
 const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
 pub const MAX_UNRESERVED_REPLY_BYTES: usize = 2048;
-/// Unused stream tables may keep one part in this many of the budget of open requests.
+/// Unused stream tables may keep 1/4 of the budget of open requests.
 const UNUSED_TABLE_DIVISOR: usize = 4;
 
 /// The extension of a response whose body holds a reservation already.
@@ -109,10 +108,9 @@ impl RequestHandler {
         let is_feed_request = is_feed_route(head.uri.path());
         let mut reservation = self.service.identify_sender(&head.headers, is_feed_request);
         if !is_connection_idle || size_bytes > MAX_UNRESERVED_REQUEST_BYTES {
-            let budget = reservation.get_budget();
-            let limit_bytes =
-                if is_feed_request { compute_feed_limit(budget) } else { budget.get_max_bytes() };
-            reservation.add_bytes_within(size_bytes, limit_bytes)?;
+            // New feed requests leave memory to the input and the replies of admitted ones.
+            let priority = if is_feed_request { MemoryPriority::Medium } else { MemoryPriority::Small };
+            reservation.add_bytes_within(size_bytes, priority)?;
         }
         Ok(reservation)
     }

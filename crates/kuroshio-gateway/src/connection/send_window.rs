@@ -17,7 +17,7 @@ use super::header_receipt::ReceiptTracker;
 
 /// RFC 9113, 6.9.2.
 const INITIAL_WINDOW_BYTES: usize = 65_535;
-/// A frame is admitted while more than one part in this many of the window is free. A client that reads everything
+/// A frame is admitted while more than 1/4 of the window is free. A client that reads everything
 /// replenishes its window at one half or earlier, and a quarter of Deno's 5 MiB exceeds the largest frame.
 const RESERVE_DIVISOR: usize = 4;
 /// The time for which a client that has received all output may keep watches waiting.

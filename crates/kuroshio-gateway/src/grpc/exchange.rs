@@ -17,11 +17,10 @@ use super::page_message::{PageMessage, encode_with_pages};
 use super::reply_body::{encode_message, encode_message_parts, take_large_read};
 use super::request_batches::{RequestBody, RequestMessage};
 use crate::readiness::ReadinessCache;
-use crate::service::exchange::{
-    Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
-};
+use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
-    MAX_INLINE_RESULT_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
+    MAX_INLINE_RESULT_BYTES, MIN_REPLY_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
+    describe_discarded_result,
 };
 
 /// A smaller call or batch counts as this size toward the limit on decoding. It also covers a call's element in a list.
@@ -175,19 +174,22 @@ fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
             && batch_bytes + reply_bytes > batch.reservation.get_size_bytes()
             && let Err(refusal) = batch.reservation.resize_to(batch_bytes + reply_bytes)
         {
+            if batch.queue.defer_reply(reply.client_tag, reply.write, reply_bytes) {
+                return None;
+            }
             let error = describe_discarded_result(refusal, can_have_effect);
             message = v1::StreamReply::new(reply.client_tag, Err(error.into()));
             batch_bytes += MIN_REPLY_BYTES;
         } else {
             batch_bytes += reply_bytes;
         }
-        v1::StreamReply {
+        Some(v1::StreamReply {
             preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
             credit_count: reply.credit_count.map(u32::from),
             ..message
-        }
+        })
     };
-    let replies = batch.replies.into_iter().map(convert_reply).collect();
+    let replies = batch.replies.into_iter().filter_map(convert_reply).collect();
     encode_with_pages(
         &v1::ReplyBatch {
             replies,

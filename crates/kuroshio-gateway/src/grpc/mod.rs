@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
-use kuroshio_proto::{InvalidRequest, OutcomeReply, RequestError, Unknown};
+use kuroshio_proto::{InvalidRequest, OutcomeReply, RequestError};
 use tokio_util::sync::CancellationToken;
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
@@ -96,14 +96,10 @@ fn split_request<M>(request: Request<M>) -> (Session, M) {
     (extensions.remove().expect("admit_call precedes every call"), message)
 }
 
-fn reply_with_outcome(
-    outcome: OutcomeReply,
-    reservation: Option<Reservation>,
-) -> Result<Response<v1::Outcome>, Unknown> {
+fn convert_outcome(outcome: OutcomeReply) -> (v1::Outcome, usize) {
     let message = v1::Outcome::from(outcome);
-    let Some(mut reservation) = reservation else { return Ok(Response::new(message)) };
-    reservation.resize_to(prost::Message::encoded_len(&message))?;
-    Ok(reply_with_message(encode_message(&message, reservation)))
+    let message_bytes = prost::Message::encoded_len(&message);
+    (message, message_bytes)
 }
 
 /// The service, the id of its cluster, and the readiness of its node.
@@ -139,7 +135,15 @@ impl GrpcApi {
             let _charge = self.0.charge_database(&session, route, body_bytes)?;
             let excess_bytes = measure_commit_excess(&operation, body_bytes);
             let _decoded_charge = self.0.charge_decoded_commit(&session, route, excess_bytes)?;
-            self.0.fetch_converted_outcome(&session, route, &operation, reply_with_outcome).await
+            Ok(match self.0.fetch_encoded_outcome(&session, route, &operation, convert_outcome).await? {
+                (message, Some(reservation)) => reply_with_message(
+                    convert_result(reservation.get_size_bytes(), move || {
+                        encode_message(&message, reservation)
+                    })
+                    .await,
+                ),
+                (message, None) => Response::new(message),
+            })
         });
         response.await.map(Response::into_inner)
     }

@@ -22,8 +22,7 @@ use prost::Message;
 use tonic::{Response, Status};
 
 use crate::connection::MAX_UNRESERVED_REPLY_BYTES;
-use crate::service::exchange::describe_discarded_result;
-use crate::service::{MessageParts, take_large_entries};
+use crate::service::{MessageParts, describe_discarded_result, take_large_entries};
 
 /// The compression flag and the length.
 pub const MESSAGE_PREFIX_BYTES: usize = 5;

@@ -26,11 +26,10 @@ use super::extract::parse_body;
 use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::connection::UNBUFFERED_HEADER;
-use crate::service::exchange::{
-    Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
-};
+use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
-    Reservation, Service, Session, check_escape_bytes, convert_result, reserve_escapes, take_large_entries,
+    MIN_REPLY_BYTES, ReplyQueue, Reservation, Service, Session, check_escape_bytes, convert_result,
+    describe_discarded_result, reserve_escapes, take_large_entries,
 };
 
 const MAX_CALL_COUNT: usize = 1024;
@@ -48,7 +47,8 @@ fn wrap_chunk(text: Bytes) -> Chunks {
     Either::Left(stream::once(ready(text)))
 }
 
-pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
+pub async fn run_batch(State(service): State<Arc<Service>>, mut session: Session, body: Body) -> HttpResult {
+    session.can_pause_upload = false;
     // An invalid batch says nothing about its bundles, which may have committed through another request.
     let ((calls, writer), mut reservation) =
         parse_body(&service, &session, body, MAX_BATCH_BYTES, parse_batch)
@@ -78,7 +78,9 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
                 let (chunk, writer) = writer.format_batch(batch).await;
                 (chunk, Some((exchange, writer, reservation)))
             }
-            Err(refusal) => (writer.format_replies(writer.refuse_unanswered(&refusal), reservation), None),
+            Err(refusal) => {
+                (writer.format_replies(writer.refuse_unanswered(&refusal), reservation, None), None)
+            }
         })
     })
     .flatten()
@@ -188,13 +190,18 @@ impl ReplyWriter {
 
     async fn format_batch(mut self, batch: ReplyBatch) -> (Chunks, Self) {
         convert_result(batch.get_conversion_bytes(), move || {
-            (self.format_replies(batch.replies, batch.reservation), self)
+            (self.format_replies(batch.replies, batch.reservation, Some(&batch.queue)), self)
         })
         .await
     }
 
-    /// Returns one line per reply, in chunks that hold `reservation`.
-    fn format_replies(&mut self, replies: Vec<Reply>, mut reservation: Reservation) -> Chunks {
+    /// Returns one line per reply, in chunks that hold `reservation`. A write whose line does not fit returns to `queue`.
+    fn format_replies(
+        &mut self,
+        replies: Vec<Reply>,
+        mut reservation: Reservation,
+        queue: Option<&ReplyQueue>,
+    ) -> Chunks {
         let (is_single_reply, mut large_entries) = (replies.len() == 1, None);
         let mut output = Vec::with_capacity(replies.len() * EXPECTED_LINE_BYTES);
         for mut reply in replies {
@@ -217,7 +224,13 @@ impl ReplyWriter {
                 && output.len() > reservation.get_size_bytes()
                 && let Err(refusal) = reservation.resize_to(output.len())
             {
-                output.truncate(line_start);
+                let line_bytes = output.drain(line_start..).len();
+                if queue
+                    .is_some_and(|queue| queue.defer_reply(reply.client_tag, reply.write.take(), line_bytes))
+                {
+                    self.unanswered_ranges[reply.client_tag as usize] = Some(ranges);
+                    continue;
+                }
                 large_entries = None;
                 let error = describe_discarded_result(refusal, reply.can_have_effect());
                 write_reply(&Reply::new_refusal(reply.client_tag, error), &[], &mut output);

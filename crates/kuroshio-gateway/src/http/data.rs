@@ -19,7 +19,7 @@ use super::extract::{CallParameters, PathParameters, read_json};
 use super::read_text::insert_entries;
 use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_body,
-    reply_with_json, reply_within_budget,
+    reply_with_json, reply_with_text, reply_within_budget,
 };
 use crate::service::{
     Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
@@ -89,20 +89,15 @@ async fn reply_with_outcome(
     operation: Operation,
 ) -> HttpResult {
     let ranges = operation.get_read().map(|read| read.ranges.clone()).unwrap_or_default();
-    Ok(service
-        .fetch_converted_outcome(
-            session,
-            route,
-            &operation,
-            move |OutcomeReply { outcome, read }, reservation| {
-                let reply = CommitReply { ranges: &ranges, outcome: &outcome, read: read.as_ref() };
-                match reservation {
-                    Some(reservation) => reply_within_budget(format_json(&reply), reservation),
-                    None => Ok(reply_with_json(&reply)),
-                }
-            },
-        )
-        .await?)
+    let format_outcome = move |OutcomeReply { outcome, read }| {
+        let text = format_json(&CommitReply { ranges: &ranges, outcome: &outcome, read: read.as_ref() });
+        let line_bytes = text.len() + 1;
+        (text, line_bytes)
+    };
+    Ok(match service.fetch_encoded_outcome(session, route, &operation, format_outcome).await? {
+        (text, Some(reservation)) => reply_within_budget(text, reservation)?,
+        (text, None) => reply_with_text(text),
+    })
 }
 
 /// Names the request that a cancellation or a lookup is about.

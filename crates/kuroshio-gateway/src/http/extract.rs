@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
-use axum::http::Uri;
 use axum::http::request::Parts;
+use axum::http::{Uri, Version};
 use kuroshio_json::{FromJson, parse_json};
 use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::Deserialize;
@@ -21,7 +21,9 @@ impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, HttpError> {
-        Ok(service.open_session(&parts.headers, &parts.extensions).await?)
+        let mut session = service.open_session(&parts.headers, &parts.extensions).await?;
+        session.can_pause_upload = parts.version < Version::HTTP_2;
+        Ok(session)
     }
 }
 

@@ -85,7 +85,8 @@ pub fn reply_within_budget(
     Ok((Extension(ReservedReply), reply_with_body(reservation.attach_to(json_text).into())).into_response())
 }
 
-fn reply_with_text(mut json_text: Vec<u8>) -> Response {
+/// Answers 200 with `json_text`.
+pub fn reply_with_text(mut json_text: Vec<u8>) -> Response {
     json_text.push(b'\n');
     reply_with_body(json_text.into())
 }

@@ -118,7 +118,8 @@ async fn admit_request<M: Message + Default + 'static>(
     request: Request,
 ) -> Result<AdmittedRequest<M>, KvError> {
     let (head, body) = request.into_parts();
-    let session = service.open_session(&head.headers, &head.extensions).await?;
+    let mut session = service.open_session(&head.headers, &head.extensions).await?;
+    session.can_pause_upload = head.version < Version::HTTP_2;
     let database = service.resolve_database(&session, name, access).await?;
     let (content, reservation) = service.read_body(&session, body).await?;
     let charge = service.charge_database(&session, database.route, content.len())?;

@@ -11,7 +11,7 @@ use kuroshio_catalog::{AuthorizedDatabase, DatabaseRecord, run_authenticated_cha
 use kuroshio_proto::{OperationResult, RequestError, Unknown, codec};
 use kuroshio_routing::{CallerMemory, Delivery, ResultSink, Submission};
 
-use super::exchange::MIN_REPLY_BYTES;
+use super::reply_queue::MIN_REPLY_BYTES;
 use super::{Service, Session};
 
 /// The router holds it until it has delivered the last result, even if the client has disconnected.

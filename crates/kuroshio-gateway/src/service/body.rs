@@ -1,20 +1,25 @@
 //! Reads a request body within the limits on its size, its duration and the bytes in flight.
+//!
+//! On HTTP/1.1, the body of a single call waits in its socket until its memory is free. Any other body is refused instead,
+//! because its connection or its batch also carries the calls of other databases.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use kuroshio_budget::PartitionCharge;
+use kuroshio_budget::{ByteBudget, MemoryPriority, PartitionCharge};
 use kuroshio_proto::{FencedRoute, InvalidRequest, RequestError, Unknown, UnknownReason};
 use tokio::time::{Instant, timeout_at};
 
+use super::shortage::wait_for_memory;
 use super::{Reservation, Service, Session};
 
 /// The size of a request body. The largest bundle fits with every byte of its values escaped in JSON.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
-/// A larger body is a bulk reservation.
-const SMALL_BODY_BYTES: usize = 128 << 10;
+/// A node has too few connections for bodies of this size to fill a token's share, so they need not wait.
+const MAX_UNQUEUED_BODY_BYTES: usize = 8 << 10;
 /// The time in which a request body must arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for which the part of a body that has not arrived is reserved.
@@ -25,6 +30,18 @@ pub(super) const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// Counts a unary request toward its database, in the budgets of requests in flight and of open requests.
 pub type DatabaseCharge = [Option<PartitionCharge>; 2];
 
+impl Session {
+    /// Returns whether a body of `body_bytes` waits for its memory.
+    pub(super) fn is_body_queued(&self, body_bytes: usize) -> bool {
+        body_bytes > MAX_UNQUEUED_BODY_BYTES && self.can_pause_upload && !self.exceeds_connection_share
+    }
+
+    fn get_body_priority(&self, body_bytes: usize) -> MemoryPriority {
+        let priority = MemoryPriority::from_size(body_bytes);
+        if self.is_body_queued(body_bytes) { priority.min(MemoryPriority::Medium) } else { priority }
+    }
+}
+
 impl Service {
     /// Refuses a request with a body of `body_bytes` if its database leaves too little of the session's shares to others. The
     /// caller holds the result until the request is answered.
@@ -34,19 +51,23 @@ impl Service {
         route: FencedRoute,
         body_bytes: usize,
     ) -> Result<DatabaseCharge, Unknown> {
-        let (partition, is_bulk) = (identify_partition(route), body_bytes >= SMALL_BODY_BYTES);
-        Ok([
-            self.create_reservation(session).charge_partition(
-                partition,
-                REQUEST_OVERHEAD_BYTES + body_bytes,
-                is_bulk,
-            )?,
-            self.create_request_reservation(session).charge_partition(
-                partition,
-                REQUEST_OVERHEAD_BYTES,
-                false,
-            )?,
-        ])
+        let charge_partition = |budget: &Arc<ByteBudget>, body_bytes| {
+            if !budget.needs_partition_charge(0) {
+                return Ok(None);
+            }
+            let (size_bytes, priority) =
+                (REQUEST_OVERHEAD_BYTES + body_bytes, MemoryPriority::from_size(body_bytes));
+            budget.create_reservation(session.holder).charge_partition(
+                identify_partition(route),
+                size_bytes,
+                priority,
+            )
+        };
+        // The priority of a queued body has already left memory to small requests.
+        let is_queued = session.is_body_queued(body_bytes);
+        let body_charge =
+            if is_queued { None } else { charge_partition(&self.memory.in_flight, body_bytes)? };
+        Ok([body_charge, charge_partition(&self.memory.open_requests, 0)?])
     }
 
     /// Returns all of `body`, and the reservation to hold until the request is answered.
@@ -66,16 +87,22 @@ impl Service {
         mut body: Body,
         max_bytes: usize,
     ) -> Result<(Vec<u8>, Reservation), RequestError> {
-        let mut reservation = self.reserve_bytes(session, REQUEST_OVERHEAD_BYTES)?;
-        let mut content = Vec::new();
+        check_body_size(body.size_hint().lower(), max_bytes)?;
+        let declared_bytes = body.size_hint().lower() as usize;
+        let priority = session.get_body_priority(declared_bytes);
+        let advance_bytes = if priority == MemoryPriority::Small { 0 } else { declared_bytes };
+        let (mut reservation, size_bytes) =
+            (self.create_reservation(session), REQUEST_OVERHEAD_BYTES + advance_bytes);
+        if session.is_body_queued(declared_bytes) {
+            let deadline = Instant::now() + self.request_timeout;
+            wait_for_memory(&mut reservation, size_bytes, priority, 0, deadline).await?;
+        } else {
+            reservation.add_bytes_within(size_bytes, priority)?;
+        }
+        let mut content = Vec::with_capacity(advance_bytes);
         let read_frames = async {
-            check_body_size(body.size_hint().lower(), max_bytes)?;
-            let mut advance_deadline = None;
-            if let declared_bytes @ SMALL_BODY_BYTES.. = body.size_hint().lower() as usize {
-                reservation.add_bulk_bytes(declared_bytes)?;
-                content.reserve_exact(declared_bytes);
-                advance_deadline = Some(Instant::now() + ADVANCE_RESERVATION_TIMEOUT);
-            }
+            let mut advance_deadline =
+                (advance_bytes > 0).then(|| Instant::now() + ADVANCE_RESERVATION_TIMEOUT);
             loop {
                 let chunk = match advance_deadline {
                     Some(deadline) => Box::pin(timeout_at(deadline, read_chunk(&mut body))).await,
@@ -91,12 +118,11 @@ impl Service {
                 let Some(data) = chunk? else { return Ok::<(), RequestError>(()) };
                 check_body_size((content.len() + data.len()) as u64, max_bytes)?;
                 let required_bytes = REQUEST_OVERHEAD_BYTES + content.len() + data.len();
-                match required_bytes.checked_sub(reservation.get_size_bytes()) {
-                    None | Some(0) => {}
-                    Some(size_bytes) if content.len() < SMALL_BODY_BYTES => {
-                        reservation.add_bytes(size_bytes)?
-                    }
-                    Some(size_bytes) => reservation.add_bulk_bytes(size_bytes)?,
+                if let size_bytes @ 1.. = required_bytes.saturating_sub(reservation.get_size_bytes()) {
+                    reservation.add_bytes_within(
+                        size_bytes,
+                        session.get_body_priority(content.len() + data.len()),
+                    )?;
                 }
                 content.extend_from_slice(&data);
             }

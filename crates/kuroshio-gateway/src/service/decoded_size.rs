@@ -1,7 +1,6 @@
 //! The memory that a decoded request takes beyond its encoding: a mutation of 5 bytes occupies more than 100.
 
-use kuroshio_budget::PartitionCharge;
-use kuroshio_proto::limits::SMALL_RESULT_BYTES;
+use kuroshio_budget::{MemoryPriority, PartitionCharge};
 use kuroshio_proto::{Bundle, FencedRoute, Operation, ReadRequest, Unknown, codec};
 
 use super::body::identify_partition;
@@ -48,7 +47,13 @@ impl Service {
         route: FencedRoute,
         excess_bytes: usize,
     ) -> Result<DecodedCharge, Unknown> {
-        charge_bytes(|| self.create_reservation(session), route, excess_bytes)
+        // Queued bodies keep the limits of the lower priorities full.
+        let priority = if session.can_pause_upload {
+            MemoryPriority::Small
+        } else {
+            MemoryPriority::from_size(excess_bytes)
+        };
+        charge_bytes(|| self.create_reservation(session), route, excess_bytes, priority)
     }
 
     /// Reserves the lists of `request` as an open request, because the budget of requests must have room for its result.
@@ -59,7 +64,12 @@ impl Service {
         request: &ReadRequest,
     ) -> Result<DecodedCharge, Unknown> {
         let size_bytes = measure_read_lists(request);
-        charge_bytes(|| self.create_request_reservation(session), route, size_bytes)
+        charge_bytes(
+            || self.create_request_reservation(session),
+            route,
+            size_bytes,
+            MemoryPriority::from_size(size_bytes),
+        )
     }
 }
 
@@ -67,14 +77,11 @@ fn charge_bytes(
     create_reservation: impl FnOnce() -> Reservation,
     route: FencedRoute,
     size_bytes: usize,
+    priority: MemoryPriority,
 ) -> Result<DecodedCharge, Unknown> {
     let size_bytes @ 1.. = size_bytes.saturating_sub(MAX_UNRESERVED_BYTES) else { return Ok(None) };
     let mut reservation = create_reservation();
-    reservation.resize_by_size_class(size_bytes)?;
-    let charge = reservation.charge_partition(
-        identify_partition(route),
-        size_bytes,
-        size_bytes > SMALL_RESULT_BYTES,
-    )?;
+    reservation.add_bytes_within(reservation.get_budget().measure_buffer(size_bytes), priority)?;
+    let charge = reservation.charge_partition(identify_partition(route), size_bytes, priority)?;
     Ok(Some(Box::new((reservation, charge))))
 }

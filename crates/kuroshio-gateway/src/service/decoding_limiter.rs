@@ -14,7 +14,7 @@ use super::{MAX_INLINE_RESULT_BYTES, Reservation, Service, Session};
 
 /// A body up to this size takes about as long to decode as the rest of its request takes to handle.
 const MAX_UNLIMITED_BODY_BYTES: usize = 1 << 10;
-/// The permits of one token for each event loop. A larger body counts as this size.
+/// The permits of one token for each event loop. A larger body holds this many for several polls.
 const PERMIT_BYTES_PER_LOOP: usize = 64 << 10;
 
 /// One semaphore for each share index, and a last one for the admin token.
@@ -35,8 +35,9 @@ impl DecodingLimiter {
             Arc::new(Semaphore::new(PERMIT_BYTES_PER_LOOP * Handle::current().metrics().num_workers()))
         });
         let permit_count = body_bytes.min(PERMIT_BYTES_PER_LOOP) as u32;
+        let poll_count = body_bytes.div_ceil(PERMIT_BYTES_PER_LOOP);
         if let Ok(permits) = semaphore.clone().try_acquire_many_owned(permit_count) {
-            tokio::spawn(release_after_yield(permits));
+            tokio::spawn(release_after_polls(permits, poll_count));
             return;
         }
         // A task takes the permits, because the caller may not be polled while its client does not read.
@@ -44,7 +45,7 @@ impl DecodingLimiter {
         tokio::spawn(async move {
             let permits = semaphore.acquire_many_owned(permit_count).await;
             if sender.send(()).is_ok() {
-                release_after_yield(permits.expect("the semaphore is never closed")).await;
+                release_after_polls(permits.expect("the semaphore is never closed"), poll_count).await;
             }
         });
         receiver.await.ok();
@@ -75,7 +76,7 @@ impl StreamLimiter {
         if self.uncounted_bytes <= MAX_UNLIMITED_BODY_BYTES {
             return Ok(());
         }
-        let size_bytes = std::mem::take(&mut self.uncounted_bytes).min(PERMIT_BYTES_PER_LOOP);
+        let size_bytes = std::mem::take(&mut self.uncounted_bytes).min(MAX_INLINE_RESULT_BYTES);
         let mut permits =
             pin!(self.service.decoding_limiter.wait_for_permits(self.share.get_share_index(), size_bytes));
         if futures::poll!(&mut permits).is_pending() {
@@ -88,8 +89,10 @@ impl StreamLimiter {
 }
 
 /// The runtime polls its sockets before it resumes a task that has yielded.
-async fn release_after_yield(_permits: OwnedSemaphorePermit) {
-    tokio::task::yield_now().await;
+async fn release_after_polls(_permits: OwnedSemaphorePermit, poll_count: usize) {
+    for _ in 0..poll_count {
+        tokio::task::yield_now().await;
+    }
 }
 
 #[cfg(test)]
@@ -98,9 +101,7 @@ mod tests {
 
     use super::*;
 
-    /// See `journal/bugs/open/decoding-limiter-starves-other-token.md`.
     #[tokio::test]
-    #[should_panic(expected = "the shares are unequal")]
     async fn token_with_large_bodies_decodes_no_more_than_another() {
         let (limiter, decoded_bytes) = (DecodingLimiter::new(), [Cell::new(0), Cell::new(0)]);
         let decode_bodies = async |index: usize, body_bytes: usize| {

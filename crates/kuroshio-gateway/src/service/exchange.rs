@@ -18,9 +18,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
+use kuroshio_budget::MemoryPriority;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, DatabaseRecord};
 use kuroshio_feed::SharedEvent;
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
+use kuroshio_proto::limits::MAX_BUNDLE_BYTES;
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
     ReadResponse, RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
@@ -33,20 +35,19 @@ use super::authorization::deliver_error;
 use super::query::{
     QueryAttempts, bind_read, build_read_operation, can_be_large, is_leaderless_read, is_probably_large,
 };
-use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
+use super::reply_queue::{
+    Deliveries, MIN_REPLY_BYTES, PendingRequest, Repetition, RepetitionKind, ReplyQueue, RetainedRequest,
+    TASK_OVERHEAD_BYTES,
+};
+use super::shortage::{describe_discarded_result, wait_for_memory};
 use super::task_set::TaskSet;
 use super::{
     MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access, measure_commit_excess,
 };
-use crate::limits::compute_feed_limit;
 use crate::retry_hash::has_request_id_check;
 
-/// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
-pub const MIN_REPLY_BYTES: usize = 256;
 /// The memory that a routed request holds, here and in the router, besides its encoding.
 const ROUTED_OVERHEAD_BYTES: usize = MIN_REPLY_BYTES;
-/// The same for a request with a task.
-const TASK_OVERHEAD_BYTES: usize = 4096;
 /// From this number of tasks, the polls of a stream are bulk reservations, which leave memory to the feed requests of others.
 const MIN_LIMITED_TASK_COUNT: usize = 1024;
 /// The requests and replies after which the task lets others on its thread run.
@@ -55,9 +56,6 @@ const YIELD_WORK_COUNT: usize = 512;
 const WORK_UNIT_BYTES: usize = MAX_INLINE_RESULT_BYTES / YIELD_WORK_COUNT;
 /// The interval at which an idle stream authenticates its token again.
 const IDLE_AUTHENTICATION_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The interval at which deferred outcomes check their deadlines, and the memory that other streams have released.
-const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One request of a batch.
 pub struct Call {
@@ -89,6 +87,8 @@ pub struct Reply {
     pub preferred_gateway: Option<NodeId>,
     /// See [`kuroshio_routing::Delivery::credit_count`].
     pub credit_count: Option<u8>,
+    /// For [`ReplyQueue::defer_reply`].
+    pub write: Option<Box<RetainedRequest>>,
 }
 
 impl Reply {
@@ -99,21 +99,13 @@ impl Reply {
             events: Vec::new(),
             preferred_gateway: None,
             credit_count: None,
+            write: None,
         }
     }
 
     /// Returns `false` if the result shows that its request wrote nothing.
     pub fn can_have_effect(&self) -> bool {
         !matches!(self.result, Ok(Response::Read(_) | Response::Changes(_)))
-    }
-}
-
-/// Returns the error for a result that got the `refusal` of a budget. `Overloaded` claims that the request had no effect.
-pub fn describe_discarded_result(refusal: Unknown, can_have_effect: bool) -> Unknown {
-    if can_have_effect {
-        refusal.mark_possible_effect("the request may have taken effect, and its result was discarded")
-    } else {
-        refusal
     }
 }
 
@@ -124,6 +116,7 @@ pub struct ReplyBatch {
     pub local_gateway: Option<NodeId>,
     /// Covers `replies`.
     pub reservation: Reservation,
+    pub queue: Arc<ReplyQueue>,
 }
 
 impl ReplyBatch {
@@ -204,8 +197,6 @@ pub struct Exchange<C: EncodedCall> {
     tasks: TaskSet,
     heartbeat_timer: Pin<Box<Sleep>>,
     authentication_timer: Interval,
-    /// Runs while `queue` has deferred outcomes.
-    deferral_timer: Option<Pin<Box<Sleep>>>,
     /// `None` once the node or the connection is shutting down.
     shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     work_count: usize,
@@ -221,11 +212,13 @@ impl<C: EncodedCall> Exchange<C> {
         batches: CallBatches<C>,
         shutdown: CancellationToken,
     ) -> Self {
-        let deferral_share =
-            service.deferred_writes.create_reservation(service.identify_holder(&session.grant));
+        let request_share = service.create_request_reservation(&session);
         Self {
-            queue: Arc::new(ReplyQueue::new(service.create_reservation(&session), deferral_share)),
-            refusal_reservation: service.create_request_reservation(&session),
+            queue: Arc::new(ReplyQueue::new(
+                service.create_reservation(&session),
+                request_share.create_sibling(),
+            )),
+            refusal_reservation: request_share,
             final_error: None,
             session,
             request_batches: Some(batches),
@@ -233,7 +226,6 @@ impl<C: EncodedCall> Exchange<C> {
             tasks: TaskSet::default(),
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
             authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
-            deferral_timer: None,
             shutdown_signal: Some(Box::pin(shutdown.cancelled_owned())),
             work_count: 0,
             local_gateway: None,
@@ -270,6 +262,8 @@ impl<C: EncodedCall> Exchange<C> {
         let mut pending_requests = Vec::with_capacity(calls.len());
         let mut dispatches = Vec::with_capacity(calls.len());
         let (mut previous_database, mut refusals) = (None, Vec::new());
+        let timeout = timeout.unwrap_or(Duration::MAX).min(self.service.request_timeout);
+        let deadline = Instant::now() + timeout;
         for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
             self.work_count += encoded_bytes / WORK_UNIT_BYTES;
@@ -293,10 +287,10 @@ impl<C: EncodedCall> Exchange<C> {
                         Dispatch::Feed(_) => (MIN_REPLY_BYTES, None),
                     };
                     let size_bytes = encoded_bytes + overhead_bytes + dispatch.measure_excess(encoded_bytes);
-                    let limited_read = if let Dispatch::LimitedRead(read) = &dispatch {
-                        Some(Box::new(read.clone()))
-                    } else {
-                        None
+                    let retained = match &dispatch {
+                        Dispatch::Routed(write) if is_write => Some(write),
+                        Dispatch::LimitedRead(read) => Some(read),
+                        _ => None,
                     };
                     pending_requests.push(PendingRequest {
                         client_tag,
@@ -307,8 +301,8 @@ impl<C: EncodedCall> Exchange<C> {
                         needs_token_lease,
                         preferred_gateway,
                         credit_count: None,
-                        limited_read,
-                        write: None,
+                        retained: retained
+                            .map(|request| Box::new(RetainedRequest { request: request.clone(), deadline })),
                         is_repeated: false,
                     });
                     dispatches.push(dispatch);
@@ -316,7 +310,6 @@ impl<C: EncodedCall> Exchange<C> {
                 Err(error) => refusals.push(Reply::new_refusal(client_tag, error)),
             }
         }
-        let timeout = timeout.unwrap_or(Duration::MAX).min(self.service.request_timeout);
         let mut admitted_requests = Vec::with_capacity(dispatches.len());
         for (admission, dispatch) in self.queue.admit_requests(pending_requests).into_iter().zip(dispatches) {
             match admission {
@@ -422,7 +415,6 @@ impl<C: EncodedCall> Exchange<C> {
             }
         }
         if !submissions.is_empty() {
-            self.queue.retain_writes(&submissions, timeout);
             self.service.submit_requests(&self.session, submissions, timeout, self.queue.clone());
         }
         for ((name, binding), operations) in unresolved_operations {
@@ -434,13 +426,11 @@ impl<C: EncodedCall> Exchange<C> {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let reservation = service.create_reservation(&session);
         let mut task_reservation = service.create_feed_reservation(&session);
-        let task_bytes = TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES;
-        let admission = if self.tasks.count_tasks() < MIN_LIMITED_TASK_COUNT {
-            task_reservation.add_bytes_within(task_bytes, compute_feed_limit(task_reservation.get_budget()))
-        } else {
-            task_reservation.add_bulk_bytes(task_bytes)
-        };
-        if let Err(refusal) = admission {
+        let is_limited = self.tasks.count_tasks() >= MIN_LIMITED_TASK_COUNT;
+        let priority = if is_limited { MemoryPriority::Bulk } else { MemoryPriority::Medium };
+        if let Err(refusal) =
+            task_reservation.add_bytes_within(TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES, priority)
+        {
             return queue.deliver_result(tag, Err(refusal.into()), None, reservation);
         }
         self.tasks.spawn_task(async move {
@@ -494,18 +484,42 @@ impl<C: EncodedCall> Exchange<C> {
         });
     }
 
-    /// Repeats a `request` that was answered with `ResultTooLarge`.
-    fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest, element_bytes: usize) {
+    /// Repeats a request once its result has memory. The shard answers a write with its recorded outcome.
+    fn spawn_repetition(&mut self, Repetition { tag, retained, kind }: Repetition) {
         let (service, queue) = (self.service.clone(), self.queue.clone());
-        let route = request.get_fenced_route();
-        let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
         let mut reservation = service.create_reservation(&self.session);
-        self.tasks.spawn_task(async move {
-            let mut attempts = QueryAttempts::new(route, service.request_timeout);
-            let result =
-                service.fetch_large_result(&mut attempts, operation, element_bytes, &mut reservation).await;
-            queue.deliver_result(tag, result, attempts.credit_count, reservation);
-        });
+        match kind {
+            RepetitionKind::Read { element_bytes } => self.tasks.spawn_task(async move {
+                let operation =
+                    codec::decode(&retained.request.operation).expect("this gateway encoded the operation");
+                let mut attempts =
+                    QueryAttempts::new(retained.request.get_fenced_route(), service.request_timeout);
+                drop(retained);
+                let result = service
+                    .fetch_large_result(&mut attempts, operation, element_bytes, &mut reservation)
+                    .await;
+                queue.deliver_result(tag, result, attempts.credit_count, reservation);
+            }),
+            RepetitionKind::Write { missing_bytes, charge } => {
+                let session = self.session.clone();
+                let priority = if missing_bytes > MAX_BUNDLE_BYTES {
+                    MemoryPriority::Bulk
+                } else {
+                    MemoryPriority::Medium
+                };
+                self.tasks.spawn_task(async move {
+                    let (request, deadline, _charge) = (retained.request.clone(), retained.deadline, charge);
+                    if let Err(refusal) =
+                        wait_for_memory(&mut reservation, missing_bytes, priority, 0, deadline).await
+                    {
+                        return deliver_error(&*queue, [tag].into_iter(), refusal.into());
+                    }
+                    queue.resume_write(tag, retained, reservation);
+                    let timeout = deadline.saturating_duration_since(Instant::now());
+                    service.submit_requests(&session, vec![Submission { tag, request }], timeout, queue);
+                })
+            }
+        }
     }
 
     fn spawn_resolution(
@@ -530,7 +544,9 @@ impl<C: EncodedCall> Exchange<C> {
                     let (kv_commits, operations): (Vec<_>, Vec<_>) =
                         operations.into_iter().partition(|(_, operation)| has_request_id_check(operation));
                     let submissions: Vec<_> = operations.into_iter().map(build_submission).collect();
-                    queue.retain_writes(&submissions, timeout);
+                    for Submission { tag, request } in &submissions {
+                        queue.retain_write(*tag, request, Instant::now() + timeout);
+                    }
                     service.submit_requests(&session, submissions, timeout, queue.clone());
                     let run_commit =
                         |commit| run_kv_commit(&service, &session, &queue, record.route, commit, timeout);
@@ -541,28 +557,9 @@ impl<C: EncodedCall> Exchange<C> {
         });
     }
 
-    /// Repeats the writes whose deferred outcomes fit now. Their shards answer with the recorded outcomes.
-    fn repeat_writes(&mut self, context: &mut Context<'_>) {
-        while let Some((submission, timeout)) = self.queue.reserve_deferred_outcome() {
-            self.service.submit_requests(&self.session, vec![submission], timeout, self.queue.clone());
-        }
-        let timer = self.deferral_timer.get_or_insert_with(|| Box::pin(sleep(DEFERRAL_POLL_INTERVAL)));
-        if timer.as_mut().poll(context).is_ready() {
-            self.deferral_timer = None;
-            self.queue.expire_deferred_outcomes();
-            context.waker().wake_by_ref();
-        }
-    }
-
     fn take_replies(&mut self, context: &mut Context<'_>) -> (Vec<Reply>, Reservation) {
-        let Deliveries { results, reservation, large_reads, has_deferred_outcomes } =
-            self.queue.take_deliveries(context.waker());
-        if has_deferred_outcomes {
-            self.repeat_writes(context);
-        }
-        for (tag, request, element_bytes) in large_reads {
-            self.spawn_large_read(tag, &request, element_bytes);
-        }
+        let Deliveries { results, reservation, repetitions } = self.queue.take_deliveries(context.waker());
+        repetitions.into_iter().for_each(|repetition| self.spawn_repetition(repetition));
         let has_token_lease = || self.service.catalog.has_token_lease(Some(self.session.authentication));
         let replies = results.into_iter().map(|(request, mut result)| Reply {
             client_tag: request.client_tag,
@@ -578,6 +575,7 @@ impl<C: EncodedCall> Exchange<C> {
             },
             preferred_gateway: request.preferred_gateway,
             credit_count: request.credit_count,
+            write: request.retained,
         });
         (replies.collect(), reservation)
     }
@@ -601,7 +599,8 @@ async fn run_kv_commit(
     (tag, operation): (u64, Operation),
     timeout: Duration,
 ) {
-    let delivery = service.fetch_delivery(session, route, &operation, timeout).await;
+    let retain_write = |request: &_| queue.retain_write(tag, request, Instant::now() + timeout);
+    let delivery = service.fetch_delivery(session, route, &operation, timeout, retain_write).await;
     queue.deliver_results(vec![Delivery { tag, ..delivery }]);
 }
 
@@ -643,7 +642,12 @@ impl<C: EncodedCall> Stream for Exchange<C> {
         };
         this.work_count += replies.len();
         this.restart_heartbeat_timer();
-        Poll::Ready(Some(Ok(ReplyBatch { replies, local_gateway: this.local_gateway, reservation })))
+        Poll::Ready(Some(Ok(ReplyBatch {
+            replies,
+            local_gateway: this.local_gateway,
+            reservation,
+            queue: this.queue.clone(),
+        })))
     }
 }
 

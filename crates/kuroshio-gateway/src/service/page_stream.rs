@@ -20,7 +20,7 @@ type FetchOutput = (Box<Subscription>, Result<FeedPage, RequestError>);
 
 enum FetchState {
     Idle(Box<Subscription>),
-    /// A fetch that has outlasted a keep-alive. It is a task because it may be the head of a queue for memory, which
+    /// A fetch that has outlasted a keep-alive. It is a task because its reservation may be an upper bound, which
     /// must not wait for this stream's client.
     Pending(AbortOnDropHandle<FetchOutput>),
 }

@@ -5,11 +5,10 @@
 //! not fit, the query waits for a larger reservation and is sent again. While the budget is mostly free, a query that is
 //! probably large reserves first, and saves that round trip.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_budget::Reservation;
+use kuroshio_budget::{MemoryPriority, Reservation};
 use kuroshio_catalog::{AuthorizedDatabase, Catalog};
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
@@ -17,10 +16,10 @@ use kuroshio_proto::{
     ReadResponse, RequestError, Response, Unknown, codec,
 };
 use kuroshio_routing::{CallerMemory, Delivery, decode_result};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::body::REQUEST_OVERHEAD_BYTES;
+use super::shortage::wait_for_memory;
 use super::{Service, Session, convert_result, describe_unexpected_response};
 
 /// The size of the largest read result that needs no reservation in advance. It holds what one bundle can write.
@@ -29,35 +28,10 @@ const MAX_UNRESERVED_READ_BYTES: usize = MAX_BUNDLE_BYTES + (48 << 10);
 const LARGE_READ_ENTRY_COUNT: usize = 128;
 /// The listed members of a ranked set that have the size of a typical entry.
 const MEMBERS_PER_ENTRY: usize = 12;
-/// Results that are only probably large take at most one part in this many of the budget.
+/// Results that are only probably large take at most 1/4 of the budget.
 const SPECULATIVE_DIVISOR: usize = 4;
 /// The time for which a large result waits for memory before it is refused.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// Polling keeps every release of memory, such as that of a commit, free of notifications.
-pub(super) const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const WAIT_QUEUE_COUNT: usize = 64;
-
-/// The queries that wait for memory, in first-in, first-out queues to which tokens are hashed. Only the head of a queue
-/// polls the budget, so a token's backlog delays no other token.
-pub(super) struct WaitQueues([Mutex<()>; WAIT_QUEUE_COUNT]);
-
-impl WaitQueues {
-    pub fn new() -> Self {
-        Self(std::array::from_fn(|_| Mutex::new(())))
-    }
-
-    async fn wait_for_memory(&self, reservation: &mut Reservation, size_bytes: usize) -> Result<(), Unknown> {
-        let deadline = Instant::now() + RESERVATION_TIMEOUT;
-        // Earlier waiters have earlier deadlines, so this wait also ends by `deadline`.
-        let _head = self.0[reservation.get_share_index().unwrap_or(0) % WAIT_QUEUE_COUNT].lock().await;
-        loop {
-            match reservation.resize_to_bulk(size_bytes) {
-                Err(_) if Instant::now() < deadline => sleep(RESERVATION_POLL_INTERVAL).await,
-                result => return result,
-            }
-        }
-    }
-}
 
 /// What the attempts of a query have in common.
 pub struct QueryAttempts {
@@ -259,12 +233,13 @@ impl Service {
         reservation: &mut Reservation,
         size_bytes: usize,
     ) -> Result<(), Unknown> {
-        if size_bytes <= SMALL_RESULT_BYTES {
+        let missing_bytes =
+            reservation.get_budget().measure_buffer(size_bytes).saturating_sub(reservation.get_size_bytes());
+        if size_bytes <= SMALL_RESULT_BYTES || missing_bytes == 0 {
             return reservation.resize_to(size_bytes);
         }
-        let is_stream = Arc::ptr_eq(reservation.get_budget(), &self.stream_memory.budget);
-        let wait_queues = if is_stream { &self.stream_memory.wait_queues } else { &self.wait_queues };
-        wait_queues.wait_for_memory(reservation, size_bytes).await
+        let deadline = Instant::now() + RESERVATION_TIMEOUT;
+        wait_for_memory(reservation, missing_bytes, MemoryPriority::Bulk, 0, deadline).await
     }
 
     /// Performs `operation`, whose upper bound is in `reservation`.

@@ -3,28 +3,32 @@
 //! The router delivers results from its own thread, so this does no more than move bytes under a lock. One
 //! reservation covers the requests and the results. The part for a result passes to the message that carries it.
 //!
-//! The outcome of a write that does not fit is deferred: it is dropped, and the write is repeated once its size is reserved.
+//! A large read result or the outcome of a write that does not fit is dropped. Its request becomes a [`Repetition`], which a
+//! task sends again once it has the memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::LazyLock;
 use std::task::Waker;
-use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_budget::PartitionCharge;
+use kuroshio_budget::{MemoryPriority, PartitionCharge};
 use kuroshio_feed::{EventPage, SharedEvent};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
-use kuroshio_routing::{Delivery, ResultSink, Submission};
+use kuroshio_routing::{Delivery, ResultSink, is_ok_result};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
 use super::query::decode_shared_result;
+use super::shortage::describe_discarded_result;
 use super::tag_table::{TagTable, is_sparse};
 use super::{FeedPage, Reservation};
 
+/// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
+pub const MIN_REPLY_BYTES: usize = 256;
+/// The memory of a request with a task, besides its encoding.
+pub const TASK_OVERHEAD_BYTES: usize = 4096;
 /// The stream is not read while its unsent results have this size. Requests in flight do not count, because those of an
 /// unreachable shard would delay all others. The node's budget and the router refuse their excess.
 const MAX_UNSENT_RESULT_BYTES: usize = 64 << 20;
@@ -36,6 +40,7 @@ const RESULT_OVERHEAD_BYTES: usize = size_of::<(PendingRequest, QueuedResult)>()
 const MAX_BATCH_BYTES: usize = 128 << 10;
 
 /// A request that has no result yet.
+#[derive(Default)]
 pub struct PendingRequest {
     /// The client's number for it.
     pub client_tag: u64,
@@ -52,26 +57,37 @@ pub struct PendingRequest {
     pub preferred_gateway: Option<NodeId>,
     /// The credits that its result returns.
     pub credit_count: Option<u8>,
-    /// A read with `max_result_bytes`, which is repeated if its result is too large.
-    pub limited_read: Option<Box<ShardRequest>>,
-    /// A routed write, which is repeated if its outcome does not fit.
-    pub write: Option<Box<RoutedWrite>>,
-    /// Whether it was repeated for a deferred outcome, which `size_bytes` then covers.
+    /// A routed write until its reply is encoded, or a read with `max_result_bytes` until its result arrives.
+    pub retained: Option<Box<RetainedRequest>>,
+    /// Whether it is a write that was repeated. `size_bytes` then covers its reply.
     pub is_repeated: bool,
 }
 
-pub struct RoutedWrite {
-    /// Shares its operation with the router's copy.
-    request: ShardRequest,
-    deadline: Instant,
+impl PendingRequest {
+    /// Returns the part of `size_bytes` that a result does not take over.
+    fn get_retained_bytes(&self) -> usize {
+        self.retained.as_ref().filter(|_| self.is_write).map_or(0, |write| write.request.operation.len())
+    }
 }
 
-/// A pending write whose outcome waits for memory.
-struct DeferredOutcome {
-    write: Box<RoutedWrite>,
-    /// The answer at the deadline.
-    refusal: Bytes,
-    _deferral_charge: Reservation,
+pub struct RetainedRequest {
+    /// Shares its operation with the router's copy.
+    pub request: ShardRequest,
+    pub deadline: Instant,
+}
+
+/// A pending request whose result was dropped.
+pub struct Repetition {
+    pub tag: u64,
+    pub retained: Box<RetainedRequest>,
+    pub kind: RepetitionKind,
+}
+
+pub enum RepetitionKind {
+    /// See [`Response::ResultTooLarge`].
+    Read { element_bytes: usize },
+    /// The write needs `missing_bytes`. It waits as an open request with `charge`, so that such writes do not block each other.
+    Write { missing_bytes: usize, charge: Reservation },
 }
 
 /// A result that waits to be sent.
@@ -105,9 +121,7 @@ pub struct Deliveries {
     pub results: Vec<(PendingRequest, QueuedResult)>,
     /// Covers `results`.
     pub reservation: Reservation,
-    /// The tag, request and `element_bytes` of the reads that need a reservation for their results. They are still pending.
-    pub large_reads: Vec<(u64, Box<ShardRequest>, usize)>,
-    pub has_deferred_outcomes: bool,
+    pub repetitions: Vec<Repetition>,
 }
 
 pub struct ReplyQueue(Mutex<QueueState>);
@@ -120,28 +134,22 @@ struct QueueState {
     /// Requests with their results. `size_bytes` is now that of the result.
     results: VecDeque<(PendingRequest, QueuedResult)>,
     result_bytes: usize,
-    large_reads: Vec<(u64, Box<ShardRequest>, usize)>,
-    /// By size and tag, so that no outcome waits behind a larger one.
-    deferred_outcomes: BTreeMap<(usize, u64), DeferredOutcome>,
-    /// An empty reservation in the limit of the requests of `deferred_outcomes`.
-    deferral_share: Reservation,
-    /// The `size_bytes` of the repeated writes in flight.
-    repeated_bytes: usize,
+    repetitions: Vec<Repetition>,
+    /// An empty reservation in the token's share of open requests.
+    request_share: Reservation,
     waker: Option<Waker>,
 }
 
 impl ReplyQueue {
     /// Both reservations must be empty.
-    pub fn new(reservation: Reservation, deferral_share: Reservation) -> Self {
+    pub fn new(reservation: Reservation, request_share: Reservation) -> Self {
         Self(Mutex::new(QueueState {
             pending_requests: TagTable::new(),
             reservation,
             results: VecDeque::new(),
             result_bytes: 0,
-            large_reads: Vec::new(),
-            deferred_outcomes: BTreeMap::new(),
-            deferral_share,
-            repeated_bytes: 0,
+            repetitions: Vec::new(),
+            request_share,
             waker: None,
         }))
     }
@@ -150,8 +158,8 @@ impl ReplyQueue {
     pub fn admit_requests(&self, requests: Vec<PendingRequest>) -> Vec<Result<u64, (u64, Unknown)>> {
         let size_bytes = requests.iter().map(|request| request.size_bytes).sum();
         let QueueState { pending_requests, reservation, .. } = &mut *self.0.lock();
-        let is_reserved =
-            !reservation.needs_partition_charge(size_bytes) && reservation.add_bulk_bytes(size_bytes).is_ok();
+        let is_reserved = !reservation.get_budget().needs_partition_charge(size_bytes)
+            && reservation.add_bulk_bytes(size_bytes).is_ok();
         let admit_request = |mut request: PendingRequest| {
             if !is_reserved {
                 request.charge = reserve_request(reservation, &request)
@@ -169,42 +177,49 @@ impl ReplyQueue {
         pending_requests.release_sparse_slab();
     }
 
-    /// Keeps the writes among `submissions`, so that they can be repeated within `timeout`.
-    pub fn retain_writes(&self, submissions: &[Submission], timeout: Duration) {
-        let (deadline, mut state) = (Instant::now() + timeout, self.0.lock());
-        for Submission { tag, request } in submissions {
-            let pending = state.pending_requests.get_value_mut(*tag);
-            pending.write =
-                pending.is_write.then(|| Box::new(RoutedWrite { request: request.clone(), deadline }));
-        }
+    /// Keeps `request` if it is a write, so that it can be repeated until `deadline`.
+    pub fn retain_write(&self, tag: u64, request: &ShardRequest, deadline: Instant) {
+        let mut state = self.0.lock();
+        let pending = state.pending_requests.get_value_mut(tag);
+        pending.retained =
+            pending.is_write.then(|| Box::new(RetainedRequest { request: request.clone(), deadline }));
     }
 
-    /// Reserves the smallest deferred outcome if it fits, and returns its write with the rest of its timeout.
-    pub fn reserve_deferred_outcome(&self) -> Option<(Submission, Duration)> {
-        let state = &mut *self.0.lock();
-        let (&(size_bytes, tag), outcome) = state.deferred_outcomes.first_key_value()?;
-        let timeout = outcome.write.deadline.checked_duration_since(Instant::now())?;
-        let missing_bytes = size_bytes - state.pending_requests.get_value_mut(tag).size_bytes;
-        state.reserve_result(missing_bytes).ok()?;
-        state.repeated_bytes += size_bytes;
-        let request = state.pending_requests.get_value_mut(tag);
-        (request.size_bytes, request.is_repeated) = (size_bytes, true);
-        let (_, outcome) = state.deferred_outcomes.pop_first()?;
-        Some((Submission { tag, request: outcome.write.request }, timeout))
+    /// Adds `reservation` to the `write` of a [`Repetition`], before it is sent again.
+    pub fn resume_write(&self, tag: u64, write: Box<RetainedRequest>, reservation: Reservation) {
+        let mut state = self.0.lock();
+        let pending = state.pending_requests.get_value_mut(tag);
+        pending.size_bytes += reservation.get_size_bytes();
+        pending.retained = Some(write);
+        state.reservation.merge_from(reservation);
     }
 
-    /// Refuses the writes of the deferred outcomes whose deadlines have passed.
-    pub fn expire_deferred_outcomes(&self) {
-        let now = Instant::now();
+    /// Returns whether the answered call with `client_tag` is pending again, until its encoded reply of `reply_bytes` fits.
+    pub fn defer_reply(
+        &self,
+        client_tag: u64,
+        write: Option<Box<RetainedRequest>>,
+        reply_bytes: usize,
+    ) -> bool {
+        let mut is_deferred = false;
         self.update_state(|state| {
-            let expired: Vec<_> =
-                state.deferred_outcomes.extract_if(.., |_, outcome| outcome.write.deadline <= now).collect();
-            for ((_, tag), outcome) in expired {
-                let request = state.pending_requests.remove_value(tag);
-                let size_bytes = request.size_bytes;
-                state.push_result(request, QueuedResult::Encoded(outcome.refusal), size_bytes);
+            // This replaces a part of the reservation of the discarded reply.
+            state.reservation.force_bytes(MIN_REPLY_BYTES);
+            let request = PendingRequest {
+                client_tag,
+                size_bytes: MIN_REPLY_BYTES,
+                is_write: true,
+                retained: write,
+                ..Default::default()
+            };
+            let size_bytes = state.measure_result(request.get_retained_bytes(), reply_bytes);
+            let tag = state.pending_requests.insert_value(request);
+            is_deferred = state.repeat_write(tag, size_bytes);
+            if !is_deferred {
+                state.reservation.release_bytes(state.pending_requests.remove_value(tag).size_bytes);
             }
         });
+        is_deferred
     }
 
     /// Returns the number of admitted requests whose results have not been taken.
@@ -221,13 +236,15 @@ impl ReplyQueue {
     /// Takes the results for one batch. If there are none, the next delivery wakes `waker`.
     pub fn take_deliveries(&self, waker: &Waker) -> Deliveries {
         let mut state = self.0.lock();
-        let (mut result_count, mut batch_bytes) = (0, 0);
+        let (mut result_count, mut batch_bytes, mut reserved_bytes) = (0, 0, 0);
         for (request, _) in &state.results {
-            if result_count > 0 && batch_bytes + request.size_bytes > MAX_BATCH_BYTES {
+            let result_bytes = request.size_bytes - request.get_retained_bytes();
+            if result_count > 0 && batch_bytes + result_bytes > MAX_BATCH_BYTES {
                 break;
             }
             result_count += 1;
-            batch_bytes += request.size_bytes;
+            batch_bytes += result_bytes;
+            reserved_bytes += request.size_bytes;
         }
         if result_count == 0 {
             state.waker = Some(waker.clone());
@@ -239,9 +256,8 @@ impl ReplyQueue {
         }
         Deliveries {
             results,
-            reservation: state.reservation.split_off(batch_bytes),
-            large_reads: std::mem::take(&mut state.large_reads),
-            has_deferred_outcomes: !state.deferred_outcomes.is_empty(),
+            reservation: state.reservation.split_off(reserved_bytes),
+            repetitions: std::mem::take(&mut state.repetitions),
         }
     }
 
@@ -281,7 +297,7 @@ impl ReplyQueue {
                 (state.pending_requests.remove_value(tag), reservation.get_size_bytes());
             state.reservation.merge_from(reservation);
             state.reservation.release_bytes(request.size_bytes);
-            state.push_result(PendingRequest { credit_count, ..request }, result, size_bytes);
+            state.push_result(PendingRequest { credit_count, size_bytes, retained: None, ..request }, result);
         });
     }
 
@@ -298,37 +314,40 @@ impl ReplyQueue {
 }
 
 impl QueueState {
-    fn push_result(&mut self, request: PendingRequest, result: QueuedResult, size_bytes: usize) {
-        self.result_bytes += size_bytes;
-        self.results
-            .push_back((PendingRequest { size_bytes, limited_read: None, write: None, ..request }, result));
+    fn measure_result(&self, retained_bytes: usize, result_bytes: usize) -> usize {
+        let result_bytes = self.reservation.get_budget().measure_buffer(result_bytes);
+        MIN_REPLY_BYTES.max(retained_bytes + RESULT_OVERHEAD_BYTES + result_bytes)
+    }
+
+    fn push_result(&mut self, request: PendingRequest, result: QueuedResult) {
+        self.result_bytes += request.size_bytes - request.get_retained_bytes();
+        self.results.push_back((request, result));
     }
 
     /// Returns whether the request with `tag` is a read that will be repeated with a reservation.
     fn repeat_read(&mut self, tag: u64, element_bytes: usize) -> bool {
-        let read = self.pending_requests.get_value_mut(tag).limited_read.take();
-        read.map(|read| self.large_reads.push((tag, read, element_bytes))).is_some()
-    }
-
-    /// Returns whether the request with `tag` stays pending until its outcome of `size_bytes` fits.
-    fn defer_outcome(&mut self, tag: u64, size_bytes: usize, refusal: &Bytes) -> bool {
         let request = self.pending_requests.get_value_mut(tag);
-        let mut charge = self.deferral_share.create_sibling();
-        let Some(write) = request.write.take_if(|_| charge.add_bytes(request.size_bytes).is_ok()) else {
-            return false;
-        };
-        let outcome = DeferredOutcome { write, refusal: refusal.clone(), _deferral_charge: charge };
-        self.deferred_outcomes.insert((size_bytes, tag), outcome);
+        let Some(retained) = request.retained.take_if(|_| !request.is_write) else { return false };
+        self.repetitions.push(Repetition { tag, retained, kind: RepetitionKind::Read { element_bytes } });
         true
     }
 
-    /// A stream whose client does not keep up makes bulk reservations, so that it cannot exclude small requests.
-    fn reserve_result(&mut self, size_bytes: usize) -> Result<(), Unknown> {
-        if self.result_bytes + self.repeated_bytes > SMALL_RESULT_BYTES {
-            self.reservation.add_bulk_bytes(size_bytes)
-        } else {
-            self.reservation.add_bytes(size_bytes)
-        }
+    /// Returns whether the request with `tag` is a write that will be repeated with a reservation of `size_bytes`.
+    fn repeat_write(&mut self, tag: u64, size_bytes: usize) -> bool {
+        let (request, mut charge) =
+            (self.pending_requests.get_value_mut(tag), self.request_share.create_sibling());
+        let task_bytes = TASK_OVERHEAD_BYTES + request.get_retained_bytes();
+        let can_wait = |write: &mut Box<RetainedRequest>| {
+            request.is_write
+                && Instant::now() < write.deadline
+                && charge.add_bytes_within(task_bytes, MemoryPriority::Medium).is_ok()
+        };
+        let Some(retained) = request.retained.take_if(can_wait) else { return false };
+        self.reservation.release_bytes(request.size_bytes - MIN_REPLY_BYTES);
+        (request.size_bytes, request.is_repeated) = (MIN_REPLY_BYTES, true);
+        let kind = RepetitionKind::Write { missing_bytes: size_bytes - MIN_REPLY_BYTES, charge };
+        self.repetitions.push(Repetition { tag, retained, kind });
+        true
     }
 }
 
@@ -336,10 +355,10 @@ fn reserve_request(
     reservation: &mut Reservation,
     &PendingRequest { size_bytes, partition, .. }: &PendingRequest,
 ) -> Result<Option<PartitionCharge>, Unknown> {
-    let is_bulk = size_bytes > SMALL_RESULT_BYTES;
-    if is_bulk { reservation.add_bulk_bytes(size_bytes) } else { reservation.add_bytes(size_bytes) }?;
+    let priority = MemoryPriority::from_size(size_bytes);
+    reservation.add_bytes_within(size_bytes, priority)?;
     reservation
-        .charge_partition(partition, size_bytes, is_bulk)
+        .charge_partition(partition, size_bytes, priority)
         .inspect_err(|_| reservation.release_bytes(size_bytes))
 }
 
@@ -362,35 +381,37 @@ impl ResultSink for ReplyQueue {
                 {
                     continue;
                 }
-                let PendingRequest { size_bytes: request_bytes, is_write, is_repeated, .. } =
-                    *state.pending_requests.get_value_mut(tag);
-                if is_repeated {
-                    state.repeated_bytes -= request_bytes;
-                }
+                let request = state.pending_requests.get_value_mut(tag);
+                let PendingRequest { size_bytes: request_bytes, is_write, is_repeated, .. } = *request;
                 // Backpressure alone is no bound, because a small request in flight can have a large result.
-                let mut size_bytes = MIN_REPLY_BYTES.max(result.len() + RESULT_OVERHEAD_BYTES);
+                let mut can_repeat = is_write && is_ok_result(&result);
+                let retained_bytes = if can_repeat { request.get_retained_bytes() } else { 0 };
+                let mut size_bytes = state.measure_result(retained_bytes, result.len());
+                // A stream whose client does not keep up makes bulk reservations, so that it cannot exclude small requests.
+                let priority = MemoryPriority::from_size(state.result_bytes);
                 if size_bytes <= request_bytes {
+                    size_bytes = if is_repeated { request_bytes } else { size_bytes };
                     released_bytes += request_bytes - size_bytes;
-                } else if let Err(refusal) = state.reserve_result(size_bytes - request_bytes) {
-                    if size_bytes > SMALL_RESULT_BYTES && state.repeat_read(tag, 0) {
+                } else if let Err(refusal) =
+                    state.reservation.add_bytes_within(size_bytes - request_bytes, priority)
+                {
+                    if (size_bytes > SMALL_RESULT_BYTES && state.repeat_read(tag, 0))
+                        || state.repeat_write(tag, size_bytes)
+                    {
                         continue;
                     }
                     let refusal = describe_discarded_result(refusal, is_write);
                     result = codec::encode::<OperationResult>(&Err(refusal.into()));
-                    if state.defer_outcome(tag, size_bytes, &result) {
-                        state.pending_requests.get_value_mut(tag).credit_count = credit_count;
-                        continue;
-                    }
-                    size_bytes = request_bytes;
+                    (size_bytes, can_repeat) = (request_bytes, false);
                 }
-                let request = state.pending_requests.remove_value(tag);
+                let mut request = state.pending_requests.remove_value(tag);
+                request.retained.take_if(|_| !can_repeat);
                 if result.len() > MAX_SHARED_RESULT_BYTES && !result.is_unique() {
                     result = Bytes::copy_from_slice(&result);
                 }
                 state.push_result(
-                    PendingRequest { credit_count, ..request },
+                    PendingRequest { credit_count, size_bytes, ..request },
                     QueuedResult::Encoded(result),
-                    size_bytes,
                 );
             }
             state.reservation.release_bytes(released_bytes);

@@ -17,12 +17,16 @@ pub struct Session {
     pub(super) credential: Credential,
     pub(crate) grant: Grant,
     pub(super) authentication: Authentication,
+    /// Identifies the shares of the token in the budgets.
+    pub(super) holder: Option<u64>,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,
     /// The monotonic time at which the gateway began to handle the request.
     pub(crate) received_us: u64,
     /// See [`ConnectionSlot::exceeds_share`].
     pub(super) exceeds_connection_share: bool,
+    /// Whether the body belongs to one call, and can stay in its socket without delaying another.
+    pub(crate) can_pause_upload: bool,
 }
 
 pub(super) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -81,14 +85,17 @@ impl Service {
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {
         let (token_revision, credential) = (self.catalog.get_token_revision(), Credential::from_token(token));
         let authentication = self.catalog.build_authentication(&credential);
+        let grant = self.catalog.authenticate_credential(&credential)?;
         Ok(Session {
             authentication,
-            grant: self.catalog.authenticate_credential(&credential)?,
+            holder: self.identify_holder(&grant),
+            grant,
             credential,
             token: token.into(),
             token_revision,
             received_us: 0,
             exceeds_connection_share: false,
+            can_pause_upload: false,
         })
     }
 }

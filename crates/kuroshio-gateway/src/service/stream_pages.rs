@@ -6,40 +6,19 @@
 
 use std::sync::Arc;
 
-use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_budget::Reservation;
 use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_feed::SharedEvent;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, RequestError, Response};
 
-use super::query::{
-    QueryAttempts, WaitQueues, build_changes_operation, compute_result_bound_bytes, fit_reservation,
-};
-use super::{FeedPage, Service, Session, describe_unexpected_response};
+use super::query::{QueryAttempts, build_changes_operation, compute_result_bound_bytes, fit_reservation};
+use super::{FeedPage, Service, describe_unexpected_response};
 
-/// A page of several events takes at most one part in this many of the memory that its token may still reserve.
+/// A page of several events takes at most 1/16 of the memory that its token may still reserve.
 const PAGE_DIVISOR: usize = 16;
 /// With smaller pages, a stream of small events would take one request for each.
 const MIN_PAGE_BYTES: usize = 32 << 10;
-
-pub(super) struct StreamMemory {
-    pub budget: Arc<ByteBudget>,
-    /// Separate from those of reads, which would otherwise wait behind the streams of their token.
-    pub wait_queues: WaitQueues,
-}
-
-impl StreamMemory {
-    pub fn new(budget: Arc<ByteBudget>) -> Self {
-        Self { budget, wait_queues: WaitQueues::new() }
-    }
-}
-
-impl Service {
-    /// Returns an empty reservation in the session's share of the memory of streams.
-    pub fn create_stream_reservation(&self, session: &Session) -> Reservation {
-        self.stream_memory.budget.create_reservation(self.identify_holder(&session.grant))
-    }
-}
 
 /// Returns the size at which a page ends that `reservation` will hold.
 pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {

@@ -14,17 +14,20 @@ const MAX_CONFLICT_BYTES: usize = 1024;
 
 impl Service {
     /// Returns the encoded result of a validated `Commit`, a `Cancel` or a `Lookup`. Each submission may take `timeout`.
+    /// `observe_request` sees each before it is sent.
     pub(super) async fn fetch_delivery(
         &self,
         session: &Session,
         route: FencedRoute,
         operation: &Operation,
         timeout: Duration,
+        observe_request: impl Fn(&ShardRequest),
     ) -> Delivery {
         let submit_operation = |operation: &Operation| {
             let caller_memory = self.measure_session_memory(session, REQUEST_OVERHEAD_BYTES);
             let (sink, delivery) = create_oneshot_sink(caller_memory);
             let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
+            observe_request(&submission.request);
             self.submit_limited_requests(session, vec![submission], timeout, sink, caller_memory);
             delivery
         };

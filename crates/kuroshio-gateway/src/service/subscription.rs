@@ -275,7 +275,7 @@ impl Subscription {
         let send_query = |database| async move {
             let request = ChangesRequest { limit: 1, ..ChangesRequest::default() };
             Ok(service
-                .fetch_changes(&database, request, &mut service.budget.create_reservation(None))
+                .fetch_changes(&database, request, &mut service.memory.in_flight.create_reservation(None))
                 .await?
                 .position)
         };

@@ -101,7 +101,11 @@ async fn oversized_body_is_refused_to_a_client_that_sends_all_of_it_first() {
 
 #[tokio::test]
 async fn bytes_in_flight_are_bounded_and_released() {
-    let limits = GatewayLimits { memory: GatewayMemory::new(100_000), ..GatewayLimits::default() };
+    let limits = GatewayLimits {
+        memory: GatewayMemory::new(100_000),
+        request_timeout: std::time::Duration::from_secs(1),
+        ..GatewayLimits::default()
+    };
     let gateway = TestGateway::start_with(limits, None).await;
     let send_commit = || {
         let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(50_000);
@@ -128,21 +132,23 @@ async fn large_upload_is_reserved_before_its_body_and_leaves_memory_to_small_one
     let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(1_000_000);
     let mut upload = start_raw_commit(&gateway, &format!("content-length: {}", body.len()), b"").await;
     wait_until("the body is reserved", async || memory.in_flight.get_reserved_bytes() > body.len()).await;
-    assert_eq!(fetch_json(gateway.build_request(Method::POST, COMMIT_PATH).body(body.clone())).await.0, 429);
+    let second_upload =
+        tokio::spawn(fetch_json(gateway.build_request(Method::POST, COMMIT_PATH).body(body.clone())));
+    wait_until("the second body waits", async || memory.in_flight.has_claims()).await;
+    assert_eq!(fetch_json(gateway.build_request(Method::POST, "/v1/batch").body(body.clone())).await.0, 429);
     gateway.set_key(json!(["small"]), "value").await;
     upload.write_all(body.as_bytes()).await.unwrap();
     assert!(read_raw_response(&mut upload).await.contains(r#""status":"committed""#));
+    assert_eq!(second_upload.await.unwrap().0, 200);
 }
 
 #[tokio::test]
 async fn one_token_leaves_bytes_in_flight_to_the_others() {
     const BODY_BYTES: usize = 20_000;
     const REQUEST_COUNT: usize = 60;
-    let limits = GatewayLimits {
-        memory: GatewayMemory::new(1_000_000),
-        request_timeout: WAIT_TIMEOUT,
-        ..GatewayLimits::default()
-    };
+    let memory = GatewayMemory::new(1_000_000);
+    let limits =
+        GatewayLimits { memory: memory.clone(), request_timeout: WAIT_TIMEOUT, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
     let send_commit = |token: &str| {
         let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(BODY_BYTES);
@@ -151,17 +157,19 @@ async fn one_token_leaves_bytes_in_flight_to_the_others() {
     };
     let token = gateway.create_token("game", "write").await;
     gateway.cluster.set_paused(true);
-    let (mut commits, mut last_commit_count) = (Vec::new(), gateway.count_commits());
-    for token in [token.as_str(); REQUEST_COUNT].into_iter().chain([ADMIN_TOKEN]) {
-        let commit = send_commit(token);
-        let is_decided = async || commit.is_finished() || gateway.count_commits() > last_commit_count;
-        wait_until("the commit is admitted or refused", is_decided).await;
-        last_commit_count = gateway.count_commits();
-        commits.push(commit);
-    }
+    let mut commits = Vec::from([token.as_str(); REQUEST_COUNT].map(send_commit));
+    wait_until("the token's share is full", async || {
+        memory.in_flight.has_claims()
+            && memory.in_flight.get_reserved_bytes() / (BODY_BYTES + 4096) == gateway.count_commits()
+    })
+    .await;
+    let admitted_count = gateway.count_commits();
+    assert!(admitted_count < REQUEST_COUNT / 2, "admitted_count is {admitted_count}");
+    commits.push(send_commit(ADMIN_TOKEN));
+    wait_until("the other token is admitted", async || gateway.count_commits() > admitted_count).await;
     gateway.cluster.set_paused(false);
     let replies = futures::future::try_join_all(commits).await.unwrap();
-    assert_eq!([replies[0].0, replies[REQUEST_COUNT - 1].0, replies[REQUEST_COUNT].0], [200, 429, 200]);
+    assert!(replies.iter().all(|reply| reply.0 == 200));
     assert_eq!(send_commit(&token).await.unwrap().0, 200);
 }
 

@@ -50,18 +50,26 @@ async fn batch_returns_outcomes_that_together_exceed_the_free_memory() {
     }
 }
 
-/// A known issue: see `journal/bugs/open/escaped-outcome-is-discarded.md`.
 #[tokio::test]
-#[should_panic(expected = "its result was discarded")]
-async fn batch_returns_outcomes_that_grow_in_json() {
-    let (gateway, memory) = start_gateway().await;
-    gateway.set_key(json!(["a"]), &"\u{1}".repeat(60_000)).await;
-    let mut other_results = memory.in_flight.create_reservation(None);
-    other_results.force_bytes(other_results.get_free_bulk_bytes());
-    let response = start_paused_batch(&gateway, &[build_call(0, 20)]).await;
-    gateway.cluster.set_paused(false);
-    gateway.set_key(json!(["b"]), "").await;
-    drop(other_results);
-    let reply: Json = response.json().await.unwrap();
-    assert!(reply["status_code"] == 200, "reply is {reply}");
+async fn outcome_that_grows_in_json_waits_for_the_size_of_its_text() {
+    let call = build_call(0, 32);
+    let mut kv_call = call.clone();
+    kv_call["commit"]["checks"][0]["key"] = json!(["$request_id", "0"]);
+    for (path, body) in
+        [("/v1/batch", &call), ("/v1/batch", &kv_call), ("/v1/databases/game/commit", &call["commit"])]
+    {
+        let (gateway, memory) = start_gateway().await;
+        gateway.set_key(json!(["a"]), &"\u{1}".repeat(60_000)).await;
+        let budget = if path == "/v1/batch" { memory.in_flight } else { memory.open_requests };
+        let mut other_results = budget.create_reservation(None);
+        other_results.force_bytes(other_results.get_free_bulk_bytes() - (2 << 20));
+        let release_memory = async {
+            wait_until("the outcome waits", async || budget.has_claims()).await;
+            drop(other_results);
+        };
+        let ((status, reply), ()) = tokio::join!(gateway.post_json(path, body.clone()), release_memory);
+        let outcome = reply.get("body").unwrap_or(&reply);
+        assert_eq!((status, &outcome["status"]), (200, &json!("not_committed")), "path is {path}");
+        wait_until("the memory is released", async || budget.get_reserved_bytes() == 0).await;
+    }
 }

@@ -2,6 +2,9 @@
 
 use bytes::Bytes;
 use denokv_proto::datapath::{Watch, WatchKey};
+use futures::future::join_all;
+use kuroshio_catalog::DatabaseDefinition;
+use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use kuroshio_grpc::{RequestBatch, v1};
 use kuroshio_proto::{Bundle, Mutation, Value, key};
 use prost::Message;
@@ -206,4 +209,59 @@ async fn idle_streams_of_several_tokens_exclude_no_commit() {
         client.send_post(EXCHANGE_PATH, &tokens[0], add_grpc_prefix(&batch.encode_to_vec()), true).await;
     response.await.unwrap().into_body().data().await;
     assert_eq!((status, gateway.count_commits()), (200, 2));
+}
+
+fn build_large_commit(index: usize, value_count: usize) -> serde_json::Value {
+    let mutation = json!({"op": "set", "key": ["a"], "value": {"string": "x".repeat(60_000)}});
+    json!({"request_id": index.to_string(), "mutations": vec![mutation; value_count]})
+}
+
+#[tokio::test]
+async fn burst_beyond_the_share_waits_in_its_sockets_and_delays_no_small_commit() {
+    for (commit_count, value_count) in [(30, 15), (160, 2)] {
+        let memory = GatewayMemory::new(24 << 20);
+        let limits =
+            GatewayLimits { memory: memory.clone(), request_timeout: WAIT_TIMEOUT, ..Default::default() };
+        let gateway = TestGateway::start_with(limits, None).await;
+        let token = gateway.create_token("game", "write").await;
+        let send_commit = async |index, value_count| {
+            let request = gateway.client.post(format!("http://{}/v1/databases/game/commit", gateway.address));
+            fetch_json(request.bearer_auth(&token).json(&build_large_commit(index, value_count))).await.0
+        };
+        gateway.cluster.set_paused(true);
+        let end_pause = async {
+            wait_until("the share is full", async || {
+                memory.in_flight.has_claims() && gateway.cluster.count_held_results() * value_count > 180
+            })
+            .await;
+            assert_within_share(&memory.in_flight);
+            let deliver_results = gateway.cluster.detach_held_results();
+            assert_eq!(send_commit(commit_count, 0).await, 200);
+            deliver_results();
+        };
+        let burst = join_all((0..commit_count).map(|index| send_commit(index, value_count)));
+        assert_eq!(tokio::join!(burst, end_pause).0, vec![200; commit_count]);
+    }
+}
+
+#[tokio::test]
+async fn requests_to_silent_shards_leave_memory_for_large_requests() {
+    let (gateway, _) = start_gateway().await;
+    gateway.set_key(json!(["a"]), &"x".repeat(60_000)).await;
+    let token = gateway.create_token("*", "write").await;
+    gateway.catalog.create_databases(vec![DatabaseDefinition::new("silent", "home")]).await.unwrap();
+    let (client, mut calls) = (Http2Client::connect(&gateway, 1 << 20).await, Vec::new());
+    gateway.cluster.set_paused(true);
+    // The router admits requests to silent shards only while the gateway reports free memory.
+    while gateway.cluster.state.lock().caller_memories.last().unwrap().free_bytes > 0 {
+        let body = build_large_commit(calls.len(), 1).to_string().into();
+        calls.push(client.send_post("/v1/databases/silent/commit", &token, body, true).await);
+        wait_until("the commit is routed", async || gateway.cluster.count_held_results() == calls.len())
+            .await;
+    }
+    let _held_results = gateway.cluster.detach_held_results();
+    let body = build_large_commit(0, 14).to_string().into();
+    let (response, _) = client.send_post("/v1/databases/game/commit", &token, body, true).await;
+    assert_eq!(response.await.unwrap().status(), 200);
+    assert_eq!(gateway.post_json("/v1/databases/game/read", json!({"keys": vec![["a"]; 64]})).await.0, 200);
 }

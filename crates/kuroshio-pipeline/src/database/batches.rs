@@ -121,7 +121,7 @@ impl Database {
             let is_resolvable = self.unapplied_bytes < context.config.max_unapplied_bytes
                 && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0)
                 && !self.is_fetch_memory_full(context);
-            self.expansion.ticket.take_if(|_| !is_resolvable);
+            self.expansion.claim.take_if(|_| !is_resolvable);
             if !self.range_fetches.is_empty() {
                 operation_count += RANGE_ROW_OPERATION_COUNT * (1 + self.insert_range_fetch(context));
             } else if let Some(index) = (self.unresolved_batches.iter())

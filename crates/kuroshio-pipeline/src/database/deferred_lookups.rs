@@ -2,10 +2,11 @@
 //!
 //! An outcome can have 6 MB, and counts toward the node's read results until it is sent. If that budget is full, the
 //! request waits without the outcome, and then reads the record again. Each requester has its own share of the budget,
-//! and therefore its own queue.
+//! so each has one claim, for its first request.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use kuroshio_budget::{MemoryClaim, MemoryPriority};
 use kuroshio_proto::{NodeId, UnknownReason};
 use kuroshio_storage::StorageError;
 
@@ -23,8 +24,9 @@ pub(super) enum DeferredLookup {
     Query(Query),
 }
 
-/// No queue is empty.
-pub(super) type DeferredLookups = BTreeMap<NodeId, VecDeque<(DeferredLookup, UnreservedOutcome)>>;
+/// No queue is empty, and only its first element has a claim.
+pub(super) type DeferredLookups =
+    BTreeMap<NodeId, VecDeque<(DeferredLookup, UnreservedOutcome, Option<MemoryClaim>)>>;
 
 impl Database {
     pub(super) fn defer_lookup(
@@ -34,8 +36,12 @@ impl Database {
         context: &mut Context,
     ) {
         let requester = context.gate.get_requester(self.find_last_waiter(&lookup, context));
-        self.deferred_lookups.entry(requester).or_default().push_back((lookup, outcome));
-        context.databases_awaiting_results.insert(self.id);
+        self.deferred_lookups.entry(requester).or_default().push_back((lookup, outcome, None));
+    }
+
+    /// Returns whether [`Self::resume_deferred_lookups`] has a claim to make.
+    pub(super) fn has_unclaimed_lookup(&self) -> bool {
+        self.deferred_lookups.values().any(|queue| queue[0].2.is_none())
     }
 
     /// Repeats the lookups whose outcomes now fit in the budget, and ends those that are past their deadline.
@@ -45,19 +51,23 @@ impl Database {
         }
         let (mut requests, mut queues) = (Vec::new(), std::mem::take(&mut self.deferred_lookups));
         for (&requester, queue) in &mut queues {
-            while let Some((lookup, outcome)) = queue.pop_front() {
-                if context.now.monotonic_us
-                    >= context.gate.get_deadline_us(self.find_last_waiter(&lookup, context))
-                {
+            while let Some((lookup, outcome, claim)) = queue.pop_front() {
+                let deadline_us = context.gate.get_deadline_us(self.find_last_waiter(&lookup, context));
+                if context.now.monotonic_us >= deadline_us {
                     self.expire_lookup(lookup, outcome, context);
                     continue;
                 }
-                let mut reservation = context.create_result_reservation(requester);
-                if reservation.resize_by_size_class(outcome.size_bytes).is_err() {
-                    queue.push_front((lookup, outcome));
-                    context.databases_awaiting_results.insert(self.id);
+                let mut claim = claim.unwrap_or_else(|| {
+                    let share = context.create_result_reservation(requester);
+                    let size_bytes = share.get_budget().measure_buffer(outcome.size_bytes);
+                    share.claim_bytes(size_bytes, MemoryPriority::from_size(outcome.size_bytes), 0)
+                });
+                let Some(reservation) =
+                    context.memory_waiters.poll_claim(self.id, &mut claim, Some(deadline_us))
+                else {
+                    queue.push_front((lookup, outcome, Some(claim)));
                     break;
-                }
+                };
                 match lookup {
                     DeferredLookup::Request(index) => {
                         requests.push((self.requests[index].id.clone(), index, reservation))
@@ -94,7 +104,7 @@ impl Database {
 
     /// Returns the lookups to the queues of new requests.
     pub(super) fn requeue_deferred_lookups(&mut self) {
-        for (lookup, _) in std::mem::take(&mut self.deferred_lookups).into_values().flatten() {
+        for (lookup, ..) in std::mem::take(&mut self.deferred_lookups).into_values().flatten() {
             match lookup {
                 DeferredLookup::Request(index) => self.arrivals.push(Input::Request(index)),
                 DeferredLookup::Query(query) => self.queue_query(query),

@@ -4,13 +4,12 @@
 //! that is known, so it cannot be refused. Its database waits instead, until the node's expansion budget has room. A bundle
 //! reserves once, and the apply of its batch releases that, so no holder waits for another.
 
-use kuroshio_budget::Reservation;
+use kuroshio_budget::{MemoryClaim, MemoryPriority, Reservation};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 
 use super::Database;
 use crate::UNRESERVED_RESULT_BYTES;
 use crate::context::Context;
-use crate::expansion_budget::QueueTicket;
 
 /// The expansion that needs no reservation unless memory is short. It covers any pop, and 10,000 short keys.
 const MAX_UNRESERVED_BYTES: usize = 3 << 20;
@@ -21,8 +20,8 @@ pub(super) const MAX_RANGE_WRITE_BYTES: usize = 2 * MAX_RANGE_KEY_COUNT as usize
 pub(super) struct ExpansionState {
     /// The size for which the next bundle waits, or 0.
     awaited_bytes: usize,
-    /// Held only while the bundle waits for nothing else, because later tickets wait for it.
-    pub ticket: Option<QueueTicket>,
+    /// Held only while the bundle waits for nothing else, because later claims wait for it.
+    pub claim: Option<Box<MemoryClaim>>,
     /// The part of `reservation` that belongs to the next bundle.
     next_bundle_bytes: usize,
     /// The part that belongs to evaluated bundles whose batch is not written yet.
@@ -78,13 +77,14 @@ impl Database {
         if state.awaited_bytes == 0 {
             return true;
         }
-        let budget = &context.expansion_budget;
-        let reservation = state.reservation.get_or_insert_with(|| budget.bytes.create_reservation(None));
-        state.ticket = budget.reserve_bytes(reservation, state.awaited_bytes, state.ticket.take()).err();
-        if state.ticket.is_some() {
-            context.databases_awaiting_memory.insert(self.id);
-            return false;
-        }
+        let create_reservation = || context.expansion_budget.create_reservation(Some(self.id.get_counter()));
+        let reservation = state.reservation.get_or_insert_with(create_reservation);
+        let claim_bytes =
+            || reservation.claim_bytes(state.awaited_bytes, MemoryPriority::Overcommit, 0).into();
+        let claim = state.claim.get_or_insert_with(claim_bytes);
+        let Some(grant) = context.memory_waiters.poll_claim(self.id, claim, None) else { return false };
+        reservation.merge_from(grant);
+        state.claim = None;
         state.next_bundle_bytes = std::mem::take(&mut state.awaited_bytes);
         true
     }

@@ -180,6 +180,7 @@ impl Database {
             has_more_work |= self.evaluate_batches(context)?;
             // A refusal admits the other waiters of its request id again.
             has_more_work |= !self.arrivals.is_empty() || !self.ready_queries.is_empty();
+            has_more_work |= self.has_unclaimed_lookup();
         }
         let awaits_apply = !self.evaluated_batches.is_empty()
             && (!is_served

@@ -1,5 +1,10 @@
 //! Small requests that need much memory or many rows stay within the node's budgets.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Wake;
+
 use kuroshio_proto::*;
 
 use super::host::{Host, build_route};
@@ -89,12 +94,37 @@ fn retry_without_memory_delays_no_other_request_and_ends_at_its_deadline() {
         );
         host.execute_mutations(vec![build_add()]).unwrap();
         assert!(!host.replies.contains_key(&0));
-        assert_eq!(host.pipeline.get_next_deadline_us(), Some(host.now.monotonic_us + 10_000));
+        assert_eq!(host.pipeline.get_next_deadline_us(), Some(host.now.monotonic_us + 50_000));
         host.advance_time(50);
         host.run_until_idle();
         assert_eq!(get_unknown_reason(&host.replies.remove(&0).unwrap()), Some(UnknownReason::Timeout));
         assert_eq!(host.budget.get_in_flight_bytes(), 0);
     }
+}
+
+#[test]
+fn release_of_memory_wakes_the_host_of_a_waiting_retry() {
+    struct WakeCounter(AtomicUsize);
+
+    impl Wake for WakeCounter {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    let (mut host, counter) = (start_filled_host(CHECK_COUNT), Arc::new(WakeCounter(0.into())));
+    host.pipeline = host.pipeline.with_waker(counter.clone().into());
+    let id = host.generate_id();
+    let outcome = host.execute_operation(build_failing_commit(id.clone()));
+    let mut reservation = host.budget.get_result_budget().create_reservation(None);
+    reservation.force_bytes(reservation.get_budget().get_max_bytes());
+    let token = host.send_request(DATABASE, build_failing_commit(id));
+    host.run_until_idle();
+    assert_eq!((host.replies.get(&token), counter.0.load(Relaxed)), (None, 0));
+    drop(reservation);
+    assert_eq!(counter.0.load(Relaxed), 1);
+    host.run_until_idle();
+    assert_eq!(host.replies[&token], outcome);
 }
 
 #[test]
@@ -109,7 +139,7 @@ fn evaluation_of_large_outcomes_waits_for_the_apply_of_earlier_ones() {
     assert!(in_flight_bytes < 32 << 20, "in_flight_bytes is {in_flight_bytes}");
     host.run_until_idle();
     assert_eq!(host.replies.values().filter(|reply| reply.is_ok()).count(), 20);
-    assert_eq!(host.budget.get_expansion_budget(false).bytes.get_reserved_bytes(), 0);
+    assert_eq!(host.budget.get_expansion_budget(false).get_reserved_bytes(), 0);
 }
 
 #[test]
@@ -131,7 +161,7 @@ fn large_range_deletions_of_two_databases_take_turns() {
         assert!(matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_)))));
     }
     assert_eq!(host.replica.list_records(kuroshio_storage::Table::Requests).len(), 0);
-    assert_eq!(host.budget.get_expansion_budget(false).bytes.get_reserved_bytes(), 0);
+    assert_eq!(host.budget.get_expansion_budget(false).get_reserved_bytes(), 0);
 }
 
 #[test]
@@ -191,9 +221,9 @@ fn shard_with_further_large_bundles_does_not_overtake_a_waiting_shard() {
     busy_host.report_applied_entries();
     busy_host.run_evaluation();
     waiting_host.run_evaluation();
-    assert_eq!((busy_host.proposed.len(), waiting_host.proposed.len()), (0, 1));
-    busy_host.run_evaluation();
-    assert_eq!(busy_host.proposed.len(), 1);
+    // The second deletion fills the budget, so the waiting shard has got its memory before it.
+    let budget = busy_host.budget.get_expansion_budget(false);
+    assert_eq!((busy_host.proposed.len(), waiting_host.proposed.len(), budget.has_claims()), (1, 1, false));
 }
 
 #[test]

@@ -364,6 +364,9 @@ impl Process {
     ) -> Result<(), StorageError> {
         self.cpu.finish_slice(task);
         self.perform_outputs(now, outputs, environment)?;
+        for host in self.replicas.values_mut().filter(|host| host.handle.take_wakeup()) {
+            host.set_timer(0, environment);
+        }
         match end {
             Some(SliceEnd::CloseShard(shard)) => self.close_shard(now, shard, environment)?,
             Some(SliceEnd::ReturnJobResult(handle, result)) => {
