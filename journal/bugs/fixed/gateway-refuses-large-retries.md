@@ -10,6 +10,6 @@ Found by model-run tests of retries.
 - **`Exchange` and batches** share each routed write with the router, and repeat it once its outcome is reserved, smallest first. Their replies have
   no order, so they need no queue by receipt. Waiting writes may hold an eighth of the budget, because they could otherwise block each other.
 - **Cost.** Two allocations per batched write, which were not timed. A caller can wait for its whole timeout instead of trying another gateway.
-- **What remains.** [Some outcomes are still discarded](../open/escaped-outcome-is-discarded.md).
+- **Later.** [One wait queue](../../decisions/memory-wait-queue.md) replaced both waits, and covers [outcomes that grow in JSON](escaped-outcome-is-discarded.md).
 - **Tests.** `large_outcome_of_a_commit_waits_for_memory`, `batch_returns_outcomes_that_together_exceed_the_free_memory` and
   `only_the_oldest_overtaken_request_uses_the_free_part`.

@@ -5,5 +5,5 @@
   4.3 MB that a large read reserves.
 - **Fix.** After 10 s of silence, the limit applies to the sum over all regions. A node's routers share that sum, because regions
   have different routers.
-- **Limit.** [The start of an outage](../open/outage-start-refuses-large-requests.md) remains open.
+- **Limit.** [The start of an outage](outage-start-refuses-large-requests.md) was fixed later.
 - **Test.** `regions_in_an_outage_together_hold_a_third_of_the_memory_of_their_caller`.

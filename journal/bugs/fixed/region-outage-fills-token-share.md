@@ -8,6 +8,6 @@
   pause keeps its backlog. After 10 s of silence requests time out anyway, and the factor becomes a half.
 - **Cost.** A backlog of many databases behind a silent shard is refused about 5% earlier. A new write of KV Connect ends at this refusal,
   because its retries for 30 s would keep the memory.
-- **Limits.** Until the requests of the first 10 s have timed out, only small requests fit ([open](../open/outage-start-refuses-large-requests.md)). Feed requests have their own budget, without this rule.
+- **Limits.** Until the requests of the first 10 s have timed out, only small requests fit ([fixed later](outage-start-refuses-large-requests.md)). Feed requests have their own budget, without this rule.
 - **Tests.** `requests_to_a_stopped_region_leave_memory_for_a_local_database`,
   `silent_shards_hold_most_of_the_memory_of_their_caller_in_a_pause_and_a_third_in_an_outage`.

@@ -1,4 +1,4 @@
-"""A burst during a pause must be delayed, not refused.
+"""A burst of batches during a pause must be delayed, not refused.
 
 Sends 60 commits of 900 kB at once to a node with `memory_mib = 512`, while all fsyncs stall for 2 s. With --control, it sends 5.
 """
@@ -19,8 +19,9 @@ def test_burst(is_control: bool) -> int:
         cluster.increment_counter(names, path, 5)
         for name in names:
             cluster.inject_faults(name, fsync_stall_ms=2000)
-        bodies = [{"request_id": create_request_id(), "mutations": mutations} for _ in range(commit_count)]
-        replies = [pool.submit(cluster.send_request, names[0], "POST", f"{path}/commit", body) for body in bodies]
+        commits = [{"request_id": create_request_id(), "mutations": mutations} for _ in range(commit_count)]
+        calls = [{"database": "game", "commit": commit} for commit in commits]
+        replies = [pool.submit(cluster.send_request, names[0], "POST", "/v1/batch", call) for call in calls]
         time.sleep(2)
         for name in names:
             cluster.inject_faults(name, fsync_stall_ms=0)
