@@ -48,6 +48,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Long steps on the event loops](decisions/long-steps.md)
 - [Continuing after a loss of commits](decisions/lost-history.md)
 - [Memory as a bound](decisions/memory.md)
+- [One wait queue for memory](decisions/memory-wait-queue.md)
 - [Timeouts for messages that are slower than any timeout](decisions/messages-in-transit.md)
 - [Online moves](decisions/moves.md)
 - [Feed positions and versionstamps name their history](decisions/named-histories.md)
