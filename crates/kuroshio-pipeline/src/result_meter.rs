@@ -18,7 +18,7 @@ pub const UNRESERVED_RESULT_BYTES: usize = 4096;
 /// A smaller budget, as in the simulator, meters smaller results too.
 const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
 
-/// A large result reserves one part in this many more than its size so far.
+/// A large result reserves 1/8 more than its size so far.
 const HEADROOM_DIVISOR: usize = 8;
 
 /// The memory that the result of one read may use.
@@ -210,6 +210,16 @@ mod tests {
             drop(results);
             assert_eq!(budget.get_reserved_bytes(), 0);
         }
+    }
+
+    #[test]
+    fn read_of_many_keys_reserves_little_more_than_its_result() {
+        let mut host = start_loaded_host();
+        let mut other_results = host.budget.get_result_budget().create_reservation(None);
+        other_results.force_bytes(other_results.get_free_bulk_bytes() - 8 * VALUE_BYTES);
+        let keys = (96..1096).map(|index| key!["row", index]).collect();
+        let read = Operation::Read(ReadRequest { keys, ranges: Vec::new(), ..build_scan(1) });
+        assert!(fetch_reply(&mut host, 1, read).len() > 4 * VALUE_BYTES);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use kuroshio_budget::{ByteBudget, MemoryPriority, PartitionCharge};
+use kuroshio_proto::limits::MAX_BUNDLE_BYTES;
 use kuroshio_proto::{FencedRoute, InvalidRequest, RequestError, Unknown, UnknownReason};
 use tokio::time::{Instant, timeout_at};
 
@@ -95,7 +96,9 @@ impl Service {
             (self.create_reservation(session), REQUEST_OVERHEAD_BYTES + advance_bytes);
         if session.is_body_queued(declared_bytes) {
             let deadline = Instant::now() + self.request_timeout;
-            wait_for_memory(&mut reservation, size_bytes, priority, 0, deadline).await?;
+            // The router holds a second, encoded copy, in a smaller budget that refuses instead of waiting. This keeps it from filling.
+            let copy_bytes = declared_bytes.min(MAX_BUNDLE_BYTES) / 2 * 3;
+            wait_for_memory(&mut reservation, size_bytes + copy_bytes, priority, 0, deadline).await?;
         } else {
             reservation.add_bytes_within(size_bytes, priority)?;
         }
@@ -156,7 +159,7 @@ pub async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, Unknown> {
     }
 }
 
-/// Returns the size of the body that [`Service::read_body`] returned with `reservation`.
+/// Returns the size that counts for the body that [`Service::read_body`] returned with `reservation`.
 pub fn get_body_bytes(reservation: &Reservation) -> usize {
     reservation.get_size_bytes() - REQUEST_OVERHEAD_BYTES
 }

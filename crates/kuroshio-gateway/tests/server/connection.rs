@@ -102,7 +102,7 @@ async fn oversized_body_is_refused_to_a_client_that_sends_all_of_it_first() {
 #[tokio::test]
 async fn bytes_in_flight_are_bounded_and_released() {
     let limits = GatewayLimits {
-        memory: GatewayMemory::new(100_000),
+        memory: GatewayMemory::new(250_000),
         request_timeout: std::time::Duration::from_secs(1),
         ..GatewayLimits::default()
     };
@@ -113,7 +113,7 @@ async fn bytes_in_flight_are_bounded_and_released() {
     };
     let mut stalled_upload = None;
     wait_until("a commit is refused", async || {
-        // The upload itself is refused if it overlaps with the commit, so each attempt has its own.
+        // The commit may get its memory before the upload.
         stalled_upload = Some(start_raw_commit(&gateway, "content-length: 70000", &[b' '; 60_000]).await);
         let (status, reply) = send_commit().await;
         status == 429 && reply["reason"] == "overloaded" && reply["status"] == "unknown"
@@ -125,7 +125,7 @@ async fn bytes_in_flight_are_bounded_and_released() {
 
 #[tokio::test]
 async fn large_upload_is_reserved_before_its_body_and_leaves_memory_to_small_ones() {
-    let memory = GatewayMemory::new(2 << 20);
+    let memory = GatewayMemory::new(4 << 20);
     let gateway =
         TestGateway::start_with(GatewayLimits { memory: memory.clone(), ..GatewayLimits::default() }, None)
             .await;
@@ -160,11 +160,11 @@ async fn one_token_leaves_bytes_in_flight_to_the_others() {
     let mut commits = Vec::from([token.as_str(); REQUEST_COUNT].map(send_commit));
     wait_until("the token's share is full", async || {
         memory.in_flight.has_claims()
-            && memory.in_flight.get_reserved_bytes() / (BODY_BYTES + 4096) == gateway.count_commits()
+            && memory.in_flight.get_reserved_bytes() / (BODY_BYTES / 2 * 5 + 4096) == gateway.count_commits()
     })
     .await;
     let admitted_count = gateway.count_commits();
-    assert!(admitted_count < REQUEST_COUNT / 2, "admitted_count is {admitted_count}");
+    assert!(admitted_count < REQUEST_COUNT / 5, "admitted_count is {admitted_count}");
     commits.push(send_commit(ADMIN_TOKEN));
     wait_until("the other token is admitted", async || gateway.count_commits() > admitted_count).await;
     gateway.cluster.set_paused(false);

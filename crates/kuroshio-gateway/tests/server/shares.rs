@@ -218,7 +218,7 @@ fn build_large_commit(index: usize, value_count: usize) -> serde_json::Value {
 
 #[tokio::test]
 async fn burst_beyond_the_share_waits_in_its_sockets_and_delays_no_small_commit() {
-    for (commit_count, value_count) in [(30, 15), (160, 2)] {
+    for (commit_count, value_count) in [(20, 15), (140, 2)] {
         let memory = GatewayMemory::new(24 << 20);
         let limits =
             GatewayLimits { memory: memory.clone(), request_timeout: WAIT_TIMEOUT, ..Default::default() };
@@ -231,7 +231,7 @@ async fn burst_beyond_the_share_waits_in_its_sockets_and_delays_no_small_commit(
         gateway.cluster.set_paused(true);
         let end_pause = async {
             wait_until("the share is full", async || {
-                memory.in_flight.has_claims() && gateway.cluster.count_held_results() * value_count > 180
+                memory.in_flight.has_claims() && gateway.cluster.count_held_results() * value_count > 60
             })
             .await;
             assert_within_share(&memory.in_flight);

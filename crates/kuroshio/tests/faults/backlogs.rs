@@ -7,6 +7,7 @@ use futures::future::join_all;
 use kuroshio_client::{BundleBuilder, Client, ClientConfig, Database, key};
 use kuroshio_node::Faults;
 use rustix::process::Signal;
+use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 
@@ -80,4 +81,30 @@ async fn pause_link_outage_and_failover_refuse_no_commit_of_a_fixed_rate() {
         () = generate_load => {}
     }
     assert_total(&databases[0], commits.join_all().await.len()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn burst_of_large_http_commits_in_a_pause_is_not_overloaded() {
+    let cluster = TestCluster::start(&["--regions=1", "--set=memory_mib=512"]).await;
+    let names = cluster.list_node_names();
+    cluster.create_database("game", &cluster.file.regions[0]).await;
+    let stall_disks = async |fsync_stall_ms| {
+        let faults = Faults { fsync_stall_ms, ..Faults::default() };
+        join_all(names.iter().map(|name| cluster.inject_faults(name, faults.clone()))).await;
+    };
+    let mutations =
+        json!(vec![json!({"op": "set", "key": ["a"], "value": {"string": "x".repeat(60_000)}}); 15])
+            .to_string();
+    let send_commit = async |index| {
+        let request = cluster.http.post(format!("{}/v1/databases/game/commit", cluster.file.nodes[0].url));
+        let body = format!(r#"{{"request_id": "{index}", "mutations": {mutations}}}"#);
+        request.bearer_auth(&cluster.file.admin_token).body(body).send().await.unwrap().status().as_u16()
+    };
+    stall_disks(1000).await;
+    let end_pause = async {
+        sleep(Duration::from_secs(1)).await;
+        stall_disks(0).await;
+    };
+    let (statuses, ()) = tokio::join!(join_all((0..40).map(send_commit)), end_pause);
+    assert!(statuses.contains(&200) && !statuses.contains(&429), "statuses is {statuses:?}");
 }
