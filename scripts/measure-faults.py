@@ -96,6 +96,7 @@ FAULTS: dict[str, Callable[[Targets], None]] = {
     "none": lambda _: None,
     "ingress-pauses": lambda targets: targets.pause_nodes([targets.ingress], PAUSE_INTERVAL_S),
     "ingress-sends-late": lambda targets: targets.delay_messages(targets.ingress),
+    "ingress-stopped": lambda targets: targets.pause_nodes([targets.ingress], targets.duration_s),
     "cut-to-home": lambda targets: targets.cut_regions((targets.gateway, targets.leader)),
     "cut-from-home": lambda targets: targets.cut_regions((targets.leader, targets.gateway)),
     "cut-both-ways": lambda targets: targets.cut_regions(
@@ -103,6 +104,7 @@ FAULTS: dict[str, Callable[[Targets], None]] = {
     ),
     "gateway-pauses": lambda targets: targets.pause_nodes([targets.gateway], PAUSE_INTERVAL_S),
     "gateway-sends-late": lambda targets: targets.delay_messages(targets.gateway),
+    "gateway-stopped": lambda targets: targets.pause_nodes([targets.gateway], targets.duration_s),
     "leader-pauses": lambda targets: targets.pause_nodes([targets.leader], PAUSE_INTERVAL_S),
     "leader-sends-late": lambda targets: targets.delay_messages(targets.leader),
     "leader-stopped": lambda targets: targets.pause_nodes([targets.leader], targets.duration_s),
@@ -206,13 +208,18 @@ def inject_faults(arguments: argparse.Namespace, start_seconds: dict[str, int], 
         return {**bench.wait_for_report(allows_violations=True), "faults": faults}
 
 
-def print_table(p99s_ms: list[float], start_seconds: dict[str, int], fault_s: int, faults: dict[str, str]) -> None:
-    print(f"| Fault | First {LISTED_SECOND_COUNT} seconds | Later: median | Worst | Slowest local commit | Elections |")
-    print("|---|---|---|---|---|---|")
+def print_table(
+    p99s_ms: list[float], p999s_ms: list[float], start_seconds: dict[str, int], fault_s: int, faults: dict[str, str]
+) -> None:
+    print(f"| Fault | p99.9 at the start | First {LISTED_SECOND_COUNT} seconds | Later: median | Worst |", end=" ")
+    print("Slowest local commit | Elections |")
+    print("|---|---|---|---|---|---|---|")
     for name, second in start_seconds.items():
         first_ms = ", ".join(f"{p99_ms:.0f}" for p99_ms in p99s_ms[second : second + LISTED_SECOND_COUNT])
         later_ms = p99s_ms[second + LISTED_SECOND_COUNT : second + fault_s]
-        print(f"| {name} | {first_ms} | {statistics.median(later_ms):.0f} | {max(later_ms):.0f} | {faults[name]} |")
+        # The requests that are in flight at the start belong to the previous second.
+        print(f"| {name} | {max(p999s_ms[second - 1 : second + 1]):.0f} |", end=" ")
+        print(f"{first_ms} | {statistics.median(later_ms):.0f} | {max(later_ms):.0f} | {faults[name]} |")
 
 
 def plot_timeline(path: Path, p99s_ms: list[float], start_seconds: dict[str, int], fault_s: int) -> None:
@@ -236,7 +243,8 @@ def main() -> int:
     report = inject_faults(arguments, start_seconds, duration_s)
     rows = {row["second"]: row for row in report["timeline"] if row["tenant"] == HOT_TENANT}
     p99s_ms = [rows[second]["remote_commit_excess_p99_ms"] for second in range(duration_s)]
-    print_table(p99s_ms, start_seconds, arguments.fault_s, report["faults"])
+    p999s_ms = [rows[second]["remote_commit_excess_p999_ms"] for second in range(duration_s)]
+    print_table(p99s_ms, p999s_ms, start_seconds, arguments.fault_s, report["faults"])
     print(
         f"\n{report['completed_per_s']:.0f}/s, {report['violation_count']} violations,",
         f"{report['unknown_count']} unknown ({report['shed_count']} shed, {report['error_counts']}),",

@@ -10,13 +10,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use kuroshio_proto::{NodeId, Now, RegionId, ShardId};
-use kuroshio_routing::{Detour, ResultSink, Router, RouterMetrics, RouterOutput, SilentTotals};
+use kuroshio_routing::{
+    Detour, ResultSink, Router, RouterMetrics, RouterOutput, SilentTotals, TOKEN_INDEX_SHIFT,
+};
 use parking_lot::Mutex;
 
 use crate::{CoreConfig, NodeOutput, Outputs};
 
-/// A token has the index of its router above this bit.
-const TOKEN_INDEX_SHIFT: u32 = 56;
 /// The age at which the routers' copy of the state of the links is renewed before their next input.
 const LINK_POLL_INTERVAL_US: u64 = 100_000;
 /// The same while a link has an allowance. It must be well below the time in which that link sends its backlog.

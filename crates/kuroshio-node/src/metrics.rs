@@ -194,6 +194,7 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_counter "router_returned_reads" "Reads that such a server refused or answered late" = router.returned_read_count;
         add_counter "router_probes" "Probes of peers that are slow, silent or their alternatives" = router.probe_count;
         add_counter "router_retransmissions" "Requests sent again" = router.retransmitted_count;
+        add_counter "router_hedged_requests" "Requests copied from a late relay to another" = router.hedged_count;
         add_counter "router_refusals" "Requests refused for lack of memory" = router.refused_count;
         add_counter "router_shed_requests" "Requests refused because earlier ones were queueing" = router.shed_count;
         add_counter "router_timeouts" "Requests that reached their deadline" = router.timeout_count;

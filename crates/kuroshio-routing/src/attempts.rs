@@ -29,6 +29,8 @@ struct Attempt {
     /// The transmissions, to any shard, that may take effect. `Moved` or a refusal settles one. `NotLeader` does not, because the
     /// entry of a deposed leader can still commit.
     unsettled_count: u32,
+    /// Whether a hedge has followed it, and its result is still awaited.
+    is_hedged: bool,
 }
 
 /// The attempts of a request. The last one has the latest transmission.
@@ -40,14 +42,33 @@ impl Attempts {
         let index = self.0.iter().position(|attempt| attempt.hop == hop);
         let mut attempt = match index {
             Some(index) => self.0.remove(index),
-            None => Attempt { hop, start_us: now_us, send_count: 0, unsettled_count: 0 },
+            None => Attempt { hop, start_us: now_us, send_count: 0, unsettled_count: 0, is_hedged: false },
         };
         if index != Some(self.0.len()) || attempt.unsettled_count == 0 {
             attempt.start_us = now_us;
         }
         attempt.send_count += 1;
         attempt.unsettled_count += 1;
+        attempt.is_hedged = false;
         self.0.push(attempt);
+    }
+
+    pub fn mark_latest_hedged(&mut self) {
+        self.0.last_mut().expect("only a request that was sent is hedged").is_hedged = true;
+    }
+
+    /// Records that a hedged attempt through `node` has its result.
+    pub fn finish_hedged_attempt(&mut self, node: NodeId) {
+        self.0.iter_mut().for_each(|attempt| attempt.is_hedged &= attempt.hop.get_node() != node);
+    }
+
+    /// Makes a hedged attempt whose node `may_answer` the latest one again, and returns its hop.
+    pub fn resume_hedged_attempt(&mut self, may_answer: impl Fn(NodeId) -> bool) -> Option<Hop> {
+        let index =
+            self.0.iter().rposition(|attempt| attempt.is_hedged && may_answer(attempt.hop.get_node()))?;
+        self.0[index].is_hedged = false;
+        self.0[index..].rotate_left(1);
+        self.0.last().map(|attempt| attempt.hop)
     }
 
     /// Records that one transmission to `node` has no effect.
@@ -81,10 +102,15 @@ impl Attempts {
         self.0.last().map(|attempt| attempt.start_us)
     }
 
-    /// Returns the time of the first transmission, if all went through `hop` and none was refused. Only then does the time of a
-    /// result measure that hop, including its losses.
+    /// Returns the time since which the request has waited for `hop`.
+    pub fn get_start_us(&self, hop: Hop) -> Option<u64> {
+        self.0.iter().find(|attempt| attempt.hop == hop).map(|attempt| attempt.start_us)
+    }
+
+    /// Returns the time of the first transmission, if all but the hedges went through `hop` and none was refused. Only then does
+    /// the time of a result measure that hop, including its losses.
     pub fn get_sole_start_us(&self, hop: Hop) -> Option<u64> {
-        let [attempt] = &self.0[..] else { return None };
+        let attempt = self.0.first().filter(|attempt| attempt.is_hedged || self.0.len() == 1)?;
         (attempt.hop == hop && attempt.send_count == attempt.unsettled_count).then_some(attempt.start_us)
     }
 }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::read_planner::{PlannedReplica, ReadReport};
 
+/// The bits of a token from this one on are the index of its router, on a node with several.
+pub const TOKEN_INDEX_SHIFT: u32 = 56;
 /// An upper bound on the size of every header but `Group` and `ReadServers`.
 const HEADER_CAPACITY_BYTES: usize = 72;
 /// The size above which a request that waits by design is a bulk transfer.
@@ -101,6 +103,10 @@ pub(crate) enum Header {
     ReadReport(Route, ReadReport),
     /// States that the database is busy with reads.
     ReadServers(Route, Vec<PlannedReplica>),
+    /// The relay has received this request, and holds it or an earlier one.
+    Acknowledgment {
+        token: u64,
+    },
 }
 
 impl Header {
@@ -137,7 +143,7 @@ pub struct OutgoingMessage {
 impl OutgoingMessage {
     pub(crate) fn from_header(header: &Header) -> Self {
         let priority = match header {
-            Header::Ping(_) | Header::Pong(..) => MessagePriority::Control,
+            Header::Ping(_) | Header::Pong(..) | Header::Acknowledgment { .. } => MessagePriority::Control,
             _ => MessagePriority::Normal,
         };
         Self { priority, is_result: false, content: header.encode_message(&[]) }
@@ -183,6 +189,7 @@ impl RouterMessage {
             Header::Done { token, .. }
             | Header::NotLeader { token, .. }
             | Header::Moved { token, .. }
+            | Header::Acknowledgment { token }
             | Header::ResultFollows { token } => Subject::Token(token),
             Header::Group(..) | Header::Pong(..) => Subject::Cluster,
             // All shards of another region share a router.

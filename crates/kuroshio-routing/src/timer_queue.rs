@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 /// Timers fire at most this much late.
-const TICK_US: u64 = 10_000;
+pub(crate) const TICK_US: u64 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct TimerQueue {

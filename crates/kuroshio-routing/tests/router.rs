@@ -227,12 +227,94 @@ fn silent_ingress_is_avoided_until_it_answers_a_ping() {
     network.run_for_ms(500);
     network.submit_request(GATEWAY, 2, false);
     network.run_for_ms(500);
-    assert_eq!((network.get_completion_ms(1), network.get_completion_ms(2)), (400, 650));
+    assert_eq!((network.get_completion_ms(1), network.get_completion_ms(2)), (360, 650));
     network.silent_nodes.clear();
     network.run_for_ms(500);
     network.submit_request(GATEWAY, 3, false);
     network.run_for_ms(500);
     assert_eq!(network.get_router(MEMBERS[0]).get_metrics().relayed_count, 1);
+}
+
+#[test]
+fn ingress_that_waits_for_a_leader_is_not_hedged() {
+    let mut network = Network::new(RouterConfig::default());
+    network.elect_leader(2, None);
+    for caller in 0..20 {
+        network.submit_request(GATEWAY, caller, false);
+        network.run_for_ms(3 * caller);
+    }
+    network.run_for_ms(80);
+    let relayed_counts = MEMBERS.map(|node| network.get_router(node).get_metrics().relayed_count);
+    assert_eq!(relayed_counts, [20, 0, 0]);
+}
+
+#[test]
+fn pause_of_the_gateway_causes_no_hedge() {
+    let mut network = Network::new(RouterConfig::default());
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(100);
+    network.now.monotonic_us += 140_000;
+    let now = network.now;
+    network.get_router(GATEWAY).handle_timeout(now);
+    network.run_for_ms(100);
+    assert_eq!(network.get_completion_ms(1), 240);
+    assert_eq!(network.get_router(GATEWAY).get_metrics().retransmitted_count, 0);
+}
+
+#[test]
+fn hedges_stay_within_the_budget_and_avoid_a_bottleneck() {
+    for (limited_peers, expected_count) in [(&[][..], 1000), (&MEMBERS[..1], 0), (&MEMBERS[1..], 0)] {
+        let mut network = Network::new(RouterConfig::default());
+        network.silent_nodes.insert(MEMBERS[0]);
+        (0..1500).for_each(|caller| network.submit_request(GATEWAY, caller, false));
+        for &peer in limited_peers {
+            network.get_router(GATEWAY).set_link_allowance(peer, Some(1 << 20));
+        }
+        network.run_for_ms(1500);
+        assert_eq!(network.get_router(GATEWAY).get_metrics().hedged_count, expected_count);
+        assert_eq!(network.results.len(), 1500);
+    }
+}
+
+#[test]
+fn request_of_an_overloaded_database_is_not_hedged() {
+    let mut network = Network::new(RouterConfig::default());
+    network.refusal_reason = Some(UnknownReason::Overloaded);
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(200);
+    network.refusal_reason = None;
+    network.silent_nodes.insert(MEMBERS[0]);
+    network.submit_request(GATEWAY, 2, false);
+    network.run_for_ms(1000);
+    assert_eq!(network.get_router(GATEWAY).get_metrics().hedged_count, 0);
+    assert_eq!(network.get_completion_ms(2), 600);
+}
+
+#[test]
+fn failure_ends_a_hedged_commit_only_if_no_other_attempt_is_awaited() {
+    use UnknownReason::{Overloaded, Unauthenticated};
+    // The result of the original attempt arrives before that of the hedge, or after it.
+    for delay_ms in [100, 250] {
+        for reasons in [
+            [None, Some(Overloaded)],
+            [None, Some(Unauthenticated)],
+            [Some(Overloaded), None],
+            [Some(Overloaded); 2],
+        ] {
+            let mut network = Network::new(RouterConfig::default());
+            (network.refusal_reason, network.queue_delay_us) = (reasons[0], delay_ms * 1000);
+            network.submit_request(GATEWAY, 1, false);
+            network.run_for_ms(100);
+            (network.refusal_reason, network.queue_delay_us) = (reasons[1], 0);
+            network.run_for_ms(400);
+            assert_eq!(network.get_router(GATEWAY).get_metrics().retransmitted_count, 1);
+            match reasons {
+                [None, _] => assert_eq!(network.get_completion_ms(1), 152 + delay_ms),
+                [_, None] => assert_eq!(network.get_completion_ms(1), 360),
+                _ => assert_eq!(network.get_unknown_reason(1), Overloaded),
+            }
+        }
+    }
 }
 
 #[test]
@@ -257,7 +339,7 @@ fn node_that_may_not_know_of_a_removal_serves_no_peer() {
     network.get_router(MEMBERS[0]).set_knows_removed_nodes(false);
     network.submit_request(GATEWAY, 1, false);
     network.run_for_ms(1000);
-    assert_eq!(network.get_completion_ms(1), 400);
+    assert_eq!(network.get_completion_ms(1), 360);
     assert_eq!(network.get_router(MEMBERS[0]).get_metrics().relayed_count, 0);
 
     network.get_router(MEMBERS[1]).set_knows_removed_nodes(false);

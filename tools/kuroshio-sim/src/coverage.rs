@@ -71,6 +71,7 @@ pub enum RarePath {
     RequestRelayed,
     RequestDetoured,
     RequestRetransmitted,
+    RequestHedged,
     RouterRefusedRequest,
     WindowFull,
     OverloadRefused,
@@ -223,6 +224,7 @@ impl Coverage {
             (RarePath::RequestRelayed, metrics.relayed_count),
             (RarePath::RequestDetoured, metrics.detoured_count),
             (RarePath::RequestRetransmitted, metrics.retransmitted_count),
+            (RarePath::RequestHedged, metrics.hedged_count),
             (RarePath::RouterRefusedRequest, metrics.refused_count),
             (RarePath::WindowFull, metrics.shed_count),
         ]);

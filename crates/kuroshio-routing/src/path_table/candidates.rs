@@ -11,7 +11,7 @@ use kuroshio_proto::{NodeId, RegionId, ShardRequest};
 
 use super::PathTable;
 use super::latency::LATENCY_MARGIN_US;
-use super::peer::PROBE_INTERVAL_US;
+use super::peer::{PROBE_INTERVAL_US, PeerState};
 use super::ranking::{Candidate, Candidates, find_best_candidate};
 use crate::attempts::{Attempts, Hop};
 use crate::leader_table::ShardState;
@@ -71,9 +71,11 @@ impl PathTable {
     }
 
     pub(super) fn build_candidate(&self, hop: Hop) -> Candidate {
+        let peer = self.peers.get(&hop.get_node());
         Candidate {
             hop,
-            has_failed: self.has_failed(hop.get_node()),
+            has_failed: peer.is_some_and(PeerState::has_failed),
+            is_late: matches!(hop, Hop::Relay(_)) && peer.is_some_and(PeerState::is_late),
             stalled_us: None,
             miss_count: 0,
             latency_us: None,
@@ -82,14 +84,20 @@ impl PathTable {
 
     /// Returns the relays of `region`, with their latencies.
     pub(super) fn list_relays(&self, now_us: u64, region: RegionId) -> Candidates {
-        let build_relay = |(index, &node): (usize, &NodeId)| Candidate {
-            latency_us: self.peers.get(&node).and_then(|peer| match index {
-                0 => peer.latency.get_estimate_us(),
-                _ => peer.get_standby_latency_us(now_us),
-            }),
-            ..self.build_candidate(Hop::Relay(node))
+        let mut has_penalty = false;
+        let build_relay = |&node: &NodeId| {
+            let peer = self.peers.get(&node);
+            let penalty_us = peer.map_or(0, |peer| peer.lateness.get_penalty_us(now_us));
+            has_penalty |= penalty_us > 0;
+            let latency_us = peer.and_then(|peer| peer.latency.get_estimate_us());
+            // The successor of a late relay is needed a round trip before its first probe returns.
+            let latency_us = latency_us.or_else(|| has_penalty.then(|| self.get_rtt_us(node)));
+            Candidate {
+                latency_us: latency_us.map(|latency_us| latency_us + penalty_us),
+                ..self.build_candidate(Hop::Relay(node))
+            }
         };
-        self.get_relays(region).iter().enumerate().map(build_relay).collect()
+        self.get_relays(region).iter().map(build_relay).collect()
     }
 
     /// Like [`Self::list_relays`], and probes them all if the first may not be the best.

@@ -56,15 +56,16 @@ impl PathTable {
     ) -> Vec<Candidate> {
         let local_region = self.node.get_region();
         let max_latency_us = self.get_region_rtt_us(local_region, destination) + DETOUR_PENALTY_US;
-        let is_good = |relay: &Candidate| !relay.has_failed && relay.latency_us <= Some(max_latency_us);
+        let is_good = |relay: &Candidate| !relay.is_silent() && relay.latency_us <= Some(max_latency_us);
         if direct.is_empty() || direct.iter().any(is_good) {
             return Vec::new();
         }
-        let is_cut = direct.iter().all(|relay| relay.has_failed);
+        let is_cut = direct.iter().all(Candidate::is_silent);
         // An answer from before a cut does not show that the reporter's path has survived it.
         let cut_us = direct
             .iter()
-            .filter_map(|relay| self.peers.get(&relay.hop.get_node())?.failed_us)
+            .filter_map(|relay| self.peers.get(&relay.hop.get_node()))
+            .filter_map(|peer| peer.lateness.late_us.or(peer.failed_us))
             .max()
             .filter(|_| is_cut);
         let is_destination_suspect = (self.regions[&destination].reports.iter())
@@ -74,7 +75,7 @@ impl PathTable {
         let mut candidates = Vec::new();
         for region in Vec::from_iter(self.regions.keys().copied().filter(is_candidate)) {
             let Some(relay) =
-                find_best_candidate(&self.list_relays(now_us, region)).filter(|relay| !relay.has_failed)
+                find_best_candidate(&self.list_relays(now_us, region)).filter(|relay| !relay.is_silent())
             else {
                 continue;
             };
@@ -146,7 +147,9 @@ impl PathTable {
             let report = region.reports.entry(relay.get_region()).or_default();
             report.received_us = Some(now_us);
             report.latency_us = path.map(|path| path.latency_us.into());
-            report.answered_us = path.and_then(|path| requested_us.checked_sub(path.answer_age_us?));
+            // The previous report may be that of another relay, which has used the path more recently.
+            let answered_us = path.and_then(|path| requested_us.checked_sub(path.answer_age_us?));
+            report.answered_us = path.and(answered_us.max(report.answered_us));
         }
     }
 

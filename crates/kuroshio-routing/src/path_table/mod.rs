@@ -3,6 +3,7 @@
 //! | Evidence | Source | Effect on the ranking |
 //! |---|---|---|
 //! | A peer has **failed** | It leaves a request, a probe or a query unanswered, or its connection is lost | Last, until it answers |
+//! | A relay is **late** | It is silent while a reply is due | Before the failed ones until it answers, and then slower for a time |
 //! | A hop has **stalled** for one shard | The peer answers probes, but returns no result of that shard | After all working hops |
 //! | Latency | Results, which state how long the relay held the request, and probes | Decides among working hops |
 //!
@@ -13,6 +14,7 @@
 mod candidates;
 mod detours;
 mod latency;
+mod lateness;
 mod peer;
 mod probes;
 mod ranking;
@@ -26,6 +28,7 @@ use kuroshio_proto::{NodeId, RegionId, Route};
 pub(crate) use self::candidates::{PathRequest, RelayScope};
 pub use self::detours::Detour;
 use self::detours::DetourReport;
+pub(crate) use self::lateness::ACKNOWLEDGMENT_DELAY_US;
 use self::peer::PeerState;
 use self::read_servers::BusyDatabase;
 pub(crate) use self::shard_paths::ShardPaths;
@@ -63,6 +66,8 @@ pub(crate) struct PathTable {
     timed_peers: BTreeSet<NodeId>,
     /// At or before the earliest of their timers.
     next_check_us: Option<u64>,
+    /// The end of this process's latest pause, after which answers may wait in its sockets.
+    resumed_us: u64,
     unsent_probes: Vec<(NodeId, Probe)>,
     /// The time of the latest result through each detour.
     used_detours: BTreeMap<Detour, u64>,
@@ -84,6 +89,7 @@ impl PathTable {
             peers: DeterministicMap::default(),
             timed_peers: BTreeSet::new(),
             next_check_us: None,
+            resumed_us: 0,
             unsent_probes: Vec::new(),
             used_detours: BTreeMap::new(),
             busy_databases: DeterministicMap::default(),
@@ -132,6 +138,10 @@ impl PathTable {
 
     pub fn has_failed(&self, peer: NodeId) -> bool {
         self.peers.get(&peer).is_some_and(PeerState::has_failed)
+    }
+
+    pub fn is_late(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(PeerState::is_late)
     }
 
     /// Returns the round-trip time of the link to `peer`, without the delays in its process.

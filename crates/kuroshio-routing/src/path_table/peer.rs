@@ -4,6 +4,7 @@
 //! the result of a long poll.
 
 use super::latency::LatencyEstimate;
+use super::lateness::Lateness;
 
 pub(super) const PROBE_INTERVAL_US: u64 = 250_000;
 /// The interval for a failed ingress that no request needs.
@@ -16,10 +17,8 @@ const BURST_PROBE_INTERVAL_US: u64 = 30_000;
 const BURST_DURATION_US: u64 = 700_000;
 /// The minimum time between the starts of two bursts, which bounds their cost on saturated nodes.
 const BURST_SPACING_US: u64 = 10_000_000;
-/// A probe that is this late was lost or held. For some time, its peer then replaces only a much slower one.
-const LOSS_DELAY_US: u64 = 200_000;
-const LOSS_PENALTY_US: u64 = 1_000_000;
-const LOSS_PENALTY_DURATION_US: u64 = 10_000_000;
+/// A peer that was late for this long has had an outage, which shows nothing about its speed or its loss rate.
+const MIN_OUTAGE_US: u64 = 3 * PROBE_INTERVAL_US;
 
 #[derive(Default)]
 pub(crate) struct PeerState {
@@ -36,12 +35,11 @@ pub(crate) struct PeerState {
     /// The time of the first probe or query since the latest answer.
     pub(super) awaited_since_us: Option<u64>,
     pub(super) latency: LatencyEstimate,
+    pub(super) lateness: Lateness,
     /// Whether it is one of the ingresses to which the host keeps a warm link.
     pub(super) is_ingress: bool,
     last_probe_us: Option<u64>,
     first_unanswered_probe_us: Option<u64>,
-    last_pong_us: Option<u64>,
-    pub(super) last_loss_us: Option<u64>,
     monitoring_end_us: u64,
     burst_start_us: Option<u64>,
 }
@@ -56,14 +54,17 @@ impl PeerState {
         self.failed_us.is_some()
     }
 
+    pub fn is_late(&self) -> bool {
+        self.lateness.late_us.is_some()
+    }
+
     pub fn is_link_full(&self) -> bool {
         self.is_congested || self.allowance_bytes == Some(0)
     }
 
-    /// Returns whether an overdue request shows a failure of the peer, and not of its shard. While the peer gets probes, they decide.
-    pub fn is_silent(&self, now_us: u64, timeout_us: u64) -> bool {
-        !is_recent(now_us, self.answered_us, timeout_us)
-            && !is_recent(now_us, self.last_pong_us, 3 * PROBE_INTERVAL_US)
+    /// Returns whether a copy through this peer is likely to overtake a late attempt. Among saturated nodes none is.
+    pub fn accepts_hedge(&self, now_us: u64) -> bool {
+        !self.has_failed() && !self.has_bottleneck() && self.lateness.get_penalty_us(now_us) == 0
     }
 
     /// Returns whether the link has a bottleneck. Requests then measure this node's own send queue, which probes overtake.
@@ -78,18 +79,30 @@ impl PeerState {
 
     pub fn record_answer(&mut self, now_us: u64) {
         (self.answered_us, self.awaited_since_us) = (Some(now_us), None);
+        if self.lateness.late_us.take().is_some_and(|late_us| late_us + MIN_OUTAGE_US <= now_us) {
+            self.lateness.remove_penalty();
+        }
         if self.failed_us.take().is_some() {
             self.monitoring_end_us = 0;
         }
+    }
+
+    /// Records a reply to the message of `sent_us`.
+    pub fn acknowledge_messages(&mut self, sent_us: u64) {
+        self.lateness.acknowledge_messages(sent_us);
     }
 
     pub(super) fn record_latency(&mut self, now_us: u64, latency_us: u64) {
         self.latency.record_sample(now_us, latency_us);
         if self.latency.is_rising(now_us)
             && latency_us.checked_sub(BURST_THRESHOLD_US) > self.latency.get_estimate_us()
-            && !is_recent(now_us, self.burst_start_us, BURST_SPACING_US)
-            && !self.has_failed()
         {
+            self.start_burst(now_us);
+        }
+    }
+
+    pub(super) fn start_burst(&mut self, now_us: u64) {
+        if !is_recent(now_us, self.burst_start_us, BURST_SPACING_US) && !self.has_failed() {
             self.burst_start_us = Some(now_us);
         }
     }
@@ -113,23 +126,10 @@ impl PeerState {
             .unwrap_or(sent_us);
         // The time of a previous process's probe may be in the future.
         if let Some(latency_us) = now_us.checked_sub(start_us) {
-            if self
-                .latency
-                .get_estimate_us()
-                .is_some_and(|estimate_us| latency_us > estimate_us + LOSS_DELAY_US)
-            {
-                self.last_loss_us = Some(now_us);
-            }
             self.record_latency(now_us, latency_us);
         }
         self.record_answer(now_us);
-        self.last_pong_us = Some(now_us);
-    }
-
-    /// Returns the latency to expect if this peer replaces a preferred one. Its few probes would take seconds to raise the estimate.
-    pub(super) fn get_standby_latency_us(&self, now_us: u64) -> Option<u64> {
-        let has_loss = is_recent(now_us, self.last_loss_us, LOSS_PENALTY_DURATION_US);
-        Some(self.latency.get_estimate_us()? + if has_loss { LOSS_PENALTY_US } else { 0 })
+        self.acknowledge_messages(sent_us);
     }
 
     pub(super) fn extend_monitoring(&mut self, now_us: u64) {

@@ -5,6 +5,7 @@ use kuroshio_proto::{NodeId, RegionId};
 use super::PathTable;
 use super::peer::PROBE_INTERVAL_US;
 use crate::message::{OnwardPath, Probe};
+use crate::timer_queue::TICK_US;
 
 /// The time beyond the round trip after which an unanswered probe or query shows a failure, and the minimum of that timeout.
 /// The minimum exceeds the replacement of a silent leader, whose requests would gain nothing from another path.
@@ -16,6 +17,15 @@ const SCAN_NODE_COUNT: usize = 3;
 const SCAN_INTERVAL_US: u64 = 1_000_000;
 /// After a longer pause, a scan starts again with the first nodes.
 const SCAN_RESTART_US: u64 = 60_000_000;
+/// A timer that fires this late shows a pause of this process.
+const PAUSE_THRESHOLD_US: u64 = 2 * TICK_US;
+
+/// What one run of the timers has found.
+#[derive(Default)]
+pub(crate) struct PeerChanges {
+    pub has_new_failure: bool,
+    pub has_new_late_peer: bool,
+}
 
 impl PathTable {
     /// Returns the probes that the router must send.
@@ -47,7 +57,15 @@ impl PathTable {
 
     pub(super) fn send_probe(&mut self, peer: NodeId, probe: Probe) {
         self.unsent_probes.push((peer, probe));
+        self.await_acknowledgment(probe.sent_us, peer);
         self.await_answer(probe.sent_us, peer);
+    }
+
+    /// Records that `peer` was sent a small message which it answers or acknowledges promptly.
+    pub fn await_acknowledgment(&mut self, now_us: u64, peer: NodeId) {
+        if self.get_peer(peer).lateness.record_message(now_us) {
+            self.schedule_check(now_us, peer);
+        }
     }
 
     /// Records that `peer` was sent a message which it answers at once.
@@ -86,7 +104,7 @@ impl PathTable {
             region.relays.truncate(self.ingress_count);
             region.relays.push(peer);
             // One answer does not show that its path is better than that of the failed ingresses.
-            self.get_peer(peer).last_loss_us = Some(now_us);
+            self.get_peer(peer).lateness.set_max_penalty(now_us);
         }
     }
 
@@ -116,32 +134,69 @@ impl PathTable {
         self.unsent_probes.extend(nodes.into_iter().map(|node| (node, probe)));
     }
 
-    /// Runs the timers that are due. Returns whether a peer has failed.
-    pub fn check_peers(&mut self, now_us: u64) -> bool {
-        if self.next_check_us.take_if(|check_us| *check_us <= now_us).is_none() {
-            return false;
+    /// Runs the timers that are due.
+    pub fn check_peers(&mut self, now_us: u64) -> PeerChanges {
+        let mut changes = PeerChanges::default();
+        let Some(check_us) = self.next_check_us.take_if(|check_us| *check_us <= now_us) else {
+            return changes;
+        };
+        if check_us + PAUSE_THRESHOLD_US <= now_us {
+            self.resumed_us = now_us;
         }
-        let mut has_new_failure = false;
         for peer in std::mem::take(&mut self.timed_peers) {
+            if self.get_late_deadline_us(peer).is_some_and(|deadline_us| deadline_us <= now_us) {
+                changes.has_new_late_peer |= self.handle_late_reply(now_us, peer);
+            }
             if self.get_answer_deadline_us(peer).is_some_and(|deadline_us| deadline_us <= now_us) {
                 self.get_peer(peer).failed_us = Some(now_us);
-                has_new_failure = true;
+                changes.has_new_failure = true;
             }
             if self.get_peer(peer).get_next_probe_us(now_us).is_some_and(|probe_us| probe_us <= now_us) {
                 self.probe_peer(now_us, peer, 0);
             }
             self.schedule_check(now_us, peer);
         }
-        has_new_failure
+        changes
+    }
+
+    /// Returns whether `peer` is now late. Behind a bottleneck, the message may still be in this node's own send queue.
+    fn handle_late_reply(&mut self, now_us: u64, peer: NodeId) -> bool {
+        let state = self.get_peer(peer);
+        if state.has_bottleneck() {
+            state.acknowledge_messages(now_us);
+            return false;
+        }
+        state.lateness.mark_late(now_us);
+        let is_ingress = state.is_ingress;
+        if is_ingress {
+            state.start_burst(now_us);
+        }
+        self.probe_overdue_peer(now_us, peer, is_ingress);
+        true
+    }
+
+    fn get_late_deadline_us(&self, peer: NodeId) -> Option<u64> {
+        let state = self.peers.get(&peer)?;
+        let latency_us = self.get_rtt_us(peer).max(state.latency.get_estimate_us().unwrap_or(0));
+        state.lateness.get_deadline_us(latency_us, self.resumed_us.max(state.answered_us.unwrap_or(0)))
     }
 
     fn get_answer_deadline_us(&self, peer: NodeId) -> Option<u64> {
         let start_us = self.peers.get(&peer).filter(|state| !state.has_failed())?.awaited_since_us?;
-        Some(start_us + (self.get_rtt_us(peer) + ANSWER_MARGIN_US).max(MIN_ANSWER_TIMEOUT_US))
+        Some(start_us + self.get_answer_timeout_us(peer))
+    }
+
+    /// Returns the time within which `peer` answers a probe or has failed.
+    pub fn get_answer_timeout_us(&self, peer: NodeId) -> u64 {
+        (self.get_rtt_us(peer) + ANSWER_MARGIN_US).max(MIN_ANSWER_TIMEOUT_US)
     }
 
     pub(super) fn schedule_check(&mut self, now_us: u64, peer: NodeId) {
-        let deadlines_us = [self.get_peer(peer).get_next_probe_us(now_us), self.get_answer_deadline_us(peer)];
+        let deadlines_us = [
+            self.get_peer(peer).get_next_probe_us(now_us),
+            self.get_answer_deadline_us(peer),
+            self.get_late_deadline_us(peer),
+        ];
         if let Some(deadline_us) = deadlines_us.into_iter().flatten().min() {
             self.timed_peers.insert(peer);
             self.next_check_us =

@@ -11,6 +11,7 @@ use crate::leader_table::ShardState;
 pub(super) struct Candidate {
     pub hop: Hop,
     pub has_failed: bool,
+    pub is_late: bool,
     /// The time at which the hop last stalled for the shard. Stalled hops take turns, the earliest first.
     pub stalled_us: Option<u64>,
     /// The request's transmissions through the hop, if each one is a reason to try another.
@@ -23,8 +24,14 @@ pub(super) struct Candidate {
 pub(super) type Candidates = SmallVec<[Candidate; 4]>;
 
 impl Candidate {
+    pub fn is_silent(&self) -> bool {
+        self.has_failed || self.is_late
+    }
+
     fn outranks(&self, preferred: &Self) -> bool {
-        let get_rank = |candidate: &Self| (candidate.has_failed, candidate.miss_count, candidate.stalled_us);
+        let get_rank = |candidate: &Self| {
+            (candidate.has_failed, candidate.is_silent(), candidate.miss_count, candidate.stalled_us)
+        };
         get_rank(self) < get_rank(preferred)
             || (get_rank(self) == get_rank(preferred) && self.is_faster(preferred))
     }
@@ -48,7 +55,7 @@ impl PathTable {
         let mut candidates = self.list_candidates(now_us, shard, request);
         for candidate in &mut candidates {
             let is_replica = matches!(candidate.hop, Hop::Replica(_));
-            if candidate.has_failed || (is_replica && request.request.allows_follower) {
+            if candidate.is_silent() || (is_replica && request.request.allows_follower) {
                 candidate.miss_count = request.attempts.count_transmissions_through(candidate.hop);
             }
             // A follower that has stalled may since have been elected.
@@ -60,7 +67,7 @@ impl PathTable {
         let mut is_preferred = true;
         for candidate in &candidates {
             is_preferred &= candidate.hop != best.hop;
-            if candidate.has_failed || (is_preferred && best.is_faster(candidate)) {
+            if candidate.is_silent() || (is_preferred && best.is_faster(candidate)) {
                 self.monitor_peer(now_us, candidate.hop.get_node());
             }
         }

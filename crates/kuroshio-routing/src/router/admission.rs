@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    NodeId, Now, OperationResult, ReplyAddress, ShardRequest, Shortage, Unknown, UnknownReason, codec,
+    MIN_TRACKED_BYTES, NodeId, Now, OperationResult, ReplyAddress, ShardRequest, Shortage, Unknown,
+    UnknownReason, codec,
 };
 
 use super::memory::FullShare;
@@ -130,6 +131,11 @@ impl<C> Router<C> {
         self.next_token += 1;
         self.memory.silences.add_request(now_us, token, &request);
         self.retry_budget.record_request(request.operation.len());
+        if let Origin::Gateway(address) = origin
+            && request.wait_ms == 0
+        {
+            self.unacknowledged_requests.add_request(now_us, token, address);
+        }
         let deadline_us = now_us + timeout_us;
         let pending = Pending {
             origin,
@@ -203,6 +209,13 @@ impl<C> Router<C> {
         self.finish_deferral(now_us, &pending);
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
+        // A large result arrives too late to replace the acknowledgment.
+        if let Origin::Gateway(address) = pending.origin
+            && pending.request.wait_ms == 0
+            && result.len() < MIN_TRACKED_BYTES
+        {
+            self.unacknowledged_requests.record_result(token, address);
+        }
         let has_read_servers =
             pending.request.allows_read_server && self.paths.has_read_servers(pending.request.route);
         let report =

@@ -1,7 +1,9 @@
 //! The state machine that tracks each request from its arrival to its result.
 
+mod acknowledgments;
 mod admission;
 mod deferral;
+mod hedging;
 mod late_answers;
 mod leaders;
 mod memory;
@@ -24,6 +26,7 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::acknowledgments::UnacknowledgedRequests;
 use self::deferral::Deferral;
 pub(crate) use self::deferral::DeferredBacklog;
 pub use self::memory::SilentTotals;
@@ -40,7 +43,7 @@ use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
 
-/// The time beyond the round trip after which a relayed request is sent again, and a peer counts as silent.
+/// The time beyond the round trip after which a relayed request is sent again.
 const RELAY_MARGIN_US: u64 = 100_000;
 /// The additional retransmission timeout on a link with a bottleneck or under a window's limit, for the queues.
 const OVERLOAD_MARGIN_US: u64 = 200_000;
@@ -112,6 +115,8 @@ pub struct RouterMetrics {
     pub probe_count: u64,
     /// Transmissions after the first of a request.
     pub retransmitted_count: u64,
+    /// Those that were copies of an attempt through a late relay.
+    pub hedged_count: u64,
     /// Requests refused for lack of memory.
     pub refused_count: u64,
     /// Requests refused for lack of a credit, or after waiting for a full window or link.
@@ -132,6 +137,7 @@ impl std::iter::Sum for RouterMetrics {
             returned_read_count: sum.returned_read_count + addend.returned_read_count,
             probe_count: sum.probe_count + addend.probe_count,
             retransmitted_count: sum.retransmitted_count + addend.retransmitted_count,
+            hedged_count: sum.hedged_count + addend.hedged_count,
             refused_count: sum.refused_count + addend.refused_count,
             shed_count: sum.shed_count + addend.shed_count,
             timeout_count: sum.timeout_count + addend.timeout_count,
@@ -198,6 +204,7 @@ pub struct Router<C> {
     memory: PendingMemory,
     /// The gateways' addresses of the pending requests, which identify retransmissions.
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
+    unacknowledged_requests: UnacknowledgedRequests,
     outgoing_results: OutgoingResults,
     is_caller_cancelled: fn(&C) -> bool,
     timers: TimerQueue,
@@ -240,6 +247,7 @@ impl<C> Router<C> {
             next_token: first_token,
             pending: TokenMap::default(),
             relayed_addresses: HashSet::default(),
+            unacknowledged_requests: UnacknowledgedRequests::default(),
             outgoing_results: OutgoingResults::default(),
             is_caller_cancelled: |_| false,
             timers: TimerQueue::default(),
@@ -309,6 +317,7 @@ impl<C> Router<C> {
             Header::Done { token, report } => self.handle_result(now_us, sender, token, report, payload),
             Header::NotLeader { token, leader } => self.handle_not_leader(now_us, sender, token, leader),
             Header::Moved { token, forwarding } => self.handle_moved(now_us, sender, token, forwarding),
+            Header::Acknowledgment { token } => self.handle_acknowledgment(now_us, sender, token),
             Header::ResultFollows { token } => self.handle_announcement(now_us, sender, token),
             Header::CancelResult { token } => {
                 self.outputs.push(RouterOutput::Withdraw(sender, MessageId::Result(token)))

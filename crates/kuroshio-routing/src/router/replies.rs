@@ -57,7 +57,12 @@ impl<C> Router<C> {
         report: Option<RelayReport>,
         result: Bytes,
     ) {
-        self.measure_path(now_us, sender, token, report, &result);
+        if sender != self.node {
+            self.handle_acknowledgment(now_us, sender, token);
+        }
+        if let Some(report) = report {
+            self.measure_path(now_us, sender, token, report, &result);
+        }
         let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else {
             return self.stages.record_late_result(now_us, token, &result);
         };
@@ -82,12 +87,14 @@ impl<C> Router<C> {
         if request.allows_read_server && is_ok_result(&result) {
             self.record_read_result(now_us, sender, token, &result);
         }
-        if decode_refusal(&result).is_some() {
-            let pending = self.pending.get_mut(&token).expect("found above");
-            pending.attempts.settle_transmission(sender);
-            if self.offload_refused_read(now_us, token) {
-                return;
-            }
+        let is_refusal = decode_refusal(&result).is_some();
+        if is_refusal {
+            self.pending.get_mut(&token).expect("found above").attempts.settle_transmission(sender);
+        }
+        if self.await_other_attempt(now_us, token, sender, &result)
+            || (is_refusal && self.offload_refused_read(now_us, token))
+        {
+            return;
         }
         if !self.requeue_refused_request(now_us, token, &result) {
             self.finish_request(now_us, token, known_leader, result);
@@ -101,23 +108,13 @@ impl<C> Router<C> {
         now_us: u64,
         sender: NodeId,
         token: u64,
-        report: Option<RelayReport>,
+        RelayReport { leader, hold_us, has_read_servers }: RelayReport,
         result: &[u8],
     ) {
-        let Some(Pending { request, attempts, .. }) =
-            self.pending.get(&token).filter(|_| sender != self.node)
-        else {
-            return;
-        };
-        let peer = self.paths.get_peer(sender);
-        // A long poll may have left before the link failed.
-        if request.wait_ms == 0 {
-            peer.record_answer(now_us);
-        }
-        let Some(RelayReport { leader, hold_us, has_read_servers }) = report else { return };
+        let Some(Pending { request, attempts, .. }) = self.pending.get(&token) else { return };
         if let Some(start_us) = attempts.get_sole_start_us(Hop::Relay(sender))
             && request.operation.len().max(result.len()) < MIN_TRACKED_BYTES
-            && !peer.has_bottleneck()
+            && !self.paths.get_peer(sender).has_bottleneck()
             && let Some(latency_us) = now_us.checked_sub(start_us.saturating_add(hold_us))
         {
             self.paths.record_latency(now_us, sender, latency_us);

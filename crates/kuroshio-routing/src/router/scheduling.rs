@@ -166,6 +166,11 @@ impl Stages {
         self.stages.get(&StageKey::Region(region)).map(|stage| &stage.window)
     }
 
+    /// Returns whether one of the windows of `permits` limits its requests.
+    pub fn is_limited(&self, now_us: u64, permits: Permits) -> bool {
+        permits.iter_permits().any(|(key, _)| self.stages[&key].window.is_limited(now_us))
+    }
+
     /// Returns whether a new request of `flow` has a chance to be sent. Refusing it before it is pending costs much less.
     pub fn check_admission(&mut self, now_us: u64, flow: Flow) -> bool {
         self.stages.get_mut(&StageKey::Flow(flow)).is_none_or(|stage| {

@@ -1,6 +1,6 @@
 //! The timers of pending requests: retransmission, detection of silent peers, and deadlines.
 
-use kuroshio_proto::{NodeId, Now, RequestClass, ShardId, UnknownReason};
+use kuroshio_proto::{Now, RequestClass, UnknownReason};
 
 use super::transit::TRANSIT_CHECK_INTERVAL_US;
 use super::{
@@ -17,8 +17,13 @@ const CHECK_SPACING_US: u64 = 5;
 impl<C> Router<C> {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Now) {
-        if self.paths.check_peers(now.monotonic_us) {
+        self.send_acknowledgments(now.monotonic_us);
+        let changes = self.paths.check_peers(now.monotonic_us);
+        if changes.has_new_failure {
             self.reroute_requests(now.monotonic_us);
+        }
+        if changes.has_new_late_peer {
+            self.hedge_requests(now.monotonic_us);
         }
         while let Some(tokens) = self.timers.pop_due_tokens(now.monotonic_us) {
             for token in tokens {
@@ -35,6 +40,7 @@ impl<C> Router<C> {
             self.stages.get_sweep_deadline_us(),
             self.timers.get_next_deadline_us(),
             self.outgoing_results.next_check_us,
+            self.unacknowledged_requests.next_check_us,
             self.paths.get_next_deadline_us(),
         ];
         deadlines_us.into_iter().flatten().min()
@@ -101,7 +107,7 @@ impl<C> Router<C> {
             pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
             self.timers.schedule_token(pending.check_at_us, token);
         } else if let Target::Sent(hop) = target {
-            self.handle_overdue_request(now_us, token, hop, queue_margin_us);
+            self.handle_overdue_request(now_us, token, hop);
         } else {
             self.send_request(now_us, token);
         }
@@ -113,23 +119,11 @@ impl<C> Router<C> {
     }
 
     /// Handles the retransmission timeout of the request `token`, which was sent through `hop`.
-    fn handle_overdue_request(&mut self, now_us: u64, token: u64, hop: Hop, queue_margin_us: u64) {
+    fn handle_overdue_request(&mut self, now_us: u64, token: u64, hop: Hop) {
         let request = &self.pending[&token].request;
-        let (shard, request_bytes, is_poll) =
-            (request.route.shard, request.operation.len(), request.wait_ms > 0);
+        let (request_bytes, is_poll) = (request.operation.len(), request.wait_ms > 0);
         if let Hop::Relay(peer) = hop {
             self.paths.probe_overdue_peer(now_us, peer, !is_poll);
-            let margin_us = if self.is_path_overloaded(now_us, shard, peer) {
-                2 * OVERLOAD_MARGIN_US
-            } else {
-                queue_margin_us
-            };
-            if !is_poll && self.paths.get_peer(peer).is_silent(now_us, RELAY_MARGIN_US + margin_us) {
-                self.avoid_peer(now_us, peer);
-                if self.pending[&token].target != Target::Sent(hop) {
-                    return;
-                }
-            }
         }
         self.record_overdue_request(now_us, token);
         let is_read_server_silent = self.is_read_server_silent(now_us, token);
@@ -189,13 +183,5 @@ impl<C> Router<C> {
             self.stages.expired_requests.add_request(now_us, token, request.get_flow());
         }
         self.finish_request(now_us, token, None, result);
-    }
-
-    fn is_path_overloaded(&mut self, now_us: u64, shard: ShardId, ingress: NodeId) -> bool {
-        self.paths.get_peer(ingress).allowance_bytes.is_some()
-            || self
-                .stages
-                .get_region_window(shard.get_region())
-                .is_some_and(|window| window.is_limited(now_us))
     }
 }

@@ -1,6 +1,6 @@
 //! Chooses the target of a request and sends it.
 
-use kuroshio_proto::{NodeId, ReplyAddress, RequestClass, Route, ShardId, ShardRequest};
+use kuroshio_proto::{MIN_TRACKED_BYTES, NodeId, ReplyAddress, RequestClass, Route, ShardId, ShardRequest};
 
 use super::{
     OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router, RouterOutput, Target,
@@ -162,6 +162,14 @@ impl<C> Router<C> {
         if pending.get_outgoing_request().is_some() {
             // A copy would wait behind the original.
             return self.schedule_check(now_us, token);
+        }
+        // A relay ignores a copy of a request that it holds.
+        if relay.is_some()
+            && request.wait_ms == 0
+            && request.operation.len() < MIN_TRACKED_BYTES
+            && pending.attempts.count_transmissions_through(hop) == 0
+        {
+            self.paths.await_acknowledgment(now_us, peer);
         }
         self.outputs.push(if peer == self.node {
             let build_output = if state.local_view.is_some() {

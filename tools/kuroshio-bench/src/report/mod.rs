@@ -108,6 +108,7 @@ pub struct TimelinePoint {
     pub tenant: String,
     pub completed_count: u64,
     pub remote_commit_excess_p99_ms: f64,
+    pub remote_commit_excess_p999_ms: f64,
     pub local_commit_p99_ms: f64,
 }
 
@@ -206,6 +207,7 @@ fn build_timeline(results: &RunResults) -> Vec<TimelinePoint> {
             tenant: name.clone(),
             completed_count: statistics.completed_count,
             remote_commit_excess_p99_ms: statistics.remote_commit_excess.get_quantile_ms(0.99),
+            remote_commit_excess_p999_ms: statistics.remote_commit_excess.get_quantile_ms(0.999),
             local_commit_p99_ms: statistics.local_commit.get_quantile_ms(0.99),
         }));
     }

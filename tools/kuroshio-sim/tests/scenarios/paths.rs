@@ -256,6 +256,23 @@ fn slow_ingress_is_avoided_until_it_has_recovered() {
 }
 
 #[test]
+fn hedges_bound_the_first_second_of_a_silent_ingress_and_of_a_cut() {
+    const DETECTION_MS: u64 = DIRECT_RTT_MS + 65;
+    for (is_cut, max_latency_ms) in
+        [(false, DETECTION_MS + DIRECT_RTT_MS), (true, 2 * DETECTION_MS + DETOUR_RTT_MS)]
+    {
+        let mut scenario = start_regions(|_| {});
+        let commits = start_remote_commits(&mut scenario, 200);
+        let simulation = &mut scenario.simulation;
+        match is_cut {
+            true => disrupt_region(simulation, REMOTE, [true; 2], LinkFault::Drop),
+            false => simulation.pause_node(INGRESS, false),
+        }
+        commits.assert_latencies(scenario, &[(0..1, max_latency_ms + COMMIT_MS)]);
+    }
+}
+
+#[test]
 fn healthy_path_needs_no_probes_and_neither_loss_nor_a_slow_leader_changes_it() {
     let mut scenario = start_regions(|setup| setup.config.network.jitter_us = 4_000);
     let commits = start_remote_commits(&mut scenario, 400);

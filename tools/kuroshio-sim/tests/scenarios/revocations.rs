@@ -159,6 +159,38 @@ fn commit_that_an_ingress_holds_for_a_restarted_gateway_has_no_effect_after_a_re
 }
 
 #[test]
+fn revocation_during_a_hedge_neither_hides_a_commit_nor_permits_a_later_one() {
+    // The result of the original attempt is delayed, or its request.
+    for is_result_delayed in [true, false] {
+        let (mut simulation, route, token) = start_cluster(&[3, 3], REGION);
+        let leader = simulation.find_leader(route.shard).unwrap();
+        let ingress = [C, B].into_iter().find(|&node| node != leader).unwrap();
+        let gateway = NodeId::new(REMOTE_REGION, ingress.get_index());
+        let other_ingresses = Vec::from_iter([A, B, C].into_iter().filter(|&node| node != ingress));
+        simulation.disrupt_links(&[gateway], &other_ingresses, LinkFault::Delay(200 * MILLISECOND));
+        let (sender, receiver) = if is_result_delayed { (ingress, gateway) } else { (gateway, ingress) };
+        simulation.disrupt_links(&[sender], &[receiver], LinkFault::Delay(370 * MILLISECOND));
+        let hedged_count = simulation.get_router_metrics(gateway).hedged_count;
+        let commit = simulation.spawn_task(None, token.build_commit_call(&simulation, gateway, route));
+        simulation.wait_until("the commit is hedged", |simulation| {
+            simulation.get_router_metrics(gateway).hedged_count > hedged_count
+        });
+
+        assert_eq!(token.revoke_through(&mut simulation, leader), [""; 0]);
+        let result = simulation.wait_for_task(commit);
+        match is_result_delayed {
+            true => drop(expect_commit(result)),
+            false => assert_eq!(expect_unknown(result), Unauthenticated),
+        }
+        simulation.run_for(SECOND);
+        assert_eq!(
+            read_gold(&mut simulation, leader, route, Consistency::Strong),
+            i64::from(is_result_delayed)
+        );
+    }
+}
+
+#[test]
 fn revocation_is_confirmed_beside_a_cut_off_node_once_its_lease_has_expired() {
     let (mut simulation, _, token) = start_cluster(&[3], REGION);
     assert_eq!(token.acquire_lease(&mut simulation, C), Ok(()));
