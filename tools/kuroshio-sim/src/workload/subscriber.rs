@@ -53,8 +53,8 @@ impl Subscriber {
 
     fn record_page(&self, start_us: u64, EventPage { events, position }: EventPage) {
         let (after, handle) = (self.position.replace(position), self.client.get_handle());
-        // Unlike the empty page of a poll, a silent window does not state that no event exists.
-        if after == position {
+        // Unlike the empty page of a poll, a silent window does not state that no event exists. It may add a history id.
+        if after.sequence == position.sequence {
             return;
         }
         let events: Vec<_> = events.iter().map(|shared| shared.event.clone()).collect();
