@@ -16,6 +16,8 @@ use kuroshio_proto::RequestClass;
 
 /// The credits of an answer that names none, because its gateway does not limit the flow.
 const UNLIMITED_CREDIT_COUNT: u32 = 8;
+/// The consecutive calls that use the credits of one gateway, and so can share a batch.
+const CALLS_PER_TURN: u64 = 16;
 /// The interval at which the timer releases a call.
 const PROBE_INTERVAL_MS: u64 = 10;
 /// The time without a reply that names credits after which the throttle ends.
@@ -46,6 +48,9 @@ pub(crate) struct Throttle {
     waiting_calls: BTreeMap<u64, u64>,
     /// The unspent credits, by the index of the gateway that granted them. No count is 0.
     credit_counts: BTreeMap<usize, u32>,
+    /// The index of the gateway whose credit was spent last, and the consecutive calls that it got.
+    turn_index: usize,
+    turn_call_count: u64,
     /// The time of the latest reply that named credits.
     last_limit_ms: u64,
     last_probe_ms: u64,
@@ -160,9 +165,15 @@ impl Throttle {
     }
 
     /// Spends a credit on a call, and returns its tag with the index of the gateway that granted the credit.
-    pub(crate) fn pop_credited_call(&mut self) -> Option<(u64, usize)> {
-        let (&gateway_index, &credit_count) = self.credit_counts.iter().max_by_key(|&(_, count)| count)?;
+    ///
+    /// The gateways take turns. Each answer grants credits, so the gateway with the most credits would soon get all calls.
+    pub(crate) fn pop_credited_call(&mut self, is_avoided: impl Fn(usize) -> bool) -> Option<(u64, usize)> {
+        let first_index = self.turn_index + usize::from(self.turn_call_count >= CALLS_PER_TURN);
+        let (&gateway_index, &credit_count) =
+            self.credit_counts.iter().min_by_key(|&(&index, _)| (is_avoided(index), index < first_index))?;
         let tag = self.pop_call()?;
+        let is_same_turn = std::mem::replace(&mut self.turn_index, gateway_index) == gateway_index;
+        self.turn_call_count = if is_same_turn { self.turn_call_count + 1 } else { 1 };
         match credit_count {
             1 => self.credit_counts.remove(&gateway_index),
             _ => self.credit_counts.insert(gateway_index, credit_count - 1),
@@ -230,11 +241,24 @@ mod tests {
                 while let Some(tag) = self.throttle.pop_excess_call(self.now_ms) {
                     self.refused_waits_ms.push(self.now_ms - self.start_times_ms[tag as usize]);
                 }
-                while let Some((tag, _)) = self.throttle.pop_credited_call() {
+                while let Some((tag, _)) = self.throttle.pop_credited_call(|_| false) {
                     self.sent_waits_ms.push(self.now_ms - self.start_times_ms[tag as usize]);
                 }
             }
         }
+    }
+
+    #[test]
+    fn gateways_with_credits_get_equal_shares_except_an_avoided_one() {
+        let (mut throttle, mut call_counts) = (Throttle::new(0, OVERLOAD_TIMEOUT_MS), [0; 4]);
+        (0..4).for_each(|index| throttle.record_reply(0, index, None, true));
+        for tag in 0..30 * CALLS_PER_TURN {
+            throttle.add_new_call(0, tag);
+            let (_, index) = throttle.pop_credited_call(|index| index == 1).unwrap();
+            call_counts[index] += 1;
+            throttle.record_reply(0, index, None, true);
+        }
+        assert_eq!(call_counts, [10, 0, 10, 10].map(|turn_count| turn_count * CALLS_PER_TURN));
     }
 
     #[test]

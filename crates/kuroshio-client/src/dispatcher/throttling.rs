@@ -32,7 +32,9 @@ impl Dispatcher {
             let cause = call.last_refusal.take().map_or_else(describe_overload, |refusal| *refusal);
             call.send_failure(cause);
         }
-        while let Some((tag, index)) = self.throttles[throttle_index].pop_credited_call() {
+        while let Some((tag, index)) =
+            self.throttles[throttle_index].pop_credited_call(|index| self.ranking.is_avoided(index))
+        {
             self.assign_call(now_ms, tag, index);
         }
     }
