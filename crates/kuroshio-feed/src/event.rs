@@ -124,6 +124,50 @@ pub struct EventPage {
     pub position: FeedPosition,
 }
 
+/// Selects the events of one page.
+pub(crate) struct PageBuilder<'a> {
+    pub page: EventPage,
+    filter: &'a FeedFilter,
+    limit: u32,
+    max_bytes: usize,
+    size_bytes: usize,
+}
+
+impl<'a> PageBuilder<'a> {
+    /// The page gets at most `limit` events, and beyond the first only those that fit in `max_bytes`.
+    pub fn new(after: FeedPosition, filter: &'a FeedFilter, limit: u32, max_bytes: usize) -> Self {
+        Self {
+            page: EventPage { events: Vec::new(), position: after },
+            filter,
+            limit,
+            max_bytes,
+            size_bytes: 0,
+        }
+    }
+
+    /// Passes the `events` that follow the position of the page. Returns whether all of them fit.
+    pub fn append_events(&mut self, events: impl ExactSizeIterator<Item = Arc<SharedEvent>>) -> bool {
+        let page = &mut self.page;
+        if !self.filter.omits_empty_events() {
+            page.events.reserve(events.len());
+        }
+        for shared in events {
+            let position = shared.event.get_position();
+            if let Some(selected) = shared.apply_filter(self.filter) {
+                self.size_bytes += selected.get_size_bytes();
+                if page.events.len() == self.limit as usize
+                    || (self.size_bytes > self.max_bytes && !page.events.is_empty())
+                {
+                    return false;
+                }
+                page.events.push(selected);
+            }
+            page.position = position;
+        }
+        true
+    }
+}
+
 /// Returns whether `known` proves that `position` belongs to its history.
 pub(crate) fn confirms_position(known: FeedPosition, position: FeedPosition) -> bool {
     let (expected, actual) = (known.history_id, position.history_id);

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::FeedReader;
+use crate::backlog::Backlog;
 use crate::message::Header;
 use crate::task::run_feed;
 use crate::window::EventWindow;
@@ -99,6 +100,8 @@ pub(crate) struct SharedFeed {
     pub is_busy: AtomicBool,
     /// Whether a reader was created since the task last looked.
     pub has_new_reader: AtomicBool,
+    /// Whether a read replica, here or below a child, has waited for events since the task last looked.
+    pub has_urgent_reader: AtomicBool,
     /// The start time and the result of the latest request of [`FeedReader::confirm_end`].
     pub confirmed_end: futures::lock::Mutex<Option<(u64, FeedPosition)>>,
     /// Bounded by [`FeedConfig::max_unacknowledged_bytes`], because only the task acknowledges.
@@ -115,6 +118,7 @@ pub struct FeedHub {
     /// The counters.
     pub metrics: FeedMetrics,
     pub(crate) feeds: Mutex<HashMap<FeedId, Arc<SharedFeed>, FixedState>>,
+    pub(crate) backlog: Mutex<Backlog>,
 }
 
 impl FeedHub {
@@ -134,6 +138,7 @@ impl FeedHub {
             config,
             metrics: FeedMetrics::default(),
             feeds: Mutex::default(),
+            backlog: Mutex::default(),
         })
     }
 
@@ -151,6 +156,7 @@ impl FeedHub {
                 window: Mutex::new(EventWindow::new(after, self.memory.windows.create_reservation(None))),
                 is_busy: AtomicBool::new(false),
                 has_new_reader: AtomicBool::new(true),
+                has_urgent_reader: AtomicBool::new(false),
                 confirmed_end: Default::default(),
                 inbox,
             });

@@ -9,6 +9,7 @@
 //! Each page names the position that it follows, and extends only a window that ends there, so a window holds one history.
 //! Nothing here knows tokens. The gateway that delivers an event to a client checks the client's token.
 
+mod backlog;
 mod downstream;
 mod event;
 mod hub;

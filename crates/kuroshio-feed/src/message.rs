@@ -15,6 +15,8 @@ pub(crate) enum Header {
     Subscribe {
         subscription_id: u64,
         after: FeedPosition,
+        /// Whether strong reads on a read replica wait for these events.
+        is_urgent: bool,
     },
     Unsubscribe {
         subscription_id: u64,

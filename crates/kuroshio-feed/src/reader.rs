@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{self, Either};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
-use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, RequestError};
+use kuroshio_proto::{FeedFilter, FeedPosition, RequestError};
 
+use crate::event::PageBuilder;
 use crate::hub::SharedFeed;
 use crate::{EventPage, FeedHub, FeedId, PAGE_EVENT_COUNT, SharedEvent};
 
@@ -59,30 +60,15 @@ impl FeedReader {
         limit: u32,
         max_bytes: usize,
     ) -> Option<EventPage> {
-        let (mut page, mut size_bytes) = (EventPage { events: Vec::new(), position: after }, 0);
+        let mut builder = PageBuilder::new(after, filter, limit, max_bytes);
         loop {
-            let chunk = (self.feed.window.lock().get_events_after(page.position))
+            let position = builder.page.position;
+            let chunk = (self.feed.window.lock().get_events_after(position))
                 .map(|events| Vec::from_iter(events.take(CHUNK_EVENT_COUNT).cloned()));
-            let Some(chunk) = chunk else { return (page.position != after).then_some(page) };
+            let Some(chunk) = chunk else { return (position != after).then_some(builder.page) };
             let is_last_chunk = chunk.len() < CHUNK_EVENT_COUNT;
-            if !filter.omits_empty_events() {
-                page.events.reserve(chunk.len());
-            }
-            for shared in chunk {
-                let position = shared.event.get_position();
-                if let Some(selected) = shared.apply_filter(filter) {
-                    size_bytes += selected.get_size_bytes();
-                    if page.events.len() == limit as usize
-                        || (size_bytes > max_bytes && !page.events.is_empty())
-                    {
-                        return Some(page);
-                    }
-                    page.events.push(selected);
-                }
-                page.position = position;
-            }
-            if is_last_chunk {
-                return Some(page);
+            if !builder.append_events(chunk.into_iter()) || is_last_chunk {
+                return Some(builder.page);
             }
         }
     }
@@ -135,27 +121,26 @@ impl FeedReader {
     }
 
     /// Waits for the next consecutive events after `after`. If the window lacks that position, they come from the shard.
-    /// After an error, this reader is useless.
+    /// After an error, this reader is useless. The feed's polls then have the shortest interval, because strong reads wait for the events.
     pub async fn read_events(&self, mut after: FeedPosition) -> Result<Vec<Arc<SharedEvent>>, RequestError> {
         let filter = FeedFilter::default();
         loop {
+            self.feed.has_urgent_reader.store(true, Relaxed);
             self.wait_for_event(after, &filter, self.hub.cluster.sleep_for(self.hub.config.poll_wait)).await;
             if let Some(failure) = &self.feed.window.lock().failure {
                 return Err(failure.clone());
             }
-            let events = match self.copy_page(after, &filter, PAGE_EVENT_COUNT, FEED_PAGE_BYTES) {
-                Some(page) => page.events,
-                None => {
-                    let request = ChangesRequest {
-                        limit: PAGE_EVENT_COUNT,
-                        prefers_follower: self.is_busy(),
-                        ..ChangesRequest::default()
-                    };
-                    let page = self.hub.poll_shard(self.feed.id, request.with_position(after), true).await?;
-                    after = page.position;
-                    page.events.into_iter().map(SharedEvent::new).collect()
-                }
-            };
+            let EventPage { events, position } =
+                match self.copy_page(after, &filter, PAGE_EVENT_COUNT, FEED_PAGE_BYTES) {
+                    Some(page) => page,
+                    None => {
+                        self.hub
+                            .read_backlog(self.feed.id, after, &filter, PAGE_EVENT_COUNT, usize::MAX)
+                            .await?
+                            .0
+                    }
+                };
+            after = position;
             if !events.is_empty() {
                 return Ok(events);
             }

@@ -30,7 +30,7 @@ impl FeedHub {
         request.includes_purges = true;
         loop {
             if is_reserved {
-                (request.wait_ms, request.max_result_bytes) = (RESERVED_WAIT_MS, None);
+                (request.wait_ms, request.max_result_bytes) = (request.wait_ms.min(RESERVED_WAIT_MS), None);
             }
             let operation = Operation::Changes(request.clone());
             let (reason, message) =

@@ -83,7 +83,8 @@ async fn follow_sources(
         select_biased! {
             (start, result) = poll => upstream.handle_poll_result(hub.read_clock_us(), reader, start, result)?,
             (sender, header, payload) = inbox.select_next_some() => match header {
-                Header::Subscribe { subscription_id, after } => {
+                Header::Subscribe { subscription_id, after, is_urgent } => {
+                    feed.has_urgent_reader.fetch_or(is_urgent, Relaxed);
                     downstream.renew_subscription(hub.read_clock_us(), sender, subscription_id, after)
                 }
                 Header::Unsubscribe { subscription_id } => downstream.remove_subscription(sender, subscription_id),

@@ -29,8 +29,16 @@ const REORDERING_TIMEOUT_US: u64 = 30_000;
 const PARENT_TIMEOUT_US: u64 = 2_000_000;
 /// The time for which such a parent is avoided.
 const AVOIDANCE_DURATION_US: u64 = 30_000_000;
-/// The least time between the starts of two polls of a busy feed. It bounds the rate of pages in the whole tree.
-const BUSY_POLL_INTERVAL_US: u64 = 5_000;
+/// A page costs every node of the tree far more than an event does. So the polls of a busy feed are spaced by the time of this
+/// many events, within the following bounds.
+const EVENTS_PER_POLL: u64 = 24;
+const MIN_POLL_INTERVAL_US: u64 = 10_000;
+const MAX_POLL_INTERVAL_US: u64 = 30_000;
+/// The interval while a read replica follows the feed.
+const URGENT_POLL_INTERVAL_US: u64 = 5_000;
+/// The weight of the previous estimate of a feed's rate against a new page.
+const SMOOTHING_FACTOR: u64 = 8;
+const URGENCY_DURATION_US: u64 = 5 * RENEWAL_INTERVAL_US;
 const RETRY_DELAY_US: u64 = 50_000;
 /// A retryable failure ends the feed once neither source has answered for this long.
 const FAILURE_TIMEOUT_US: u64 = 1_000_000;
@@ -69,8 +77,13 @@ pub(crate) struct Upstream {
     /// Whether the latest poll returned a large page.
     pub has_large_pages: bool,
     last_answer_us: u64,
+    /// The arrival of the latest event, and the smoothed time between two events.
+    last_event_us: u64,
+    event_interval_us: u64,
     activity_end_us: u64,
     is_active: bool,
+    /// The time until which a read replica on this node, or below it in the tree, needs each event without delay.
+    urgency_end_us: u64,
 }
 
 impl Upstream {
@@ -86,6 +99,9 @@ impl Upstream {
         has_children: bool,
     ) -> Option<u64> {
         let FeedReader { hub, feed } = reader;
+        if feed.has_urgent_reader.swap(false, Relaxed) {
+            self.urgency_end_us = now_us + URGENCY_DURATION_US;
+        }
         self.is_active &= now_us < self.activity_end_us;
         feed.is_busy.store(self.is_active || has_children, Relaxed);
         if !reader.is_busy() {
@@ -121,7 +137,11 @@ impl Upstream {
             send_header(
                 reader,
                 subscription.parent,
-                Header::Subscribe { subscription_id: subscription.id, after },
+                Header::Subscribe {
+                    subscription_id: subscription.id,
+                    after,
+                    is_urgent: now_us < self.urgency_end_us,
+                },
             );
         }
         self.next_renewal_us = now_us + RENEWAL_INTERVAL_US;
@@ -145,7 +165,10 @@ impl Upstream {
     /// Returns the poll for the events after the window. It includes those of early pages, so that one round trip fills every gap.
     pub fn start_poll(&mut self, now_us: u64, reader: &FeedReader) -> ChangesRequest {
         let after = reader.feed.window.lock().get_end();
-        self.next_poll_us = now_us + if reader.is_busy() { BUSY_POLL_INTERVAL_US } else { 0 };
+        let interval_us =
+            (EVENTS_PER_POLL * self.event_interval_us).clamp(MIN_POLL_INTERVAL_US, MAX_POLL_INTERVAL_US);
+        let interval_us = if now_us < self.urgency_end_us { URGENT_POLL_INTERVAL_US } else { interval_us };
+        self.next_poll_us = now_us + if reader.is_busy() { interval_us } else { 0 };
         let request = ChangesRequest {
             limit: PAGE_EVENT_COUNT,
             wait_ms: reader.hub.config.poll_wait.as_millis() as u32,
@@ -253,6 +276,11 @@ impl Upstream {
             (events.len(), events.iter().map(|event| event.get_size_bytes()).sum::<usize>());
         let mut wakeups = Wakeups::default();
         reader.feed.window.lock().append_events(now_us, events, &mut wakeups)?;
+        let elapsed_us =
+            (now_us - std::mem::replace(&mut self.last_event_us, now_us)).min(MAX_POLL_INTERVAL_US);
+        self.event_interval_us = (self.event_interval_us * (SMOOTHING_FACTOR - 1)
+            + elapsed_us / event_count as u64)
+            / SMOOTHING_FACTOR;
         let activity_us = (event_count + size_bytes / BYTES_PER_EVENT) as u64 * 1_000_000
             / reader.hub.config.busy_events_per_s;
         self.activity_end_us = (self.activity_end_us.max(now_us) + activity_us).min(now_us + MAX_ACTIVITY_US);

@@ -1,7 +1,7 @@
 //! Long polls and streams of the change feed.
 //!
-//! A subscriber reads from the shard until it has caught up, and then from the *tail*, the node's shared window of the feed. Both
-//! sources deliver consecutive events from the subscriber's own position, so switching between them neither
+//! A subscriber reads the node's shared backlog until it has caught up, and then the *tail*, its shared window of the feed. If either
+//! fails, the shard gives the exact answer. All sources deliver consecutive events from the subscriber's own position, so switching between them neither
 //! skips nor repeats one. The token is authenticated again before each page is delivered.
 
 use std::sync::Arc;
@@ -254,14 +254,14 @@ impl Subscription {
         Ok(database)
     }
 
-    /// Returns whether the database still has the revision of `tail`, and the session reaches it. After that, the events of
-    /// `tail` may be those of a deleted database of the same name.
-    fn is_tail_usable(&self, tail: &FeedReader) -> bool {
+    /// Returns whether the database still has the revision of `feed`, and the session reaches it. After that, the events of
+    /// `feed` may be those of a deleted database of the same name.
+    fn is_feed_usable(&self, feed: FeedId) -> bool {
         let catalog = &self.service.catalog;
         let database = catalog
             .get_cached_database(&self.name)
             .map(|record| catalog.authorize_database(&self.session.grant, &record));
-        matches!(database, Some(Ok(database)) if tail.get_id().revision == database.min_revision)
+        matches!(database, Some(Ok(database)) if feed.revision == database.min_revision)
     }
 
     /// Returns a position that was the latest of `database` at some time after `min_time_us`.
@@ -314,7 +314,10 @@ impl Subscription {
         let tail = match self.find_current_tail(database, start_us).await? {
             Some(tail) => tail,
             None => {
-                let (page, is_short) = self.fetch_page(0).await?;
+                let (page, is_short) = match Box::pin(self.read_backlog(get_feed_id(&database))).await? {
+                    Some(page) => page,
+                    None => self.fetch_page(0).await?,
+                };
                 let join_tail = || self.service.feeds.follow_feed(get_feed_id(&database), page.position);
                 if page.position.sequence > self.after.sequence {
                     // On a busy database no page is empty, so a short page also means "caught up".
@@ -326,7 +329,7 @@ impl Subscription {
         };
         self.tail = Some(tail.clone());
         let start = tail.wait_for_event(self.after, &self.filter, sleep_until(deadline)).await;
-        let mut page = self.copy_page(&tail, start);
+        let mut page = tail.copy_page(start, &self.filter, self.limit, self.compute_page_bytes());
         // The empty page of a stream is only a keep-alive.
         if self.pager.is_none()
             && page.as_ref().is_some_and(|page| page.position.sequence == self.after.sequence)
@@ -336,14 +339,10 @@ impl Subscription {
             let end = Box::pin(self.confirm_feed_end(&tail, database, start_us)).await?;
             page = page
                 .filter(|_| end.matches_position(self.after))
-                .map(|page| FeedPage { position: end, ..page });
+                .map(|page| EventPage { position: end, ..page });
         }
-        match page.filter(|_| self.is_tail_usable(&tail)) {
-            Some(mut page) => {
-                let size_bytes = page.get_size_bytes();
-                self.service.reserve_result(&mut page.reservation, size_bytes).await?;
-                Ok(page)
-            }
+        match page.filter(|_| self.is_feed_usable(tail.get_id())) {
+            Some(page) => self.reserve_page(page).await,
             // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
             None => {
                 let wait_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u32;
@@ -391,13 +390,35 @@ impl Subscription {
             .await
     }
 
-    fn copy_page(&self, tail: &FeedReader, start: FeedPosition) -> Option<FeedPage> {
-        let reservation = self.build_empty_page().reservation;
-        let max_page_bytes =
-            if self.pager.is_some() { compute_max_page_bytes(&reservation) } else { usize::MAX };
-        let EventPage { events, position } =
-            tail.copy_page(start, &self.filter, self.limit, max_page_bytes.min(FEED_PAGE_BYTES))?;
-        Some(FeedPage { events, position, reservation })
+    /// Like [`Self::fetch_page`], but other subscribers share the request. Returns `None` if the subscriber needs its own.
+    async fn read_backlog(&self, feed: FeedId) -> Result<Option<(FeedPage, bool)>, RequestError> {
+        let feeds = &self.service.feeds;
+        // A slow stream would use little of each shared page.
+        if self.pager.is_some() && !feeds.find_feed(feed).is_some_and(|tail| tail.is_busy()) {
+            return Ok(None);
+        }
+        match feeds.read_backlog(feed, self.after, &self.filter, self.limit, self.compute_page_bytes()).await
+        {
+            Ok((page, is_last)) if self.is_feed_usable(feed) => {
+                Ok(Some((self.reserve_page(page).await?, is_last)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Pages shrink as their memory fills, so slow subscribers leave some for the other requests of their token.
+    fn compute_page_bytes(&self) -> usize {
+        compute_max_page_bytes(&self.build_empty_page().reservation).min(FEED_PAGE_BYTES)
+    }
+
+    async fn reserve_page(
+        &self,
+        EventPage { events, position }: EventPage,
+    ) -> Result<FeedPage, RequestError> {
+        let mut page = FeedPage { events, position, ..self.build_empty_page() };
+        let size_bytes = page.get_size_bytes();
+        self.service.reserve_result(&mut page.reservation, size_bytes).await?;
+        Ok(page)
     }
 
     pub(super) fn build_empty_page(&self) -> FeedPage {
