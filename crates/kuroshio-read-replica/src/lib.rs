@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `registry` | The read replicas of one node, and their inboxes |
 //! | `source` | Loads the pages of the database, and follows its feed |
+//! | `page_plan` | Divides the keys among concurrent pages |
 //! | `server` | Holds reads until a read index has confirmed the copy, and answers them |
 //! | `history` | Detects that the leader's history is not that of the copy |
 //! | `task` | The event loop |
@@ -14,6 +15,7 @@
 //! The crate reaches the cluster only through [`kuroshio_routing::ClusterClient`], so the simulator runs it too.
 
 mod history;
+mod page_plan;
 mod registry;
 mod server;
 mod source;

@@ -1,31 +1,30 @@
 //! Produces the updates of one copy: the pages of the database, and its feed from before the first page.
 //!
-//! Each page is read at or after the latest event, and the events up to that page follow it. A replayed change sets the final state of
-//! its key, so after them the loaded keys are exactly those of one sequence number.
+//! Several pages are in flight, and each is inserted when it arrives. An event is applied only once every page in flight must include
+//! it, so no page undoes one. A page may be ahead of the events. A replayed change sets the final state of its key, so the copy is the
+//! state of one sequence number once the events have reached every page.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::future::{BoxFuture, FutureExt, poll_fn};
+use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use kuroshio_catalog::Incarnation;
 use kuroshio_feed::{FeedHub, FeedId, FeedReader, SharedEvent};
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    Consistency, Entry, FeedPosition, FencedRoute, Key, KeyRange, Operation, OperationResult, RangeRead,
-    RangeResult, ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
+    Consistency, Entry, FeedPosition, FencedRoute, Operation, OperationResult, RangeRead, RangeResult,
+    ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
 };
 use kuroshio_routing::{CallerMemory, ClusterClient, Submission, create_oneshot_sink, decode_result};
 use parking_lot::Mutex;
 
 use crate::history::History;
+use crate::page_plan::{plan_first_page, plan_next_pages};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The size at which a page aims. The rows of the previous page predict the size of the next ones.
-const PAGE_BYTES: usize = 2 << 20;
-const FIRST_PAGE_ROW_COUNT: usize = 2;
-const PAGE_GROWTH_FACTOR: usize = 16;
 
 /// The reason that a copy is discarded.
 #[derive(Debug, thiserror::Error)]
@@ -101,16 +100,50 @@ pub(crate) fn check_retryable(error: RequestError) -> Result<(), CopyError> {
     }
 }
 
-struct Source {
+type EventBatch = Vec<Arc<SharedEvent>>;
+
+/// Reads the feed of a database through moves and outages.
+struct FeedCursor {
     upstream: Upstream,
     feeds: Arc<FeedHub>,
-    feed: FeedId,
     reader: FeedReader,
+    position: FeedPosition,
+}
+
+impl FeedCursor {
+    async fn read_events(mut self) -> Result<Option<(EventBatch, Self)>, CopyError> {
+        let mut has_failed = false;
+        loop {
+            let feed = FeedId { route: *self.upstream.route.lock(), ..self.reader.get_id() };
+            if has_failed || feed != self.reader.get_id() {
+                self.reader = self.feeds.follow_feed(feed, self.position);
+            }
+            match self.reader.read_events(self.position).await {
+                Ok(events) => {
+                    self.position = events.last().map_or(self.position, |shared| shared.event.get_position());
+                    return Ok(Some((events, self)));
+                }
+                Err(error) => self.upstream.wait_for_retry(error).await?,
+            }
+            has_failed = true;
+        }
+    }
+}
+
+struct Source {
+    upstream: Upstream,
+    revision: u64,
+    batches: BoxStream<'static, Result<EventBatch, CopyError>>,
+    /// The rest of the latest batch.
+    held_events: VecDeque<Arc<SharedEvent>>,
     history: History,
-    /// The sequence number of the latest page.
+    /// The highest sequence number of a page.
     page_sequence: u64,
-    /// It is in flight while the events up to `page_sequence` are applied.
-    next_page: Option<BoxFuture<'static, Result<Response, CopyError>>>,
+    /// The pages in flight, each with its number.
+    pages: FuturesUnordered<BoxFuture<'static, (u64, Result<Response, CopyError>)>>,
+    /// The `min_sequence` of each of `pages`, which ascends with its number.
+    min_sequences: BTreeMap<u64, u64>,
+    page_count: u64,
     is_loaded: bool,
 }
 
@@ -126,7 +159,7 @@ pub(crate) fn stream_updates(
             (Upstream { cluster: cluster.clone(), route: route.clone(), max_revision: None }, feeds.clone());
         async move {
             let (update, source) = match source {
-                Some(mut source) => (source.fetch_update().await?, source),
+                Some(mut source) => (poll_fn(|context| source.poll_update(context)).await?, source),
                 None => Source::open(upstream, feeds, free_bytes).await?,
             };
             Ok(Some((update, Some(source))))
@@ -153,78 +186,81 @@ impl Source {
         };
         upstream.max_revision = Some(Incarnation::from_revision(index.revision).get_max_revision());
         let feed = FeedId { route: *upstream.route.lock(), revision: index.revision };
+        let reader = feeds.follow_feed(feed, index.position);
+        let cursor = FeedCursor { upstream: upstream.clone(), feeds, reader, position: index.position };
         let mut source = Self {
             upstream: upstream.clone(),
-            reader: feeds.follow_feed(feed, index.position),
-            feeds,
-            feed,
+            revision: index.revision,
+            batches: stream::try_unfold(cursor, FeedCursor::read_events).boxed(),
+            held_events: VecDeque::new(),
             history: History::new(index.position),
             page_sequence: index.position.sequence,
-            next_page: None,
+            pages: FuturesUnordered::new(),
+            min_sequences: BTreeMap::new(),
+            page_count: 0,
             is_loaded: false,
         };
-        source.request_page(KeyRange::from_prefix(&Key::default()), FIRST_PAGE_ROW_COUNT);
+        source.request_page(plan_first_page());
         Ok((Update::Start(upstream, index), source))
     }
 
-    async fn fetch_update(&mut self) -> Result<Update, CopyError> {
-        if self.is_loaded || !self.history.has_reached_reports() {
-            self.fetch_events().await
-        } else if let Some(page) = self.next_page.take() {
-            self.accept_page(page.await?)
-        } else {
+    fn poll_update(&mut self, context: &mut Context<'_>) -> Poll<Result<Update, CopyError>> {
+        if !self.is_loaded && self.pages.is_empty() && self.history.has_reached_reports() {
             self.is_loaded = true;
-            Ok(Update::Loaded)
+            return Poll::Ready(Ok(Update::Loaded));
         }
+        // The events go first, because the feed's window keeps them only briefly.
+        if let Poll::Ready(events) = self.poll_events(context) {
+            return Poll::Ready(events.map(Update::Events));
+        }
+        let Some((number, response)) = ready!(self.pages.poll_next_unpin(context)) else {
+            return Poll::Pending;
+        };
+        let min_sequence = self.min_sequences.remove(&number).expect("each page has a min_sequence");
+        Poll::Ready(self.accept_page(response?, min_sequence))
     }
 
-    fn request_page(&mut self, range: KeyRange, row_count: usize) {
+    fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<Result<EventBatch, CopyError>> {
+        let max_sequence = self.min_sequences.values().next().copied().unwrap_or(u64::MAX);
+        let max_event_count = max_sequence - self.history.get_position().sequence;
+        if max_event_count == 0 {
+            return Poll::Pending;
+        }
+        if self.held_events.is_empty() {
+            self.held_events =
+                ready!(self.batches.poll_next_unpin(context)).expect("an error ends the copy")?.into();
+        }
+        let event_count = max_event_count.min(self.held_events.len() as u64) as usize;
+        let events: Vec<_> = self.held_events.drain(..event_count).collect();
+        events.iter().try_for_each(|shared| self.history.append_event(shared.event.get_position()))?;
+        Poll::Ready(Ok(events))
+    }
+
+    fn request_page(&mut self, page: RangeRead) {
         let operation = Operation::Read(ReadRequest {
-            ranges: vec![RangeRead { range, limit: row_count as u32, reverse: false, count_only: false }],
+            ranges: vec![page],
             consistency: Consistency::Eventual,
             min_sequence: Some(self.page_sequence),
-            min_revision: self.feed.revision,
+            min_revision: self.revision,
             ..ReadRequest::default()
         });
-        self.next_page = Some(self.upstream.repeat_operation(operation).boxed());
+        self.page_count += 1;
+        let number = self.page_count;
+        self.min_sequences.insert(number, self.page_sequence);
+        self.pages
+            .push(self.upstream.repeat_operation(operation).map(move |result| (number, result)).boxed());
     }
 
-    fn accept_page(&mut self, response: Response) -> Result<Update, CopyError> {
+    fn accept_page(&mut self, response: Response, min_sequence: u64) -> Result<Update, CopyError> {
         let Response::Read(mut response) = response else { return Err(CopyError::Superseded) };
-        self.history.check_report(response.position, self.page_sequence)?;
-        self.page_sequence = response.sequence;
+        self.history.check_report(response.position, min_sequence)?;
+        self.page_sequence = self.page_sequence.max(response.sequence);
         let RangeResult { entries, remainder, .. } = response.ranges.remove(0);
         if let Some(range) = remainder {
-            let size_bytes: usize =
-                entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum();
-            let row_count =
-                (PAGE_BYTES * entries.len() / size_bytes.max(1)).min(PAGE_GROWTH_FACTOR * entries.len());
-            self.request_page(range, row_count.clamp(1, MAX_READ_ENTRY_COUNT as usize));
+            plan_next_pages(&entries, range, self.pages.len())
+                .into_iter()
+                .for_each(|page| self.request_page(page));
         }
         Ok(Update::Rows(entries))
-    }
-
-    async fn fetch_events(&mut self) -> Result<Update, CopyError> {
-        let position = self.history.get_position();
-        loop {
-            let route = *self.upstream.route.lock();
-            if std::mem::replace(&mut self.feed.route, route) != route {
-                self.reader = self.feeds.follow_feed(self.feed, position);
-            }
-            match self.reader.read_events(position).await {
-                Ok(mut events) => {
-                    // The next page may lack the changes of later events, and would undo them.
-                    if !self.is_loaded {
-                        events.truncate((self.page_sequence - position.sequence) as usize);
-                    }
-                    events
-                        .iter()
-                        .try_for_each(|shared| self.history.append_event(shared.event.get_position()))?;
-                    return Ok(Update::Events(events));
-                }
-                Err(error) => self.upstream.wait_for_retry(error).await?,
-            }
-            self.reader = self.feeds.follow_feed(self.feed, position);
-        }
     }
 }

@@ -171,7 +171,10 @@ impl ReadPlan {
         let mut nodes: Vec<_> =
             capacity.candidates.iter().copied().filter(is_candidate).filter(is_unused).collect();
         nodes.sort_by_cached_key(|node| FixedState::default().hash_one((route.database, node)));
-        nodes.truncate(replica_count - self.replicas.len());
+        // The voters and each complete copy supply one new copy at a time, so that the first copies serve early.
+        let serving_count = self.replicas.iter().filter(|(replica, _)| replica.is_serving).count();
+        let max_count = 2 * serving_count + capacity.follower_count + 1;
+        nodes.truncate(replica_count.min(max_count).saturating_sub(self.replicas.len()));
         self.replicas.extend(nodes.iter().map(|&node| (PlannedReplica { node, is_serving: false }, now_us)));
         nodes
     }

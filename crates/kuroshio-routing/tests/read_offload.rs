@@ -153,17 +153,22 @@ fn remote_gateway_spreads_busy_reads_over_its_ingresses_except_the_leader() {
 }
 
 #[test]
-fn page_of_a_read_replica_avoids_slow_followers() {
-    let mut region = Region::new(0);
+fn feed_avoids_slow_followers_and_the_page_of_a_read_replica_does_not() {
     let request = ShardRequest::new(ROUTE, &Operation::Read(ReadRequest::default()));
     let page = ShardRequest { class: RequestClass::Control, ..request };
-    for expects_leader in [false, true] {
+    let changes = ChangesRequest { after: Some(1), prefers_follower: true, ..ChangesRequest::default() };
+    let poll = ShardRequest::new(ROUTE, &Operation::Changes(changes));
+    for are_followers_slow in [false, true] {
+        let mut region = Region::new(0);
+        region.refusing_nodes.extend(MEMBERS[1..].iter().filter(|_| are_followers_slow));
         region.run_reads(GATEWAY, 300, 1200);
         let router = region.routers.get_mut(&GATEWAY).unwrap();
-        router.submit_request(region.now, 0, page.clone(), 2_000_000);
-        let outputs = router.take_outputs();
-        assert_eq!(matches!(outputs[..], [RouterOutput::Send(LEADER, _)]), expects_leader, "{outputs:?}");
-        region.refusing_nodes.extend(&MEMBERS[1..]);
+        for (request, expects_leader) in [(&poll, are_followers_slow), (&page, false)] {
+            router.submit_request(region.now, 0, request.clone(), 2_000_000);
+            let outputs = router.take_outputs();
+            let [RouterOutput::Send(node, _)] = outputs[..] else { panic!("outputs is {outputs:?}") };
+            assert_eq!(node == LEADER, expects_leader, "{outputs:?}");
+        }
     }
 }
 

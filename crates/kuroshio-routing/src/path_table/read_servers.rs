@@ -31,7 +31,7 @@ const SMOOTHING_FACTOR: u64 = 16;
 /// The resolution in which latencies are compared, so that the unanswered reads decide among fast servers.
 const LATENCY_STEP_US: u64 = 2_000;
 
-/// The factor by which a read replica is preferred to a follower, whose reads cost more and delay commits.
+/// A follower's reads cost more and delay commits. So it gets none while a read replica is not saturated, and otherwise counts this many times.
 const FOLLOWER_COST_FACTOR: u64 = 8;
 
 /// What this router has measured about the reads of one database on one node.
@@ -139,13 +139,13 @@ impl PathTable {
         self.busy_databases.contains_key(&route)
     }
 
-    /// Returns whether `request` carries the feed or a page toward a read replica, and `node` is a saturated read server. Such a
-    /// request needs the fair queue of the leader, because only further read replicas end the saturation.
+    /// Returns whether `request` carries the feed, and `node` is a saturated read server. Such a request needs the fair
+    /// queue of the leader, because the read replicas wait for it.
     pub(super) fn is_too_slow_for(&self, request: &ShardRequest, node: NodeId) -> bool {
         let is_slow = |&(other, server): &(NodeId, ReadServer)| {
             other == node && server.latency_us > SATURATED_LATENCY_US
         };
-        matches!(request.class, RequestClass::Feed | RequestClass::Control)
+        request.class == RequestClass::Feed
             && self
                 .busy_databases
                 .get(&request.route)
@@ -172,6 +172,15 @@ impl PathTable {
         let mut failed_nodes = Vec::new();
         let (mut local, mut best) = (None, None);
         let has_replica = servers.last().is_some_and(|(node, _)| !shard.members.contains(node));
+        let has_free_replica = servers.iter().any(|(node, server)| {
+            server.latency_us <= SATURATED_LATENCY_US
+                && server.accepts_read(now_us)
+                && !shard.members.contains(node)
+                && node.get_region() == self.node.get_region()
+                && !self.has_failed(*node)
+        });
+        let is_reserved =
+            |node| shard.leader == Some(node) || (has_free_replica && shard.members.contains(&node));
         let get_factor =
             |node| if has_replica && shard.members.contains(&node) { FOLLOWER_COST_FACTOR } else { 1 };
         let get_cost = |(node, server): &(NodeId, ReadServer)| {
@@ -184,7 +193,7 @@ impl PathTable {
             )
         };
         for entry @ &(node, _) in
-            servers.iter().filter(|(node, server)| shard.leader != Some(*node) && server.accepts_read(now_us))
+            servers.iter().filter(|(node, server)| !is_reserved(*node) && server.accepts_read(now_us))
         {
             if node == self.node && get_factor(node) == 1 {
                 local = Some(entry);
