@@ -32,7 +32,7 @@ const CONFIRMATION_INTERVAL_MS: u64 = 25;
 /// A slow gateway is used again after this many comparisons without a loss.
 const RECOVERY_PASS_COUNT: u32 = 20;
 const RECOVERY_INTERVAL_MS: u64 = 250;
-/// The others must carry the load, so at most one gateway in this many is avoided.
+/// The others must carry the load, so at most one gateway in this many is avoided or unresponsive.
 const AVOIDED_SHARE_DIVISOR: usize = 3;
 
 #[derive(Clone, Default)]
@@ -45,6 +45,7 @@ struct GatewayRecord {
     /// The comparisons since the last loss, and the difference in that one.
     pass_count: u32,
     excess_ms: u64,
+    is_unresponsive: bool,
 }
 
 pub(crate) struct Ranking {
@@ -66,22 +67,19 @@ impl Ranking {
     }
 
     /// Counts a new call on gateway `index`, and returns the gateways of a comparison that is due.
-    pub(crate) fn record_call(
-        &mut self,
-        now_ms: u64,
-        index: usize,
-        is_responsive: impl Fn(usize) -> bool,
-    ) -> Option<[usize; 2]> {
+    pub(crate) fn record_call(&mut self, now_ms: u64, index: usize) -> Option<[usize; 2]> {
         self.records[index].call_count = self.records[index].call_count.saturating_add(1);
         self.visited_index = (self.visited_index + 1) % self.records.len();
         let index = [index, self.visited_index].into_iter().find(|&index| {
             let record = &self.records[index];
             (record.loss_count > 0 || record.call_count >= ROUTINE_CALL_COUNT)
                 && now_ms >= record.next_comparison_ms
-                && is_responsive(index)
+                && !record.is_unresponsive
         })?;
         let other_index = (0..self.records.len())
-            .filter(|&other| other != index && is_responsive(other) && !self.is_avoided(other))
+            .filter(|&other| {
+                other != index && !self.records[other].is_unresponsive && !self.is_avoided(other)
+            })
             .choose(&mut rand::rng());
         let record = &mut self.records[index];
         record.call_count = 0;
@@ -112,10 +110,25 @@ impl Ranking {
                 record.next_comparison_ms = now_ms + record.draw_interval_ms();
             }
         }
+        self.choose_avoided_gateways();
+    }
+
+    /// Records whether gateway `index` is connected and not silent.
+    pub(crate) fn set_responsive(&mut self, index: usize, is_responsive: bool) {
+        if std::mem::replace(&mut self.records[index].is_unresponsive, !is_responsive) == is_responsive {
+            self.choose_avoided_gateways();
+        }
+    }
+
+    fn choose_avoided_gateways(&mut self) {
         let records = &self.records;
-        self.avoided_indexes = (0..records.len()).filter(|&index| records[index].is_slow()).collect();
+        let unresponsive_count = records.iter().filter(|record| record.is_unresponsive).count();
+        self.avoided_indexes = (0..records.len())
+            .filter(|&index| records[index].is_slow() && !records[index].is_unresponsive)
+            .collect();
         self.avoided_indexes.sort_by_key(|&index| std::cmp::Reverse(records[index].excess_ms));
-        self.avoided_indexes.truncate((records.len() / AVOIDED_SHARE_DIVISOR).max(1));
+        self.avoided_indexes
+            .truncate((records.len() / AVOIDED_SHARE_DIVISOR).max(1).saturating_sub(unresponsive_count));
     }
 }
 
@@ -188,7 +201,7 @@ mod tests {
         let (mut running, mut comparison_count) = (Vec::new(), 0);
         for now_ms in times_ms.clone() {
             for index in 0..ranking.records.len() {
-                if let Some(indexes) = ranking.record_call(now_ms, index, |_| true) {
+                if let Some(indexes) = ranking.record_call(now_ms, index) {
                     let [first_ms, second_ms] = indexes.map(|index| get_latency_ms(index, now_ms));
                     let end_ms = (now_ms + first_ms.max(second_ms)).min(times_ms.end - 1);
                     running.push((end_ms, indexes, (first_ms, second_ms)));
@@ -234,9 +247,15 @@ mod tests {
     }
 
     #[test]
-    fn at_most_a_third_of_the_gateways_is_avoided() {
+    fn at_most_a_third_of_the_gateways_is_avoided_or_unresponsive() {
         let mut ranking = Ranking::new(6);
         run_calls(&mut ranking, 0..20_000, |index, _| [1, 1, 1, 40, 150, 400][index]);
         assert_eq!(ranking.avoided_indexes, [5, 4]);
+        for (index, is_responsive, expected_indexes) in
+            [(5, false, &[4][..]), (0, false, &[]), (5, true, &[5])]
+        {
+            ranking.set_responsive(index, is_responsive);
+            assert_eq!(ranking.avoided_indexes, expected_indexes);
+        }
     }
 }

@@ -23,7 +23,7 @@ const CONFIRMATION_INTERVAL_MS = 25;
 /** A slow gateway is used again after this many comparisons without a loss. */
 const RECOVERY_PASS_COUNT = 20;
 const RECOVERY_INTERVAL_MS = 250;
-/** The others must carry the load, so at most one gateway in this many is avoided. */
+/** The others must carry the load, so at most one gateway in this many is avoided or unresponsive. */
 const AVOIDED_SHARE_DIVISOR = 3;
 
 export class LatencyRecord {
@@ -94,10 +94,12 @@ export class Ranking {
     }
     first.latency.scheduleComparison();
     if (second.latency.nextComparisonMs !== Infinity) second.latency.scheduleComparison();
+    const maxCount = Math.max(1, Math.floor(this.#gateways.length / AVOIDED_SHARE_DIVISOR));
+    const unresponsiveCount = this.#gateways.filter(({ isUnresponsive }) => isUnresponsive).length;
     const avoidedGateways = this.#gateways
-      .filter(({ latency }) => latency.isSlow)
+      .filter(({ latency, isUnresponsive }) => latency.isSlow && !isUnresponsive)
       .sort((left, right) => right.latency.excessMs - left.latency.excessMs)
-      .slice(0, Math.max(1, Math.floor(this.#gateways.length / AVOIDED_SHARE_DIVISOR)));
+      .slice(0, Math.max(0, maxCount - unresponsiveCount));
     for (const gateway of this.#gateways) gateway.isAvoided = avoidedGateways.includes(gateway);
   }
 

@@ -56,9 +56,7 @@ impl Dispatcher {
             self.next_gateway =
                 index + usize::from(self.gateways[index].queue.len() >= ROTATION_QUEUE_LENGTH);
         }
-        if let Some(indexes) =
-            self.ranking.record_call(now_ms, index, |index| self.gateways[index].is_responsive())
-        {
+        if let Some(indexes) = self.ranking.record_call(now_ms, index) {
             // The receiver ends with the client.
             let _ = self.comparison_sender.unbounded_send(indexes);
         }

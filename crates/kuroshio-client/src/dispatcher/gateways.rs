@@ -113,12 +113,14 @@ impl Dispatcher {
         gateway.is_connected = true;
         gateway.last_failure = None;
         gateway.silence_limit_ms = convert_to_ms(self.config.silence_timeout) + opening_ms.min(1000);
+        self.ranking.set_responsive(index, true);
         self.reassign_calls(now_ms, |state| state == CallState::Unassigned);
     }
 
     /// Records that the stream of gateway `index` ended or did not open.
     pub(crate) fn handle_disconnected(&mut self, now_ms: u64, index: usize, failure: Unknown) {
         self.request_check_after(index, &failure);
+        self.ranking.set_responsive(index, false);
         let gateway = &mut self.gateways[index];
         gateway.wake_sender();
         let (was_connected, stream_number) = (gateway.is_connected, gateway.stream_number + 1);
@@ -173,6 +175,7 @@ impl Dispatcher {
         let silent_indexes: Vec<usize> = (0..self.gateways.len()).filter(is_newly_silent).collect();
         for &index in &silent_indexes {
             self.gateways[index].is_silent = true;
+            self.ranking.set_responsive(index, false);
         }
         for index in silent_indexes {
             self.fail_over_from(now_ms, index);
