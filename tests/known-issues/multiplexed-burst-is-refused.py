@@ -25,7 +25,8 @@ def test_burst(is_control: bool) -> int:
         time.sleep(2)
         for name in names:
             cluster.inject_faults(name, fsync_stall_ms=0)
-        status_counts = Counter(reply.result()[0] for reply in replies)
+        results = [reply.result() for reply in replies]
+        status_counts = Counter(line.get("status_code", status) for status, line in results)
         if not status_counts[200]:
             raise SetupError(f"no commit succeeded: {replies[0].result()}")
         print(f"expected: no 429 for {commit_count} commits\nactual: {dict(status_counts)}")
