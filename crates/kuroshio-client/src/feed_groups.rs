@@ -126,7 +126,7 @@ fn measure_filter(filter: &FeedFilter) -> usize {
 fn merge_filters<'a>(filters: impl Iterator<Item = &'a FeedFilter> + Clone) -> FeedFilter {
     let omit_empty = filters.clone().all(FeedFilter::omits_empty_events);
     if filters.clone().any(FeedFilter::selects_all_keys) {
-        return FeedFilter::new(Vec::new(), Vec::new(), omit_empty);
+        return FeedFilter::for_all_keys(omit_empty);
     }
     let keys = filters.clone().flat_map(FeedFilter::get_keys).cloned().collect();
     FeedFilter::new(keys, filters.flat_map(FeedFilter::get_prefixes).cloned().collect(), omit_empty)

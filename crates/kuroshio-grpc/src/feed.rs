@@ -30,8 +30,7 @@ impl v1::ChangesRequest {
             limit: Some(limit),
             wait_ms,
             prefix: prefix.map(|key| key.0),
-            keys,
-            prefixes,
+            selection: (!filter.selects_all_keys()).then_some(v1::KeySelection { keys, prefixes }),
             omit_empty: filter.omits_empty_events(),
         }
     }
@@ -39,11 +38,14 @@ impl v1::ChangesRequest {
     /// Returns the name of the database and the validated request.
     pub fn parse_request(self) -> Result<(String, ChangesRequest), InvalidRequest> {
         let parse_keys = |keys, field| parse_list(keys, field, parse_key);
-        let filter = FeedFilter::new(
-            parse_keys(self.keys, "keys")?,
-            parse_keys(self.prefixes, "prefixes")?,
-            self.omit_empty,
-        );
+        let filter = match self.selection {
+            Some(v1::KeySelection { keys, prefixes }) => FeedFilter::new(
+                parse_keys(keys, "selection.keys")?,
+                parse_keys(prefixes, "selection.prefixes")?,
+                self.omit_empty,
+            ),
+            None => FeedFilter::for_all_keys(self.omit_empty),
+        };
         let mut request = ChangesRequest {
             filter,
             after: self.after,

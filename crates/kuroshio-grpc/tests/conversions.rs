@@ -297,3 +297,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn empty_key_selection_is_refused_unless_the_request_has_a_prefix() {
+    let convert_request = |filter: &FeedFilter, prefix| {
+        let request = ChangesRequest { filter: filter.clone(), prefix, ..ChangesRequest::default() };
+        let encoding = v1::ChangesRequest::new("game".into(), request).encode_to_vec();
+        v1::ChangesRequest::decode(&encoding[..])
+            .unwrap()
+            .parse_request()
+            .map(|(_, request)| request.build_filter())
+    };
+    for omit_empty in [false, true] {
+        let (empty, all) =
+            (FeedFilter::new(Vec::new(), Vec::new(), omit_empty), FeedFilter::for_all_keys(omit_empty));
+        assert!(convert_request(&empty, None).unwrap_err().message.contains("0 elements"));
+        let expected = FeedFilter::new(Vec::new(), vec![key!["player"]], omit_empty);
+        assert_eq!(convert_request(&empty, Some(key!["player"])), Ok(expected));
+        assert_eq!(convert_request(&all, None), Ok(all));
+    }
+}

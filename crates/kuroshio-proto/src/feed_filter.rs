@@ -12,8 +12,10 @@ use crate::{FeedEvent, InvalidRequest, Key};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedFilter(Option<Arc<Selection>>);
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Selection {
+    /// If it is set, `keys` and `prefixes` are empty.
+    selects_all_keys: bool,
     /// Sorted and distinct.
     keys: Vec<Key>,
     /// Sorted, and their ranges are disjoint.
@@ -33,17 +35,26 @@ impl FeedFilter {
     /// The total size of the keys and prefixes of one request.
     pub const MAX_BYTES: usize = 64 * 1024;
 
-    /// Selects the changes of `keys`, and of the keys that extend one of `prefixes`. If both are empty, it selects every
-    /// change. With `omit_empty`, it omits the events that have no selected change.
+    /// Selects the changes of `keys`, and of the keys that extend one of `prefixes`. A request without any key or
+    /// prefix is invalid. With `omit_empty`, it omits the events that have no selected change.
     pub fn new(mut keys: Vec<Key>, mut prefixes: Vec<Key>, omit_empty: bool) -> Self {
         keys.sort_unstable();
         keys.dedup();
         prefixes.sort_unstable();
         prefixes.dedup_by(|later, earlier| later == earlier || extends_prefix(later, earlier));
-        let is_selective = omit_empty || !keys.is_empty() || !prefixes.is_empty();
-        Self(is_selective.then(|| {
-            Arc::new(Selection { keys, prefixes, omits_empty_events: omit_empty, selects_purges: false })
-        }))
+        Self(Some(Arc::new(Selection {
+            keys,
+            prefixes,
+            omits_empty_events: omit_empty,
+            ..Selection::default()
+        })))
+    }
+
+    /// Selects every change. With `omit_empty`, it omits the events that have none.
+    pub fn for_all_keys(omit_empty: bool) -> Self {
+        let selection =
+            Selection { selects_all_keys: true, omits_empty_events: true, ..Selection::default() };
+        Self(omit_empty.then(|| Arc::new(selection)))
     }
 
     /// Also selects the purges of the exact keys. Only a gateway receives purges.
@@ -76,7 +87,7 @@ impl FeedFilter {
 
     /// Returns whether every change is selected.
     pub fn selects_all_keys(&self) -> bool {
-        self.get_keys().is_empty() && self.get_prefixes().is_empty()
+        self.0.as_ref().is_none_or(|selection| selection.selects_all_keys)
     }
 
     /// Returns whether a change of `key` is selected.
@@ -102,6 +113,11 @@ impl FeedFilter {
 
     /// Returns the first violated limit.
     pub fn validate_limits(&self) -> Result<(), InvalidRequest> {
+        if !self.selects_all_keys() && self.get_keys().is_empty() && self.get_prefixes().is_empty() {
+            return Err(InvalidRequest::new(
+                "keys and prefixes have 0 elements, expected at least 1; omit both to select every change",
+            ));
+        }
         let validate_key = |key: &Key| validate_size("key", key.len(), MAX_KEY_BYTES);
         let size_bytes = validate_list("keys", self.get_keys(), Self::MAX_KEY_COUNT, validate_key)?
             + validate_list("prefixes", self.get_prefixes(), Self::MAX_KEY_COUNT, validate_key)?;
@@ -112,7 +128,7 @@ impl FeedFilter {
 impl From<Option<Key>> for FeedFilter {
     /// Selects the changes under `prefix`, or all, and omits no event.
     fn from(prefix: Option<Key>) -> Self {
-        Self::new(Vec::new(), Vec::from_iter(prefix), false)
+        prefix.map_or_else(Self::default, |prefix| Self::new(Vec::new(), vec![prefix], false))
     }
 }
 
@@ -143,8 +159,7 @@ mod tests {
             for (id, (keys, prefixes, omit_empty)) in (0..).zip(selections) {
                 let filter = FeedFilter::new(keys.clone(), prefixes.clone(), omit_empty);
                 let is_selected = |key: &Key| {
-                    (keys.is_empty() && prefixes.is_empty())
-                        || keys.contains(key)
+                    keys.contains(key)
                         || prefixes.iter().any(|prefix| KeyRange::from_prefix(prefix).contains_key(key))
                 };
                 for key in &changed_keys {

@@ -70,9 +70,8 @@ impl ChangesRequest {
     pub fn validate_limits(&self) -> Result<(), InvalidRequest> {
         validate_integer("limit", self.limit, 1, MAX_FEED_EVENT_COUNT)?;
         validate_integer("wait_ms", self.wait_ms, 0, MAX_FEED_WAIT_MS)?;
-        self.filter.validate_limits()?;
-        validate_size("prefix", self.prefix.as_ref().map_or(0, |prefix| prefix.len()), MAX_KEY_BYTES)
-            .map(drop)
+        validate_size("prefix", self.prefix.as_ref().map_or(0, |prefix| prefix.len()), MAX_KEY_BYTES)?;
+        self.build_filter().validate_limits()
     }
 }
 

@@ -377,9 +377,13 @@ impl Generator {
 
     /// Returns a filter for some of the generated keys and queues.
     pub fn generate_filter(&mut self) -> FeedFilter {
-        let keys = (0..self.random.random_range(0..4)).map(|_| self.generate_key("value")).collect();
-        let prefixes = (0..self.random.random_range(0..3)).map(|_| self.generate_queue()).collect();
-        FeedFilter::new(keys, prefixes, self.random.random_ratio(3, 4))
+        let keys: Vec<_> = (0..self.random.random_range(0..4)).map(|_| self.generate_key("value")).collect();
+        let prefixes: Vec<_> = (0..self.random.random_range(0..3)).map(|_| self.generate_queue()).collect();
+        let omit_empty = self.random.random_ratio(3, 4);
+        match keys.is_empty() && prefixes.is_empty() {
+            true => FeedFilter::for_all_keys(omit_empty),
+            false => FeedFilter::new(keys, prefixes, omit_empty),
+        }
     }
 
     /// Returns a key of `family`, or rarely one of the other family, which causes type mismatches.

@@ -71,12 +71,12 @@ pub async fn get_changes(
     };
     let (keys, prefixes) =
         (parse_list("keys", parameters.keys)?, parse_list("prefixes", parameters.prefixes)?);
-    let filter = FeedFilter::new(keys, prefixes, parameters.omit_empty.unwrap_or(false));
-    if has_list && prefix.is_none() && filter.selects_all_keys() {
-        let message =
-            "keys and prefixes have 0 elements, expected at least 1; omit both to select every change";
-        return Err(InvalidRequest::new(message).into());
-    }
+    let omit_empty = parameters.omit_empty.unwrap_or(false);
+    let filter = if has_list {
+        FeedFilter::new(keys, prefixes, omit_empty)
+    } else {
+        FeedFilter::for_all_keys(omit_empty)
+    };
     let request = ChangesRequest { prefix, filter, ..ChangesRequest::default() };
     let request = after.into_iter().fold(request, ChangesRequest::with_position);
     if is_stream {

@@ -150,7 +150,11 @@ pub async fn run_watch(
 ) -> Result<()> {
     let connection = common.connect_with_failover(&database).await?;
     let wait_ms = FAILOVER_DELAY.as_millis() as u32 / 2;
-    let filter = FeedFilter::new(keys, Vec::new(), omit_empty);
+    let filter = if keys.is_empty() {
+        FeedFilter::for_all_keys(omit_empty)
+    } else {
+        FeedFilter::new(keys, Vec::new(), omit_empty)
+    };
     let request =
         ChangesRequest { limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, filter, ..ChangesRequest::default() };
     let mut request = after.into_iter().fold(request, ChangesRequest::with_position);
