@@ -86,7 +86,9 @@ class Targets:
             if node is self.healthy_node:
                 self.stop_event.set()
             config_path = cluster.cluster_path.parent / "nodes" / node["name"] / "node.toml"
-            config_path.write_text(config_path.read_text().replace("next_version = false", "next_version = true"))
+            config_path.write_text(
+                config_path.read_text().replace("[testing]", "[testing]\nemulate_next_version = true")
+            )
             cluster.restart_node(node)
         subprocess.check_call([cluster.program, "cluster", "finalize", "--directory", cluster.cluster_path.parent])
         print(f"The rolling upgrade took {time.monotonic() - start_s:.0f} s")

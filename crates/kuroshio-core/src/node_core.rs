@@ -165,6 +165,12 @@ impl NodeCore {
         outputs.send_message(peer, MessagePriority::Replication, encode_service_message(service, message));
     }
 
+    /// Makes those `peers` that are in other regions use other ingresses. The host then runs for their round-trip time.
+    pub fn announce_stop(&self, now: Now, peers: impl Iterator<Item = NodeId>, outputs: &mut Outputs) {
+        let peers = peers.filter(|peer| peer.get_region() != self.config.node.get_region());
+        self.update_router(now, 0, outputs, |router, _| peers.for_each(|peer| router.announce_stop(peer)));
+    }
+
     /// Handles the reset, the refusal or the timeout of the connection to `peer`.
     pub fn handle_disconnect(&self, now: Now, peer: NodeId, outputs: &mut Outputs) {
         self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer), outputs);

@@ -1,5 +1,5 @@
 //! The first phase of a graceful stop: the node reports that it is not ready, its leaders hand over, and its shards
-//! remove the dead members for which its next start would wait. It serves clients meanwhile.
+//! remove the dead members for which its next start would wait. Other regions stop using it as an ingress. It serves clients meanwhile.
 //! The gateway then finishes the requests in flight, and the process ends.
 
 use std::sync::atomic::Ordering;
@@ -16,6 +16,9 @@ use crate::node::Node;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The time for which it waits while no voter could take over, as when the whole cluster stops.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(250);
+/// The time beyond the round trip in which the last relayed requests commit, and the copies of their results are sent.
+const RELAY_MARGIN: Duration = Duration::from_millis(150);
+const MAX_RELAY_RTT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Installs handlers for SIGINT and SIGTERM, and returns a future that completes on either signal.
@@ -36,7 +39,19 @@ impl Node {
         self.is_stopping.store(true, Ordering::SeqCst);
         self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
         sleep(Duration::from_millis(self.config.stop_delay_ms.into())).await;
-        self.wait_for_handovers(start_time).await;
+        tokio::join!(self.wait_for_handovers(start_time), self.drain_relayed_requests());
+    }
+
+    /// A request that arrives after the end of the process would need at least one more round trip.
+    async fn drain_relayed_requests(&self) {
+        let mut links = self.get_transport().list_links();
+        links.retain(|(peer, link)| link.is_connected && peer.get_region() != self.id.get_region());
+        if let Some(rtt) = links.iter().map(|(_, link)| link.rtt).max() {
+            self.update_core(|core, now, outputs| {
+                core.announce_stop(now, links.iter().map(|&(peer, _)| peer), outputs)
+            });
+            sleep(rtt.min(MAX_RELAY_RTT) + RELAY_MARGIN).await;
+        }
     }
 
     async fn wait_for_handovers(&self, start_time: Instant) {

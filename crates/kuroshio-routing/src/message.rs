@@ -107,6 +107,8 @@ pub(crate) enum Header {
     Acknowledgment {
         token: u64,
     },
+    /// The sender's process ends soon. Until then it relays requests.
+    Stopping,
 }
 
 impl Header {
@@ -191,7 +193,7 @@ impl RouterMessage {
             | Header::Moved { token, .. }
             | Header::Acknowledgment { token }
             | Header::ResultFollows { token } => Subject::Token(token),
-            Header::Group(..) | Header::Pong(..) => Subject::Cluster,
+            Header::Group(..) | Header::Pong(..) | Header::Stopping => Subject::Cluster,
             // All shards of another region share a router.
             Header::Ping(Probe { destination: Some(region), .. }) => Subject::Shard(ShardId::new(region, 0)),
             Header::Ping(_) | Header::CancelResult { .. } => Subject::Node,

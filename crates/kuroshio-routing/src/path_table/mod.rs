@@ -5,6 +5,7 @@
 //! | A peer has **failed** | It leaves a request, a probe or a query unanswered, or its connection is lost | Last, until it answers |
 //! | A relay is **late** | It is silent while a reply is due | Before the failed ones until it answers, and then slower for a time |
 //! | A hop has **stalled** for one shard | The peer answers probes, but returns no result of that shard | After all working hops |
+//! | A relay is **stopping** | Its announcement | Like a stalled hop, until it has restarted |
 //! | Latency | Results, which state how long the relay held the request, and probes | Decides among working hops |
 //!
 //! Results measure the hop in use, so a healthy path needs no probes. [`candidates`] lists the hops of a request in the order

@@ -19,6 +19,8 @@ const BURST_DURATION_US: u64 = 700_000;
 const BURST_SPACING_US: u64 = 10_000_000;
 /// A peer that was late for this long has had an outage, which shows nothing about its speed or its loss rate.
 const MIN_OUTAGE_US: u64 = 3 * PROBE_INTERVAL_US;
+/// It covers the rest of a graceful stop.
+const STOP_ANNOUNCEMENT_LIFETIME_US: u64 = 10_000_000;
 
 #[derive(Default)]
 pub(crate) struct PeerState {
@@ -32,6 +34,8 @@ pub(crate) struct PeerState {
     pub measured_rtt_us: u64,
     /// The time at which an answer was overdue or the connection was lost, if the peer has not answered since.
     pub(super) failed_us: Option<u64>,
+    /// The time at which the peer announced its stop, unless it has since failed and answered again.
+    pub stopping_us: Option<u64>,
     /// The time of the first probe or query since the latest answer.
     pub(super) awaited_since_us: Option<u64>,
     pub(super) latency: LatencyEstimate,
@@ -56,6 +60,11 @@ impl PeerState {
 
     pub fn is_late(&self) -> bool {
         self.lateness.late_us.is_some()
+    }
+
+    /// Returns `stopping_us` unless it has expired, because a router without requests does not notice the restart.
+    pub(super) fn get_stopping_us(&self, now_us: u64) -> Option<u64> {
+        self.stopping_us.filter(|&stopping_us| now_us < stopping_us + STOP_ANNOUNCEMENT_LIFETIME_US)
     }
 
     pub fn is_link_full(&self) -> bool {
@@ -83,7 +92,7 @@ impl PeerState {
             self.lateness.remove_penalty();
         }
         if self.failed_us.take().is_some() {
-            self.monitoring_end_us = 0;
+            (self.monitoring_end_us, self.stopping_us) = (0, None);
         }
     }
 

@@ -62,6 +62,10 @@ impl PathTable {
             if Some(candidate.hop) != shard.leader.map(Hop::Replica) {
                 candidate.stalled_us = shard.paths.get_stall_us(candidate.hop);
             }
+            if let Hop::Relay(relay) = candidate.hop {
+                let stopping_us = self.peers.get(&relay).and_then(|peer| peer.get_stopping_us(now_us));
+                candidate.stalled_us = candidate.stalled_us.max(stopping_us);
+            }
         }
         let best = find_best_candidate(&candidates)?;
         let mut is_preferred = true;

@@ -326,6 +326,7 @@ impl<C> Router<C> {
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
             Header::ReadReport(route, report) => self.handle_read_report(now_us, sender, route, report),
             Header::ReadServers(route, replicas) => self.handle_read_servers(now_us, route, &replicas),
+            Header::Stopping => self.paths.get_peer(sender).stopping_us = Some(now_us),
             Header::Ping(probe) => {
                 let onward_path =
                     probe.destination.and_then(|region| self.paths.report_onward_path(now_us, region));
@@ -342,6 +343,11 @@ impl<C> Router<C> {
                 }
             }
         }
+    }
+
+    /// Tells `peer` to prefer other relays, because this process ends soon.
+    pub fn announce_stop(&mut self, peer: NodeId) {
+        self.send_header(peer, &Header::Stopping);
     }
 
     /// Handles the loss of the connection to `peer`, and with it the loss of the requests sent there.

@@ -77,6 +77,7 @@ impl Simulation {
         for shard in self.nodes[&node].list_opened_shards() {
             self.call_replica(shard, node, Replica::begin_handover);
         }
+        self.send_input(node, ProcessInput::AnnounceStop);
         self.get_node(node).0.needs_restart = true;
         tracing::info!("beginning a handover");
     }

@@ -75,6 +75,7 @@ pub(crate) enum ProcessInput {
     UpdateClock,
     RunSpeedRound,
     ApplyTopology,
+    AnnounceStop,
     SampleNode(oneshot::Sender<NodeSample>),
     /// The CPU time of a slice has passed.
     FinishSlice(TaskId, Vec<NodeOutput>, Option<SliceEnd>),
@@ -96,6 +97,7 @@ impl ProcessInput {
             | Self::RunMaintenance
             | Self::RunSpeedRound
             | Self::ApplyTopology
+            | Self::AnnounceStop
             | Self::SampleNode(_) => Some(TaskId::Node),
             Self::Shard(..)
             | Self::FinishJob(..)
@@ -390,6 +392,9 @@ impl Process {
             ProcessInput::Message(sender, message) => {
                 self.meter.record_item(Work::Message, message.len());
                 core.handle_messages(now, sender, vec![message], outputs)
+            }
+            ProcessInput::AnnounceStop => {
+                core.announce_stop(now, environment.spec.nodes.iter().map(|node| node.id), outputs)
             }
             ProcessInput::Disconnect(peer) => {
                 self.catalog.iter().for_each(|catalog| catalog.handle_peer_disconnected(peer));

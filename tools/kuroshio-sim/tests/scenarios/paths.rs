@@ -309,3 +309,18 @@ fn requests_to_a_dead_region_stop_loading_the_others() {
     commits.load.wait_until_finished(simulation);
     scenario.finish();
 }
+
+#[test]
+fn graceful_restarts_of_all_ingresses_delay_no_commit() {
+    let mut scenario = start_regions(|_| {});
+    let commits = Commits::start(&mut scenario.simulation, &scenario.client, REMOTE_GATEWAY, 200);
+    for node in [INGRESS, SPARE, NodeId(5), INGRESS] {
+        scenario.simulation.begin_handover(node);
+        scenario.simulation.run_for(Duration::from_millis(DIRECT_RTT_MS + COMMIT_MS));
+        scenario.simulation.kill_node(node);
+        scenario.simulation.run_for(SECOND);
+        scenario.simulation.start_node(node);
+        scenario.simulation.run_for(SECOND);
+    }
+    commits.assert_latencies(scenario, &[(0..30, DIRECT_RTT_MS + COMMIT_MS)]);
+}
