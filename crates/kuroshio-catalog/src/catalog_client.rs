@@ -63,6 +63,8 @@ pub(crate) struct Page {
 pub struct CatalogClient {
     pub(crate) cluster: Arc<dyn ClusterClient>,
     clock: Arc<Mutex<ClusterClock>>,
+    /// The lead of the catalog's time over `clock` when the catalog last refused an id as expired.
+    pub(crate) catalog_lead_ms: Arc<Mutex<u64>>,
 }
 
 pub(crate) fn build_catalog_error(cause: impl Display) -> Unknown {
@@ -108,7 +110,11 @@ impl CatalogClient {
     /// Creates a client whose time starts at the node's wall clock.
     pub fn new(cluster: Arc<dyn ClusterClient>) -> Self {
         let now = cluster.read_clock();
-        Self { cluster, clock: Arc::new(Mutex::new(ClusterClock::new(now.wall_ms, now))) }
+        Self {
+            cluster,
+            clock: Arc::new(Mutex::new(ClusterClock::new(now.wall_ms, now))),
+            catalog_lead_ms: Arc::default(),
+        }
     }
 
     /// Returns the access to shards, clocks and randomness.
@@ -284,20 +290,26 @@ impl CatalogClient {
 
     /// Returns a commit of `bundle` under a new request id.
     pub fn build_commit(&self, bundle: Bundle) -> Operation {
-        Operation::new_commit(
-            RequestId::from_time(self.estimate_time_ms(), &self.generate_random_bytes()),
-            bundle,
-        )
+        self.build_commit_at(self.estimate_time_ms(), bundle)
+    }
+
+    fn build_commit_at(&self, time_ms: u64, bundle: Bundle) -> Operation {
+        Operation::new_commit(RequestId::from_time(time_ms, &self.generate_random_bytes()), bundle)
     }
 
     /// Commits independent bundles. A result is `Ok(None)` if a check or the bound of a counter failed.
     async fn commit_bundles(&self, mut bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
         bundles.iter_mut().for_each(|bundle| bundle.mutations.extend(self.build_digest_mutations()));
         let route = FencedRoute { authentication: get_current_authentication(), ..CATALOG_ROUTE.into() };
-        let requests: Vec<_> =
-            bundles.into_iter().map(|bundle| ShardRequest::new(route, &self.build_commit(bundle))).collect();
-        let results = self.call_requests(&requests).await.into_iter();
+        let time_ms = self.estimate_time_ms() + *self.catalog_lead_ms.lock();
+        let requests: Vec<_> = bundles
+            .into_iter()
+            .map(|bundle| ShardRequest::new(route, &self.build_commit_at(time_ms, bundle)))
+            .collect();
+        let results = self.call_requests(&requests).await;
+        self.correct_catalog_lead(&results).await;
         results
+            .into_iter()
             .map(|result| match result.map_err(build_catalog_error)? {
                 Response::Outcome(Outcome::Committed(commit)) => Ok(Some(commit)),
                 Response::Outcome(Outcome::NotCommitted(rejection)) => match rejection.reason {

@@ -6,10 +6,13 @@
 
 use std::time::Duration;
 
-use kuroshio_proto::{Bundle, DatabaseSettings, Now, Operation, RequestId, Route};
+use kuroshio_proto::{
+    Bundle, DatabaseSettings, Now, Operation, OperationResult, RequestError, RequestId, Route, UnknownReason,
+};
 
 use crate::Catalog;
-use crate::catalog_client::CatalogClient;
+use crate::catalog_client::{CATALOG_ROUTE, CatalogClient};
+use crate::shard_comparison::Presence;
 
 /// A wall clock that leads by less is trusted, because the region's commit time may be standing still, and an id from
 /// the near future is harmless. It is below the day from which an id counts toward a database's size.
@@ -37,6 +40,21 @@ impl ClusterClock {
 }
 
 impl CatalogClient {
+    /// Measures the lead of the catalog's time if it has refused an id in `results`. Its voters may be in other regions.
+    pub(crate) async fn correct_catalog_lead(&self, results: &[OperationResult]) {
+        let is_expired = |result: &OperationResult| match result {
+            Err(RequestError::Unknown(error)) => error.reason == UnknownReason::RequestIdExpired,
+            _ => false,
+        };
+        if !results.iter().any(is_expired) {
+            return;
+        }
+        if let Presence::Active(status) = self.fetch_presences([CATALOG_ROUTE]).await.remove(0) {
+            *self.catalog_lead_ms.lock() =
+                status.min_next_time_ms.saturating_sub(self.estimate_time_ms()).min(MAX_TRUSTED_LEAD_MS);
+        }
+    }
+
     /// Takes the commit time of a reply that has just arrived from the system database at `route`.
     ///
     /// If it is far ahead of the wall clock, either that clock is slow, or a majority's clocks were fast and the commit

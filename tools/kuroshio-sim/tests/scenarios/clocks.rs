@@ -413,3 +413,17 @@ fn database_refuses_keys_that_would_expire_late_until_the_clocks_reach_its_commi
     assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(1000)));
     scenario.finish();
 }
+
+#[test]
+fn region_whose_time_is_behind_the_catalog_can_write_to_it() {
+    let mut simulation = crate::repairs::start_placed_cluster(&[3, 3], 2_000);
+    for node in simulation.list_region_nodes(RegionId(0)) {
+        simulation.set_clock_offset(node, 2 * HOUR_MS);
+    }
+    simulation.run_for(5 * SECOND);
+    let catalog = simulation.get_catalog(NEAR_VOTER).unwrap();
+    let [first, second] =
+        simulation.block_on(async move { [catalog.confirm_copies().await, catalog.confirm_copies().await] });
+    assert!(first.unwrap_err().message.contains("older than the horizon"));
+    assert_eq!(second, Ok(Vec::new()));
+}
