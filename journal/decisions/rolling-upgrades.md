@@ -30,3 +30,22 @@ An unknown field stays final, as it was documented, so a later release adds an `
 | `testing.emulate_next_version`, which changes only the number | Chosen for CI: the same test in 28 s, without a second build |
 
 500 upgrade seeds of the simulator passed. The simulator does not model the handshake, so only the test on real processes covers the empty disk.
+`scripts/check-upgrade.py` from `08ba9a9b` found 63,903 events and 400 outcomes equal after 37 killed starts.
+
+## Latency
+
+`scripts/measure-faults.py PROGRAM --faults rolling-upgrade --nodes-per-region 4 --rate 15000 --fault-s 45 --recovery-s 5` restarts 12 pinned nodes with
+`emulate_next_version`. Builds shared the 32-core host, and the steal time was 73, 55, 20 and 26 s. The figures are the per-second p99 above the RTT, in ms.
+No run had an error or a wrong answer. The second run only restarted the nodes, because the script failed to set the switch.
+
+| Build | Median | Worst | Seconds above +25% | Afterwards: median; worst |
+|---|---|---|---|---|
+| Before | 44 | 586 | 17 of 34 | 35; 94 |
+| Before | 58 | 440 | 24 of 33 | 34; 69 |
+| With hedging and the announcement | 36 | 87 | 12 of 35 | 33; 41 |
+| With hedging and the announcement | 36 | 77 | 15 of 33 | 31; 38 |
+
+The worst seconds came from requests that were in flight to an ingress when it ended. A stopping node now announces that to other regions, and relays for one more RTT and 150 ms.
+By itself, that lowers the p99 of such a second in the simulator from 482 ms to at most 255, at an RTT of 235 ms.
+
+**The worst seconds still miss the target of +25%.** Their cause is not isolated. The 44 to 50 leadership changes of a run are the likely one, and the host's noise alone gave seconds of 76.
