@@ -197,6 +197,10 @@ impl ClusterClient for Node {
         Some(affinity.clone())
     }
 
+    fn defer_acknowledgment(&self, waker: Waker) -> bool {
+        self.ticker.defer_acknowledgment(waker)
+    }
+
     fn read_clock(&self) -> Now {
         self.clock.read_now()
     }
@@ -234,6 +238,10 @@ impl MessageHandler for Node {
 
     fn read_busy_progress(&self) -> Option<u64> {
         self.core.has_late_turn(self.clock.read_now()).then(read_loop_progress)
+    }
+
+    fn defer_acknowledgment(&self, waker: Waker) -> bool {
+        self.ticker.defer_acknowledgment(waker)
     }
 
     fn defer_write(&self, waker: &Waker) -> bool {

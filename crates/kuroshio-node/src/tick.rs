@@ -1,12 +1,13 @@
 //! Runs the event loops in ticks, whose length [`TickPolicy`] chooses.
 //!
 //! A loop that runs out of tasks pauses before it polls its sockets and timers again. On a node with one event loop,
-//! a tick also has three phases, so that it makes one Raft entry per shard, one write per socket and one log sync:
+//! a tick also has four phases, so that it makes one Raft entry per shard, one write per socket and one log sync:
 //!
 //! 1. The tasks of the sockets deliver their input.
 //! 2. Each shard with input or a due timer takes a turn.
 //! 3. The peers' sockets are written, the log starts a sync, and the clients get their results. That order puts first the
 //!    short steps for which a commit waits most often.
+//! 4. The TCP input that no write has acknowledged is acknowledged.
 //!
 //! The phases only order tasks that are ready to run, so they add no wait to an idle node.
 
@@ -28,6 +29,8 @@ use tokio::sync::Notify;
 const INPUT_PASS_COUNT: usize = 3;
 /// The passes in which a result gets from a shard's turn, through a feed's task, to the task of a peer's socket.
 const TURN_PASS_COUNT: usize = 3;
+/// The passes in which a result gets through its stream to the client's socket.
+const OUTPUT_PASS_COUNT: usize = 2;
 /// After phases that took this long, the run queue is so long that the loop batches without them. They are then
 /// suspended, because they would only make the shards and the sockets wait for further passes over it.
 const MAX_PHASES_DURATION_US: u64 = 30_000;
@@ -58,6 +61,7 @@ thread_local! {
 struct DeferredWork {
     turns: Vec<Waker>,
     writes: Vec<Waker>,
+    acknowledgments: Vec<Waker>,
     results: Vec<(Arc<dyn ResultSink>, Vec<Delivery>)>,
 }
 
@@ -241,6 +245,11 @@ impl Ticker {
         self.lock_deferred_work().map(|mut work| work.writes.push(waker.clone())).is_some()
     }
 
+    /// Returns whether `waker` will be woken after the writes to peers and to clients.
+    pub fn defer_acknowledgment(&self, waker: Waker) -> bool {
+        self.lock_deferred_work().map(|mut work| work.acknowledgments.push(waker)).is_some()
+    }
+
     /// Gives `results` to a client's `sink` in the write phase. The node's own tasks get them at once, so that the messages
     /// that they cause share the tick's writes.
     pub fn deliver_results(&self, sink: Arc<dyn ResultSink>, results: Vec<Delivery>) {
@@ -272,6 +281,13 @@ impl Ticker {
             log_writer.set_held(false);
             let results = std::mem::take(&mut self.deferred_work.lock().results);
             results.into_iter().for_each(|(sink, results)| sink.deliver_results(results));
+            let acknowledgments = std::mem::take(&mut self.deferred_work.lock().acknowledgments);
+            if !acknowledgments.is_empty() {
+                for _ in 0..OUTPUT_PASS_COUNT {
+                    requeue_task().await;
+                }
+                acknowledgments.into_iter().for_each(Waker::wake);
+            }
             let end_us = self.read_time_us();
             if end_us - start_us >= MAX_PHASES_DURATION_US {
                 self.suspension_end_us.store(end_us + SUSPENSION_DURATION_US, Ordering::Relaxed);

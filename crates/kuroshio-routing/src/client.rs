@@ -2,6 +2,7 @@
 //! simulator can implement it on a virtual clock.
 
 use std::sync::{Arc, Mutex};
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -92,6 +93,12 @@ pub trait ClusterClient: Send + Sync + 'static {
     /// Returns the gateways that clients should prefer, if this node serves clients and knows the topology.
     fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {
         None
+    }
+
+    /// Called before a read of a TCP socket. If this returns `true`, the acknowledgment of the input waits until the
+    /// node wakes `waker`, so that a write can carry it.
+    fn defer_acknowledgment(&self, _waker: Waker) -> bool {
+        false
     }
 
     /// Reads the node's clocks.

@@ -4,7 +4,6 @@
 //! handler's progress counter, or 0 if it has none. Only the acceptor's handshake runs on an event loop.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,6 @@ use foldhash::HashMap;
 use kuroshio_proto::{LivenessProbe, NodeId, PeerLiveness};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::sleep;
@@ -130,9 +128,7 @@ impl Context {
     }
 
     async fn answer_probes(&self, node: NodeId, mut stream: Stream) -> Result<(), ConnectionError> {
-        // A socket gets its events from the runtime in which it was created.
-        let socket = stream.get_mut().0.get_mut();
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        stream.get_mut().0.get_mut().move_to_current_runtime()?;
         loop {
             stream.read_u8().await?;
             let progress = self.handler.read_busy_progress().map_or(0, |progress| progress.max(1));

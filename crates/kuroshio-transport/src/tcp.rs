@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use kuroshio_proto::NodeId;
+use kuroshio_socket::AcknowledgingStream;
 use rustls::AlertDescription;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
@@ -45,7 +46,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long sent data or a keep-alive probe may remain unacknowledged.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// For all idle connections of a node together. Those between the replicas of a shard carry heartbeats instead.
+const MAX_KEEP_ALIVE_PROBES_PER_S: usize = 8;
 /// How long an orderly close waits for the peer's `close_notify`.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -68,7 +70,7 @@ pub(crate) const LIVENESS_CHANNEL_BYTE: u8 = u8::MAX - 1;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
-pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = TlsStream<BufReader<AcknowledgingStream>>;
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -77,11 +79,19 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+/// Returns the idle time before a keep-alive probe, for a node with a connection to each of `peer_count` nodes.
+fn compute_keep_alive_time(peer_count: usize) -> Duration {
+    Duration::from_secs(peer_count.div_ceil(MAX_KEEP_ALIVE_PROBES_PER_S).max(1) as u64)
+}
+
+fn configure_socket(context: &Context, socket: TcpStream) -> io::Result<BufReader<AcknowledgingStream>> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
+    let is_local_peer =
+        |node: &&NodeId| node.get_region() == context.node.get_region() && **node != context.node;
+    let idle_time = compute_keep_alive_time(context.addresses.read().keys().filter(is_local_peer).count());
     options.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL),
+        &TcpKeepalive::new().with_time(idle_time).with_interval(idle_time.min(DEAD_CONNECTION_TIMEOUT)),
     )?;
     // BBR limits a connection to 4 packets per round trip for 200 ms of every 10 s, which would stall replication.
     // An unprivileged process may always choose Reno, and a sandbox that refuses both keeps its default.
@@ -91,7 +101,9 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     if let Err(error) = options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
         tracing::debug!("cannot set TCP_NOTSENT_LOWAT to {MAX_UNSENT_BYTES}: {error}");
     }
-    Ok(BufReader::with_capacity(CHUNK_BYTES, socket))
+    let handler = context.handler.clone();
+    let stream = AcknowledgingStream::new(socket, move |waker| handler.defer_acknowledgment(waker));
+    Ok(BufReader::with_capacity(CHUNK_BYTES, stream))
 }
 
 fn convert_handshake_error(error: io::Error) -> ConnectionError {
@@ -124,7 +136,7 @@ async fn open_stream(
     channel_byte: u8,
     address: SocketAddr,
 ) -> Result<(Stream, u64), ConnectionError> {
-    let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
+    let socket = configure_socket(context, timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
     let connector = TlsConnector::from(context.tls.read().client.clone());
     let handshake = async {
         let mut stream =
@@ -263,7 +275,8 @@ pub(crate) async fn accept_connections(context: Arc<Context>, listener: TcpListe
 
 async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), ConnectionError> {
     let acceptor = TlsAcceptor::from(context.tls.read().server.clone());
-    let mut stream = acceptor.accept(configure_socket(socket)?).await.map_err(convert_handshake_error)?;
+    let mut stream =
+        acceptor.accept(configure_socket(context, socket)?).await.map_err(convert_handshake_error)?;
     stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
     let node = NodeId(stream.read_u32().await?);
     let (channel_byte, process_id) = (stream.read_u8().await?, stream.read_u64().await?);

@@ -65,6 +65,12 @@ pub trait MessageHandler: Send + Sync {
         None
     }
 
+    /// Called before a read of a TCP socket. If this returns `true`, the acknowledgment of the input waits until the
+    /// handler wakes `waker`, so that a write can carry it.
+    fn defer_acknowledgment(&self, _waker: Waker) -> bool {
+        false
+    }
+
     /// Called before a task writes to its socket. If this returns `true`, the write waits until the handler wakes
     /// `waker`, and includes the messages that were queued in the meantime.
     fn defer_write(&self, _waker: &Waker) -> bool {

@@ -4,7 +4,7 @@ Found by model-run tests of the clients. The expected time was 1 to 3 ms.
 
 **Cause.** Deno leaves Nagle's algorithm on, and writes HEADERS and DATA separately. DATA waited for the node's delayed TCP acknowledgment.
 
-**Fix.** `QuickAckReader` sets `TCP_QUICKACK` whenever it has read all input of an HTTP/2 connection whose latest request is not gRPC. The medians
+**Fix.** `AcknowledgingStream` sets `TCP_QUICKACK` whenever it has read all input of an HTTP/2 connection whose latest request is not gRPC. The medians
 were then 2 to 6 ms on a loaded machine.
 
 **Cost.** One system call, and at most one packet, per burst of input on those connections. Not measured.

@@ -13,7 +13,6 @@ mod http1;
 mod http2;
 mod incomplete_head;
 mod pseudo_table;
-mod quick_ack;
 mod refusal_pacer;
 mod request_body;
 mod send_window;
@@ -26,6 +25,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::http::HeaderName;
+use kuroshio_socket::AcknowledgingStream;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -39,7 +39,6 @@ pub use self::admission::{
 };
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
-use self::quick_ack::QuickAckReader;
 pub use self::send_window::SendWindow;
 use crate::connection_slots::{ConnectionSlot, SlotTable};
 use crate::limits::GatewayLimits;
@@ -154,9 +153,9 @@ async fn serve_tcp_stream(
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TCP_KEEP_ALIVE_TIME))?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
-    let needs_quick_ack = Arc::<AtomicBool>::default();
-    let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(QuickAckReader::new(reader, needs_quick_ack.clone()), writer);
+    let cluster = handler.service.cluster.clone();
+    let stream = AcknowledgingStream::new(stream, move |waker| cluster.defer_acknowledgment(waker));
+    let needs_quick_ack = stream.get_quick_ack_flag();
     match tls_acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
