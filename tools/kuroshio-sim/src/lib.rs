@@ -27,6 +27,7 @@ mod fault;
 mod handle;
 mod lasting_cut;
 mod lasting_fault;
+mod late_relay;
 mod liveness;
 mod lost_history;
 mod machine_image;

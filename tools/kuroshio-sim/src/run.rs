@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::lasting_cut::simulate_lasting_cut;
 use crate::lasting_fault::simulate_lasting_fault;
+use crate::late_relay::simulate_late_relays;
 use crate::lost_history::simulate_lost_history;
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
@@ -36,6 +37,8 @@ const LOST_HISTORY_SEED_INTERVAL: u64 = 32;
 const SMALL_DISK_SEED_INTERVAL: u64 = 32;
 /// One seed in this many has a single partial cut, which lasts.
 const LASTING_CUT_SEED_INTERVAL: u64 = 32;
+/// One seed in this many hedges commits under a rate limit.
+const LATE_RELAY_SEED_INTERVAL: u64 = 64;
 /// One seed in this many has a slow or silent leader.
 const SLOW_LEADER_SEED_INTERVAL: u64 = 32;
 /// One seed in this many upgrades the nodes.
@@ -77,6 +80,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     if seed % LASTING_CUT_SEED_INTERVAL == 18 {
         let (simulation, history) = simulate_lasting_cut(&mut random);
+        return build_report(simulation, history);
+    }
+    if seed % LATE_RELAY_SEED_INTERVAL == 28 {
+        let (simulation, history) = simulate_late_relays(&mut random);
         return build_report(simulation, history);
     }
     if seed % SLOW_LEADER_SEED_INTERVAL == 23 {
