@@ -30,6 +30,7 @@ mod send_faults;
 mod tcp;
 mod tls;
 mod transport;
+mod turn_quota;
 mod wan;
 
 pub use config::{Emulation, RedundancyConfig, RedundancyMode, TransportConfig};

@@ -40,6 +40,7 @@ use crate::multiplexer::{Demultiplexer, Multiplexer};
 use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, Peer};
 use crate::pending_handshakes::select_evicted_handshake;
 use crate::tls::{build_server_name, verify_node};
+use crate::turn_quota::TurnQuota;
 
 /// Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -53,7 +54,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_PENDING_HANDSHAKE_COUNT: usize = 256;
 const LISTEN_BACKLOG: u32 = 1024;
-/// The size of one read or write. A connection for large messages yields after each, so it delays other tasks only briefly.
+/// The size of one read or write.
 const CHUNK_BYTES: usize = 64 << 10;
 /// The unsent bytes above which a socket accepts no write. A backlog then stays in the queues, where it can be overtaken.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -381,7 +382,7 @@ impl Connection {
     async fn read_messages(&self, mut reader: ReadHalf<Stream>) -> Result<(), ConnectionError> {
         let mut decoder = Demultiplexer::new(self.peer.get_queue_kinds(self.channel).len());
         let mut buffer = Vec::with_capacity(CHUNK_BYTES);
-        let mut bytes_since_yield = 0;
+        let mut quota = TurnQuota::default();
         while reader.read_buf(&mut buffer).await? > 0 {
             self.has_traffic.store(true, Ordering::Relaxed);
             let mut messages = Vec::new();
@@ -389,12 +390,10 @@ impl Connection {
             if !messages.is_empty() {
                 self.deliver_messages(messages);
             }
-            bytes_since_yield += buffer.len();
-            buffer.clear();
-            if self.is_preemptible() && bytes_since_yield >= CHUNK_BYTES {
-                bytes_since_yield = 0;
-                tokio::task::yield_now().await;
+            if self.is_preemptible() {
+                quota.consume_bytes(buffer.len()).await;
             }
+            buffer.clear();
         }
         self.is_peer_closed.store(true, Ordering::Relaxed);
         self.signal.raise_signal();
@@ -417,6 +416,7 @@ impl Connection {
         idle_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let kinds = self.peer.get_queue_kinds(self.channel);
         let (mut multiplexer, mut buffer) = (Multiplexer::new(kinds.len()), Vec::new());
+        let mut quota = TurnQuota::default();
         loop {
             // This iteration covers every signal so far.
             self.signal.waker.notified().now_or_never();
@@ -452,7 +452,7 @@ impl Connection {
             writer.write_all(&buffer).await?;
             writer.flush().await?;
             if self.is_preemptible() {
-                tokio::task::yield_now().await;
+                quota.consume_bytes(buffer.len()).await;
             }
         }
     }
