@@ -488,6 +488,28 @@ paths:
         "200": {$ref: "#/components/responses/ClusterStatus"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/databases/status:
+    get:
+      operationId: rankDatabases
+      summary: Ranks the databases by their recent use. It requires monitor access to every database.
+      parameters:
+        - {name: search, in: query, schema: {type: string, maxLength: 128}, description: A part of the name. A whole name is listed first.}
+        - {name: sort, in: query, schema: {type: string, enum: [cpu, size, traffic, commits, reads, rejections, refusals], default: cpu}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+      responses:
+        "200":
+          description: The highest of the matching databases. The figures lack the shares of unreachable_nodes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [databases, match_count, unreachable_nodes]
+                properties:
+                  databases: {type: array, items: {$ref: "#/components/schemas/RankedDatabase"}}
+                  match_count: {type: integer}
+                  unreachable_nodes: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/node/status:
     get:
       operationId: getNodeStatus
@@ -679,6 +701,28 @@ components:
                   properties: {status: {oneOf: [$ref: "#/components/schemas/NodeStatus", type: "null"]}}
 
   schemas:
+    RankedDatabase:
+      type: object
+      required: [name, leader, used_cores, size_bytes, feed_bytes, traffic_bytes_per_s, commits_per_s, reads_per_s, rejections_per_s,
+        refusals_per_s, commit_latency, read_latency, read_replicas]
+      properties:
+        name: {type: string}
+        leader: {type: [string, "null"]}
+        used_cores: {type: number}
+        size_bytes: {type: integer, format: int64}
+        feed_bytes: {type: integer, format: int64}
+        traffic_bytes_per_s: {type: number}
+        commits_per_s: {type: number}
+        reads_per_s: {type: number}
+        rejections_per_s: {type: number}
+        refusals_per_s: {type: number}
+        commit_latency: {oneOf: [$ref: "#/components/schemas/LatencyPercentiles", type: "null"]}
+        read_latency: {oneOf: [$ref: "#/components/schemas/LatencyPercentiles", type: "null"]}
+        read_replicas: {type: array, items: {type: string}}
+    LatencyPercentiles:
+      type: object
+      required: [p50_ms, p99_ms]
+      properties: {p50_ms: {type: number}, p99_ms: {type: number}}
     NodeStatus:
       type: object
       required: [name, zone, version, protocol_version, min_protocol_version, cluster_version, is_serving, problems, warnings,

@@ -66,6 +66,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Placement](decisions/placement.md)
 - [Purges](decisions/purges.md)
 - [Erasures](decisions/erasures.md)
+- [The ranking of databases](decisions/database-ranking.md)
 - [Bounds of the time instead of one estimate](decisions/quorum-time.md)
 - [Read routing and read replicas](decisions/read-replicas.md)
 - [The restart rule](decisions/recovery.md)

@@ -1,6 +1,7 @@
 //! The CPU time of each database, for placement.
 //!
 //! A turn serves many databases, so only a shard's time is measured. Its databases share that time by their estimated work.
+//! The host adds the time of the jobs that serve one database, such as scans.
 
 use futures::channel::oneshot;
 use kuroshio_pipeline::DatabaseLoad;

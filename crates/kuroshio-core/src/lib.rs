@@ -18,6 +18,7 @@ mod node_core;
 mod output;
 mod read_replicas;
 mod replica_memory;
+mod request_sample;
 mod routers;
 mod shard_handle;
 mod shard_loop;
@@ -31,7 +32,8 @@ pub use node_clock::{
     CLOCK_AGREEMENT_DURATION, CLOCK_SLEW_DIVISOR, CLOCK_UPDATE_INTERVAL, NodeClock, SystemReading,
 };
 pub use node_core::NodeCore;
-pub use output::{CommitSample, CommitStatus, NodeOutput, Outputs};
+pub use output::{NodeOutput, Outputs};
+pub use request_sample::{RequestSample, SampleStatus};
 pub use routers::LinkState;
 pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
 pub use shard_loop::ShardLoop;

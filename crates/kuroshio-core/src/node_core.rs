@@ -9,9 +9,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
-use kuroshio_proto::{
-    IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply,
-};
+use kuroshio_proto::{IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, ShardId, ShardReply};
 use kuroshio_read_replica::ReadReplicas;
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
 use kuroshio_routing::{
@@ -21,9 +19,9 @@ use kuroshio_routing::{
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
 
-use crate::CommitStatus;
 use crate::output::Groups;
 use crate::replica_memory::ReplicaMemory;
+use crate::request_sample::SampleStart;
 use crate::routers::{Caller, Routers};
 use crate::shards::TopologyView;
 use crate::speed_monitor::SpeedMonitor;
@@ -100,9 +98,8 @@ impl NodeCore {
         for (index, submissions) in group_by_index(submissions, get_index) {
             self.update_router(now, index, outputs, |router, now| {
                 for Submission { tag, request } in submissions {
-                    let commit_start = (request.class == RequestClass::Commit)
-                        .then_some((request.route.shard.get_region(), now.monotonic_us));
-                    let caller = Caller { sink: sink.clone(), tag, commit_start };
+                    let sample_start = SampleStart::from_request(now, &request);
+                    let caller = Caller { sink: sink.clone(), tag, sample_start };
                     router.submit_limited_request(
                         now,
                         caller,
@@ -329,14 +326,10 @@ impl NodeCore {
                         outputs,
                     );
                 }
-                RouterOutput::Result(Caller { sink, tag, commit_start }, result, credit_count) => {
-                    if let Some((home_region, start_us)) = commit_start {
-                        outputs.commit_samples.push((
-                            home_region,
-                            CommitStatus::from_result(&result),
-                            now.monotonic_us.saturating_sub(start_us),
-                        ));
-                    }
+                RouterOutput::Result(Caller { sink, tag, sample_start }, result, credit_count) => {
+                    outputs
+                        .request_samples
+                        .extend(sample_start.map(|start| start.finish_sample(now, &result)));
                     outputs.results.push_item(sink, Delivery { tag, result, credit_count }, Arc::ptr_eq);
                 }
             }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{LivenessProbe, MoveAssignment, NodeId, RegionId};
+use kuroshio_proto::{LivenessProbe, MoveAssignment, NodeId};
 use kuroshio_read_replica::ReadReplicaTask;
 use kuroshio_replica::{Job, MessagePriority};
 use kuroshio_routing::{Delivery, MessageId, ResultSink, ServiceId};
 use kuroshio_storage::LogRecord;
 
-use crate::{ShardHandle, ShardOpening};
+use crate::{RequestSample, ShardHandle, ShardOpening};
 
 /// The number of recent groups that a new item may join, which keeps grouping linear.
 const GROUP_SEARCH_COUNT: usize = 32;
@@ -22,8 +22,8 @@ pub enum NodeOutput {
     Withdraw(NodeId, MessageId),
     /// Give the tagged results to their caller.
     DeliverResults(Arc<dyn ResultSink>, Vec<Delivery>),
-    /// Record the home region and the latency, in microseconds, of local callers' commits that have an outcome.
-    RecordCommits(Vec<CommitSample>),
+    /// Record the finished commits and reads of local callers.
+    RecordRequests(Vec<RequestSample>),
     /// Give the peer's message to the service.
     DeliverMessage(ServiceId, NodeId, Bytes),
     /// Call [`NodeCore::open_shard`](crate::NodeCore::open_shard), and run the loop that it returns.
@@ -50,31 +50,6 @@ pub enum NodeOutput {
     /// Start a task that runs the read replica.
     RunReadReplica(ReadReplicaTask),
 }
-
-/// How a tenant's commit ended.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CommitStatus {
-    /// It took effect.
-    Committed,
-    /// Its outcome is `not_committed`.
-    Rejected,
-    /// It was refused, or timed out.
-    Unknown,
-}
-
-impl CommitStatus {
-    /// Reads only the variant indexes of an encoded `OperationResult`, `Response` and `Outcome`.
-    pub(crate) fn from_result(encoded_result: &[u8]) -> Self {
-        match kuroshio_proto::codec::decode_prefix::<Result<(u32, u32), ()>>(encoded_result) {
-            Ok((Ok((0 | 1, 0)), _)) => Self::Committed,
-            Ok((Ok((0 | 1, _)), _)) => Self::Rejected,
-            _ => Self::Unknown,
-        }
-    }
-}
-
-/// The home region, the status and the latency in microseconds of a tenant's commit.
-pub type CommitSample = (RegionId, CommitStatus, u64);
 
 /// Items in order, grouped by a key.
 pub(crate) struct Groups<K, T>(pub Vec<(K, Vec<T>)>);
@@ -106,7 +81,7 @@ impl<K, T> Groups<K, T> {
 pub struct Outputs {
     pub(crate) actions: Vec<NodeOutput>,
     pub(crate) results: Groups<Arc<dyn ResultSink>, Delivery>,
-    pub(crate) commit_samples: Vec<CommitSample>,
+    pub(crate) request_samples: Vec<RequestSample>,
     messages: Groups<(NodeId, MessagePriority), Bytes>,
 }
 
@@ -117,10 +92,10 @@ impl Outputs {
 
     /// Returns the outputs in the order in which the host performs them.
     pub fn into_outputs(self) -> impl Iterator<Item = NodeOutput> {
-        let Self { actions, results, commit_samples, messages } = self;
+        let Self { actions, results, request_samples, messages } = self;
         let sends =
             messages.0.into_iter().map(|((peer, priority), items)| NodeOutput::Send(peer, priority, items));
-        let samples = (!commit_samples.is_empty()).then_some(NodeOutput::RecordCommits(commit_samples));
+        let samples = (!request_samples.is_empty()).then_some(NodeOutput::RecordRequests(request_samples));
         let deliveries = results.0.into_iter().map(|(sink, items)| NodeOutput::DeliverResults(sink, items));
         actions.into_iter().chain(sends).chain(samples).chain(deliveries)
     }

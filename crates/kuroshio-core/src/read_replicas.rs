@@ -1,7 +1,8 @@
 //! Connects the node's read replicas to its routers.
 
 use kuroshio_proto::{
-    Now, Operation, ReplyAddress, RequestClass, Response, ShardOperation, ShardReply, ShardRequest, codec,
+    NodeId, Now, Operation, ReplyAddress, RequestClass, Response, Route, ShardOperation, ShardReply,
+    ShardRequest, codec,
 };
 use kuroshio_read_replica::{ReadReplicaMetrics, ReadReplicaOutput};
 
@@ -28,6 +29,15 @@ impl NodeCore {
         self.read_replicas.get_metrics()
     }
 
+    /// Returns the nodes whose read replicas of `route` have caught up, if this node leads its shard.
+    pub fn list_read_replicas(&self, now: Now, route: Route, outputs: &mut Outputs) -> Option<Vec<NodeId>> {
+        let mut nodes = None;
+        self.update_router(now, self.routers.get_shard_index(route.shard), outputs, |router, now| {
+            nodes = router.list_read_replicas(now, route)
+        });
+        nodes
+    }
+
     /// Answers `request` if it is a `ListReadReplicas` and this node leads its shard. Returns whether it did.
     pub(crate) fn try_list_read_replicas(
         &self,
@@ -36,19 +46,16 @@ impl NodeCore {
         request: &ShardRequest,
         outputs: &mut Outputs,
     ) -> bool {
-        let (route, mut nodes) = (request.route, None);
         if request.class == RequestClass::Control
             && request.operation.len() == LIST_OPERATION_BYTES
             && codec::decode(&request.operation) == Ok(Operation::Shard(ShardOperation::ListReadReplicas))
+            && let Some(nodes) = self.list_read_replicas(now, request.route, outputs)
         {
-            self.update_router(now, self.routers.get_shard_index(route.shard), outputs, |router, now| {
-                nodes = router.list_read_replicas(now, route)
-            });
+            let reply = ShardReply::from_result(&Ok(Response::ReadReplicas(nodes)));
+            self.route_replies(now, request.route.shard, vec![(address, reply)], outputs);
+            return true;
         }
-        let Some(nodes) = nodes else { return false };
-        let reply = ShardReply::from_result(&Ok(Response::ReadReplicas(nodes)));
-        self.route_replies(now, route.shard, vec![(address, reply)], outputs);
-        true
+        false
     }
 
     pub(crate) fn submit_replica_read(

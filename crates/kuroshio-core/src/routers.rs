@@ -15,6 +15,7 @@ use kuroshio_routing::{
 };
 use parking_lot::Mutex;
 
+use crate::request_sample::SampleStart;
 use crate::{CoreConfig, NodeOutput, Outputs};
 
 /// The age at which the routers' copy of the state of the links is renewed before their next input.
@@ -39,8 +40,7 @@ pub struct LinkState {
 pub(crate) struct Caller {
     pub sink: Arc<dyn ResultSink>,
     pub tag: u64,
-    /// The home region and the submission time of a tenant's commit.
-    pub commit_start: Option<(RegionId, u64)>,
+    pub sample_start: Option<SampleStart>,
 }
 
 struct RouterState {

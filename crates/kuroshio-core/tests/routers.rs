@@ -58,9 +58,11 @@ fn list_failures(outputs: Outputs) -> Vec<(u64, UnknownReason)> {
 }
 
 #[test]
-fn only_tenant_commits_are_recorded_with_their_status() {
+fn only_tenant_commits_and_reads_are_recorded_with_their_status() {
     let (core, mut outputs) = (create_core(), Outputs::default());
     let request_id: RequestId = "id".parse().unwrap();
+    let lookup = Operation::Lookup(request_id.clone());
+    let not_seen = ShardReply::from_result(&Err(Unknown::new(UnknownReason::NotSeen, "").into()));
     let (commit, cancel) =
         (Operation::new_commit(request_id.clone(), Bundle::default()), Operation::Cancel(request_id));
     let encode_outcome = |outcome| ShardReply::from_result(&Ok(Response::Outcome(outcome)));
@@ -80,6 +82,9 @@ fn only_tenant_commits_are_recorded_with_their_status() {
         (tenant, &commit, &success),
         (tenant, &commit, &rejection),
         (tenant, &commit, &refusal),
+        (tenant, &lookup, &success),
+        (tenant, &lookup, &not_seen),
+        (tenant, &lookup, &refusal),
         (tenant, &cancel, &success),
         (DatabaseId::CATALOG, &commit, &success),
     ];
@@ -97,12 +102,17 @@ fn only_tenant_commits_are_recorded_with_their_status() {
         );
     }
     assert_eq!(core.get_router_metrics().pending_count, 0);
-    let latencies = outputs.into_outputs().find_map(|output| match output {
-        NodeOutput::RecordCommits(latencies) => Some(latencies),
+    let samples = outputs.into_outputs().find_map(|output| match output {
+        NodeOutput::RecordRequests(samples) => Some(samples),
         _ => None,
     });
-    let statuses = [CommitStatus::Committed, CommitStatus::Rejected, CommitStatus::Unknown];
-    assert_eq!(latencies.unwrap(), statuses.map(|status| (RegionId(2), status, 150_000)));
+    use SampleStatus::*;
+    let samples = samples
+        .unwrap()
+        .into_iter()
+        .map(|sample| (sample.database, sample.home_region, sample.status, sample.latency_us));
+    let statuses = [Committed, Rejected, RefusedCommit, Read, Read, RefusedRead];
+    assert_eq!(Vec::from_iter(samples), statuses.map(|status| (tenant, RegionId(2), status, 150_000)));
 }
 
 #[test]

@@ -1,27 +1,29 @@
-//! What the node measures about its own work: commit latency, job durations, CPU use and the busiest databases.
+//! What the node measures about its own work: commit latency, job durations, CPU use and the use of each database.
 //!
 //! A commit's latency runs from its submission to the router until its outcome returns to this gateway. Recording
-//! it costs one histogram increment, and one lock for each batch of results. Every [`WINDOW_DURATION`] the current
+//! it costs two increments, and one lock for each batch of results. Every [`WINDOW_DURATION`] the current
 //! histograms become the recent ones, which the status reports, and are added to the totals for Prometheus.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kuroshio_core::{CommitSample, CommitStatus};
+use foldhash::HashMap;
+use kuroshio_core::{RequestSample, SampleStatus};
 use kuroshio_placement::{DatabaseSample, ShardSample};
-use kuroshio_proto::{RegionId, ShardId};
+use kuroshio_proto::{DatabaseId, RegionId, ShardId};
 use kuroshio_replica::{Job, JobKind, JobResult};
 use parking_lot::Mutex;
 
 use crate::capacity::DatabaseSize;
 use crate::cpu_time::read_cpu_time;
+use crate::database_usage::{RequestCounts, UsageMap};
 
 const WINDOW_DURATION: Duration = Duration::from_secs(5);
 const MIN_LATENCY_US: u64 = 32;
 const MAX_LATENCY_US: u64 = 120_000_000;
 /// Two digits bound the error at 1%.
 const SIGNIFICANT_DIGIT_COUNT: u8 = 2;
-const BUSIEST_DATABASE_COUNT: usize = 10;
 
 /// Latencies in microseconds.
 pub(crate) type Histogram = hdrhistogram::Histogram<u64>;
@@ -29,17 +31,18 @@ pub(crate) type Histogram = hdrhistogram::Histogram<u64>;
 pub(crate) type RegionHistograms = BTreeMap<RegionId, Histogram>;
 
 /// The measurements of the last complete window.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct ActivityWindow {
     pub duration: Duration,
     pub cpu_time: Duration,
     pub latencies: RegionHistograms,
-    commit_counts: BTreeMap<(CommitStatus, RegionId), u64>,
+    commit_counts: BTreeMap<(SampleStatus, RegionId), u64>,
+    request_counts: RequestCounts,
 }
 
 impl ActivityWindow {
     /// Returns the rate of the commits with `status`, to one home region or to all.
-    pub fn compute_commit_rate(&self, status: CommitStatus, home_region: Option<RegionId>) -> f64 {
+    pub fn compute_commit_rate(&self, status: SampleStatus, home_region: Option<RegionId>) -> f64 {
         let counts = self
             .commit_counts
             .iter()
@@ -54,16 +57,19 @@ impl ActivityWindow {
 
 #[derive(Default)]
 struct History {
-    recent_window: ActivityWindow,
+    recent_window: Arc<ActivityWindow>,
     /// The latencies of all complete windows.
     latencies: RegionHistograms,
 }
 
-/// The request counts of the busiest databases between two samples of the placement reporter.
-#[derive(Clone, Default)]
+/// The use of the databases between two samples of the placement reporter.
+#[derive(Default)]
 pub(crate) struct DatabaseLoads {
     pub duration: Duration,
+    /// The tenants of the shards that the node leads.
     pub samples: Vec<DatabaseSample>,
+    /// The CPU time of the node's work for other databases, as a follower or a read replica.
+    other_cpu_times: HashMap<DatabaseId, Duration>,
     /// The largest database of each shard that the node leads.
     pub largest_samples: BTreeMap<ShardId, DatabaseSample>,
     end_time: Option<Instant>,
@@ -76,7 +82,9 @@ pub(crate) struct Activity {
     current_window: Mutex<ActivityWindow>,
     /// The number and the total duration of the finished jobs.
     jobs: Mutex<BTreeMap<JobKind, (u64, Duration)>>,
-    database_loads: Mutex<DatabaseLoads>,
+    database_loads: Mutex<Arc<DatabaseLoads>>,
+    /// The CPU time of the work for single databases since `database_loads`.
+    database_cpu_times: Mutex<HashMap<DatabaseId, Duration>>,
 }
 
 fn create_histogram() -> Histogram {
@@ -98,12 +106,15 @@ pub(crate) fn read_memory_bytes() -> u64 {
 }
 
 impl Activity {
-    /// Counts each commit, and records the latency of those with an outcome.
-    pub fn record_commits(&self, commits: &[CommitSample]) {
+    pub fn record_requests(&self, samples: &[RequestSample]) {
         let mut window = self.current_window.lock();
-        for &(home_region, status, latency_us) in commits {
+        samples.iter().for_each(|sample| window.request_counts.record_request(sample));
+        for &RequestSample { home_region, status, latency_us, .. } in samples {
+            if matches!(status, SampleStatus::Read | SampleStatus::RefusedRead) {
+                continue;
+            }
             *window.commit_counts.entry((status, home_region)).or_default() += 1;
-            if status != CommitStatus::Unknown {
+            if status != SampleStatus::RefusedCommit {
                 window
                     .latencies
                     .entry(home_region)
@@ -111,6 +122,10 @@ impl Activity {
                     .saturating_record(latency_us);
             }
         }
+    }
+
+    pub fn record_database_cpu_time(&self, database: DatabaseId, cpu_time: Duration) {
+        *self.database_cpu_times.lock().entry(database).or_default() += cpu_time;
     }
 
     pub fn run_job(&self, job: Job) -> JobResult {
@@ -122,25 +137,28 @@ impl Activity {
         result
     }
 
-    /// Takes the samples of all shards that the node leads.
-    pub fn record_database_samples<'a>(&self, shards: impl Iterator<Item = &'a ShardSample>) {
+    /// Takes the samples of all shards that the node leads, and adds the CPU time of each database's own jobs to them.
+    pub fn record_database_samples<'a>(&self, shards: impl Iterator<Item = &'a mut ShardSample>) {
+        let mut cpu_times = std::mem::take(&mut *self.database_cpu_times.lock());
         let (mut samples, mut largest_samples) = (Vec::new(), BTreeMap::new());
         for shard in shards {
+            for sample in &mut shard.databases {
+                sample.cpu_us += cpu_times.remove(&sample.database).unwrap_or_default().as_micros() as u64;
+            }
             let tenants = shard.databases.iter().copied().filter(|sample| !sample.database.is_system());
-            samples.extend(tenants.clone().filter(|sample| sample.request_count > 0));
+            samples.extend(tenants.clone());
             let largest = tenants.max_by_key(DatabaseSize::compute_stored_bytes);
             largest_samples.extend(largest.map(|sample| (shard.shard, sample)));
         }
-        samples.sort_unstable_by_key(|sample| std::cmp::Reverse(sample.request_count));
         let (now, mut loads) = (Instant::now(), self.database_loads.lock());
-        // The first samples cover an unknown duration.
-        samples.truncate(loads.end_time.map_or(0, |_| BUSIEST_DATABASE_COUNT));
-        *loads = DatabaseLoads {
-            duration: now - loads.end_time.unwrap_or(now),
-            samples,
-            largest_samples,
-            end_time: Some(now),
-        };
+        let sizes = DatabaseLoads { largest_samples, end_time: Some(now), ..Default::default() };
+        *loads = Arc::new(match loads.end_time {
+            Some(start_time) => {
+                DatabaseLoads { duration: now - start_time, samples, other_cpu_times: cpu_times, ..sizes }
+            }
+            // The first samples cover an unknown duration.
+            None => sizes,
+        });
     }
 
     pub async fn rotate_windows(&self) {
@@ -153,12 +171,16 @@ impl Activity {
 
     fn end_window(&self, duration: Duration, cpu_time: Duration) {
         let mut history = self.history.lock();
-        let window = std::mem::take(&mut *self.current_window.lock());
+        let mut current = self.current_window.lock();
+        let request_counts = current.request_counts.create_successor();
+        let window =
+            std::mem::replace(&mut *current, ActivityWindow { request_counts, ..Default::default() });
+        drop(current);
         add_histograms(&mut history.latencies, &window.latencies);
-        history.recent_window = ActivityWindow { duration, cpu_time, ..window };
+        history.recent_window = Arc::new(ActivityWindow { duration, cpu_time, ..window });
     }
 
-    pub fn get_recent_window(&self) -> ActivityWindow {
+    pub fn get_recent_window(&self) -> Arc<ActivityWindow> {
         self.history.lock().recent_window.clone()
     }
 
@@ -174,8 +196,25 @@ impl Activity {
         self.jobs.lock().clone()
     }
 
-    pub fn get_database_loads(&self) -> DatabaseLoads {
+    pub fn get_database_loads(&self) -> Arc<DatabaseLoads> {
         self.database_loads.lock().clone()
+    }
+
+    /// Returns the node's share of each database that `is_selected`.
+    pub fn sum_usages(&self, is_selected: impl Fn(DatabaseId) -> bool, needs_latencies: bool) -> UsageMap {
+        let (window, loads) = (self.get_recent_window(), self.get_database_loads());
+        let mut usages = window.request_counts.sum_requests(window.duration, &is_selected, needs_latencies);
+        for sample in loads.samples.iter().filter(|sample| is_selected(sample.database)) {
+            let usage = usages.entry(sample.database).or_default();
+            (usage.size_bytes, usage.feed_bytes) = (sample.size_bytes, sample.feed_bytes);
+            usage.used_cores += Duration::from_micros(sample.cpu_us).div_duration_f64(loads.duration);
+        }
+        for (&database, cpu_time) in
+            loads.other_cpu_times.iter().filter(|(database, _)| is_selected(**database))
+        {
+            usages.entry(database).or_default().used_cores += cpu_time.div_duration_f64(loads.duration);
+        }
+        usages
     }
 }
 
@@ -186,17 +225,24 @@ mod tests {
     #[test]
     fn totals_outlive_windows() {
         let activity = Activity::default();
-        activity.record_commits(&[(RegionId(2), CommitStatus::Committed, 150_000)]);
+        let build_sample = |status, latency_us| RequestSample {
+            database: DatabaseId(77),
+            home_region: RegionId(2),
+            status,
+            latency_us,
+            size_bytes: 0,
+        };
+        activity.record_requests(&[build_sample(SampleStatus::Committed, 150_000)]);
         activity.end_window(WINDOW_DURATION, Duration::ZERO);
-        activity.record_commits(&[
-            (RegionId(2), CommitStatus::Rejected, 300_000),
-            (RegionId(2), CommitStatus::Unknown, 1),
+        activity.record_requests(&[
+            build_sample(SampleStatus::Rejected, 300_000),
+            build_sample(SampleStatus::RefusedCommit, 1),
         ]);
         let recent = &activity.get_recent_window().latencies[&RegionId(2)];
         assert!(recent.len() == 1 && recent.equivalent(recent.max(), 150_000));
         assert_eq!(activity.sum_latencies()[&RegionId(2)].len(), 2);
         activity.end_window(Duration::from_secs(1), Duration::ZERO);
-        let statuses = [CommitStatus::Committed, CommitStatus::Rejected, CommitStatus::Unknown];
+        let statuses = [SampleStatus::Committed, SampleStatus::Rejected, SampleStatus::RefusedCommit];
         assert_eq!(
             statuses.map(|status| activity.get_recent_window().compute_commit_rate(status, None)),
             [0.0, 1.0, 1.0]

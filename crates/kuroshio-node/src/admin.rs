@@ -9,12 +9,13 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use kuroshio_catalog::{Finalization, RegionDatabases};
 use kuroshio_core::ShardInput;
-use kuroshio_gateway::{HttpError, reply_with_confirmation};
+use kuroshio_gateway::{DATABASE_RANKING_PATH, HttpError, QueryParameters, reply_with_confirmation};
 use kuroshio_json::convert_to_exact_json;
 use kuroshio_proto::{InvalidRequest, NodeId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use crate::database_ranking::{DatabaseRanking, RankingQuery};
 use crate::node::Node;
 use crate::status::{ClusterStatus, NodeStatus};
 
@@ -53,6 +54,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/cluster/regions/{name}/databases", get(get_region_databases))
         .route("/v1/cluster/select-copy", post(select_copy))
         .route("/v1/cluster/status", get(get_cluster_status))
+        .route(DATABASE_RANKING_PATH, get(get_database_ranking))
         .with_state(node)
 }
 
@@ -67,6 +69,14 @@ async fn get_status(State(node): State<Arc<Node>>) -> StatusResult {
 
 async fn get_cluster_status(State(node): State<Arc<Node>>) -> Json<Arc<ClusterStatus>> {
     Json(node.survey_cluster().await)
+}
+
+async fn get_database_ranking(
+    State(node): State<Arc<Node>>,
+    QueryParameters(query): QueryParameters<RankingQuery>,
+) -> Result<Json<Arc<DatabaseRanking>>, HttpError> {
+    query.validate_limits()?;
+    Ok(Json(node.survey_databases(query).await))
 }
 
 async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {

@@ -32,7 +32,7 @@ impl DatabaseSize {
 
 impl Node {
     pub(crate) fn list_largest_databases(&self) -> BTreeMap<String, DatabaseSize> {
-        let samples = self.activity.get_database_loads().largest_samples;
+        let samples = self.activity.get_database_loads().largest_samples.clone();
         let ids: Vec<_> = samples.values().map(|sample| sample.database).collect();
         let mut names = self.get_catalog().find_database_names(&ids);
         let sizes = samples.iter().filter_map(|(shard, sample)| {

@@ -87,8 +87,8 @@ impl PlacementHost for Node {
         Box::pin(async {
             let led_shards =
                 self.core.list_shard_reports().into_keys().filter(|&shard| self.is_shard_leader(shard));
-            let shards = future::join_all(led_shards.map(|shard| self.sample_shard(shard))).await;
-            self.activity.record_database_samples(shards.iter().flatten());
+            let mut shards = future::join_all(led_shards.map(|shard| self.sample_shard(shard))).await;
+            self.activity.record_database_samples(shards.iter_mut().flatten());
             // The fixed part of the reserve counts twice, so that replicas leave a filling disk before it refuses writes.
             let disk = *self.disk.lock();
             let spare_bytes = disk.free_bytes.saturating_sub(2 * disk.reserve_bytes - disk.compaction_bytes);

@@ -19,7 +19,7 @@ use kuroshio_transport::{MessageHandler, Priority, Transport};
 use rand::RngCore;
 use tokio::runtime::Handle;
 
-use crate::cpu_time::charge_job;
+use crate::cpu_time::{charge_job, charge_task};
 use crate::loop_threads::read_loop_progress;
 use crate::node::Node;
 use crate::shard_task::run_shard_task;
@@ -67,7 +67,7 @@ impl Node {
                 self.get_transport().withdraw_messages(peer, |message| id.matches_message(message))
             }
             NodeOutput::DeliverResults(sink, results) => self.ticker.deliver_results(sink, results),
-            NodeOutput::RecordCommits(samples) => self.activity.record_commits(&samples),
+            NodeOutput::RecordRequests(samples) => self.activity.record_requests(&samples),
             NodeOutput::DeliverMessage(ServiceId::Catalog, sender, message) => {
                 self.get_catalog().handle_control_message(sender, message)
             }
@@ -112,7 +112,7 @@ impl Node {
                     job.set_progress_probe(move || scan.read_progress());
                 }
                 let work = move || {
-                    let run_job = || charge_job(&handle, kind, || node.activity.run_job(job));
+                    let run_job = || charge_job(&node.activity, &handle, job);
                     let result = monitor_job(|| match scan {
                         Some(scan) => scan.run_scan(run_job),
                         None => run_job(),
@@ -138,15 +138,17 @@ impl Node {
                 });
             }
             NodeOutput::RunReadReplica(task) => {
-                let node = self.share_node();
-                tokio::spawn(task.run_replica(node.clone(), self.feeds.wait().clone(), move |output| {
+                let (node, database) = (self.share_node(), task.route.database);
+                let replica = task.run_replica(node.clone(), self.feeds.wait().clone(), move |output| {
                     if let ReadReplicaOutput::Replies(_, replies) = &output {
                         record_requests(replies.len());
                     }
                     node.update_core(|core, now, outputs| {
                         core.handle_read_replica_output(now, output, outputs)
                     })
-                }));
+                });
+                let node = self.share_node();
+                tokio::spawn(async move { charge_task(&node.activity, database, replica).await });
             }
             NodeOutput::DriveMove(assignment) => {
                 let node = self.share_node();

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use itertools::Itertools;
 use kuroshio_catalog::{DeficitReport, ShardState, Topology, get_control_shard};
-use kuroshio_core::CommitStatus;
+use kuroshio_core::SampleStatus;
 use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{NodeId, Now, ShardId};
@@ -22,6 +23,7 @@ const SLOW_NODE_PENALTY_MS: u32 = 100;
 const ISOLATION_TIMEOUT_S: u64 = 10;
 /// The missing databases that a warning names. The log names all.
 const MAX_NAMED_DATABASE_COUNT: usize = 10;
+const BUSIEST_DATABASE_COUNT: usize = 10;
 
 impl ReplicaReport {
     fn new(
@@ -82,7 +84,7 @@ fn list_latency_reports(topology: &Topology, window: &ActivityWindow) -> Vec<Lat
         let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| {
             histogram.median_equivalent(histogram.value_at_quantile(quantile)) as f64 / 1000.0
         });
-        let commits_per_s = window.compute_commit_rate(CommitStatus::Committed, Some(region));
+        let commits_per_s = window.compute_commit_rate(SampleStatus::Committed, Some(region));
         LatencyReport { region: topology.get_region_name(region), commits_per_s, p50_ms, p99_ms }
     });
     reports.collect()
@@ -127,8 +129,8 @@ impl Node {
             disk,
             credentials_digest: self.credentials.get_digest(),
             cluster_shards: self.list_cluster_shards(&topology, &replicas),
-            rejections_per_s: window.compute_commit_rate(CommitStatus::Rejected, None),
-            refusals_per_s: window.compute_commit_rate(CommitStatus::Unknown, None),
+            rejections_per_s: window.compute_commit_rate(SampleStatus::Rejected, None),
+            refusals_per_s: window.compute_commit_rate(SampleStatus::RefusedCommit, None),
             replicas,
             links: self.list_link_reports(&topology),
             detours: self.list_detour_reports(&topology),
@@ -298,9 +300,12 @@ impl Node {
 
     fn list_database_reports(&self) -> Vec<DatabaseReport> {
         let loads = self.activity.get_database_loads();
-        let ids: Vec<_> = loads.samples.iter().map(|sample| sample.database).collect();
+        let samples = loads.samples.iter().filter(|sample| sample.request_count > 0);
+        let samples =
+            samples.k_largest_by_key(BUSIEST_DATABASE_COUNT, |sample| sample.request_count).collect_vec();
+        let ids: Vec<_> = samples.iter().map(|sample| sample.database).collect();
         let mut names = self.get_catalog().find_database_names(&ids);
-        let reports = loads.samples.iter().filter_map(|sample| {
+        let reports = samples.iter().filter_map(|sample| {
             let requests_per_s = sample.request_count as f64 / loads.duration.as_secs_f64();
             Some(DatabaseReport {
                 name: names.remove(&sample.database)?,

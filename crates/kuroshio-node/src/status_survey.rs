@@ -1,19 +1,22 @@
-//! Collects the status of every node over the links between nodes, for the status page.
+//! Collects the status of every node, and the use of the databases, over the links between nodes.
 //!
 //! A survey sends one query to each node and waits for the answers. It involves no shard, so it also works when no
-//! quorum exists. One survey runs at a time and its result is reused briefly, so the cost does not grow with the
-//! number of viewers, and is zero without any.
+//! quorum exists. One survey of each kind runs at a time and its result is reused briefly, so the cost does not grow with
+//! the number of viewers, and is zero without any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{DatabaseId, NodeId, Route};
 use kuroshio_routing::ServiceId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 
+use crate::database_ranking::{DatabaseRanking, RankingQuery};
+use crate::database_usage::DatabaseUsage;
 use crate::node::Node;
 use crate::status::{ClusterStatus, NodeAnswer, NodeStatus};
 
@@ -21,69 +24,157 @@ use crate::status::{ClusterStatus, NodeAnswer, NodeStatus};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum SurveyQuery {
+    Status,
+    Candidates(RankingQuery),
+    Usages(Vec<Route>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SurveyAnswer {
+    Status(Box<NodeStatus>),
+    Candidates(Vec<(DatabaseId, f64)>),
+    Usages(Vec<DatabaseUsage>),
+}
+
 /// Each variant holds the survey's random id.
 #[derive(Serialize, Deserialize)]
 enum SurveyMessage {
-    Query(u64),
-    Answer(u64, Box<NodeStatus>),
+    Query(u64, SurveyQuery),
+    Answer(u64, SurveyAnswer),
+}
+
+/// The last result, with its parameters and its expiry. The lock is held during a survey.
+struct ResultCache<P, T>(tokio::sync::Mutex<Option<(P, Arc<T>, Instant)>>);
+
+impl<P, T> Default for ResultCache<P, T> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
+
+impl<P: PartialEq, T> ResultCache<P, T> {
+    async fn fetch_result(&self, parameters: P, survey: impl Future<Output = T>) -> Arc<T> {
+        let mut entry = self.0.lock().await;
+        if let Some((_, result, _)) =
+            entry.as_ref().filter(|entry| entry.0 == parameters && Instant::now() < entry.2)
+        {
+            return result.clone();
+        }
+        let result = Arc::new(survey.await);
+        *entry = Some((parameters, result.clone(), Instant::now() + RESULT_LIFETIME));
+        result
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct StatusSurvey {
-    /// The last result and its expiry. The lock is held during a survey.
-    result: tokio::sync::Mutex<Option<(Arc<ClusterStatus>, Instant)>>,
-    /// The id of the latest survey, and its answers.
-    answers: watch::Sender<(u64, BTreeMap<NodeId, NodeStatus>)>,
+    status: ResultCache<(), ClusterStatus>,
+    ranking: ResultCache<RankingQuery, DatabaseRanking>,
+    /// By the id of their survey.
+    answer_senders: Mutex<BTreeMap<u64, mpsc::UnboundedSender<(NodeId, SurveyAnswer)>>>,
 }
 
 impl Node {
     pub(crate) async fn survey_cluster(&self) -> Arc<ClusterStatus> {
-        let mut result = self.survey.result.lock().await;
-        if let Some((status, _)) = result.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
-            return status.clone();
-        }
-        let (topology, survey_id) = (self.get_catalog().get_topology(), rand::random());
-        self.survey.answers.send_replace((survey_id, BTreeMap::from([(self.id, self.collect_status())])));
-        for &peer in topology.nodes.keys().filter(|&&peer| peer != self.id) {
-            self.send_survey_message(peer, &SurveyMessage::Query(survey_id));
-        }
-        let mut receiver = self.survey.answers.subscribe();
-        let completion =
-            receiver.wait_for(|(_, answers)| topology.nodes.keys().all(|id| answers.contains_key(id)));
-        // After a timeout, the nodes without an answer are reported as unreachable.
-        drop(tokio::time::timeout(ANSWER_TIMEOUT, completion).await);
-        let (_, mut answers) = self.survey.answers.send_replace(Default::default());
+        self.survey.status.fetch_result((), self.collect_statuses()).await
+    }
+
+    pub(crate) async fn survey_databases(&self, query: RankingQuery) -> Arc<DatabaseRanking> {
+        self.survey.ranking.fetch_result(query.clone(), self.rank_databases(&query)).await
+    }
+
+    async fn collect_statuses(&self) -> ClusterStatus {
+        let topology = self.get_catalog().get_topology();
+        let mut answers = self.ask_nodes(topology.nodes.keys().copied().collect(), SurveyQuery::Status).await;
         let nodes = topology.nodes.iter().map(|(id, node)| {
-            let describe_timeout =
-                || format!("it did not answer {} within {ANSWER_TIMEOUT:?}", self.config.name);
-            let region = topology.get_region_name(id.get_region());
-            NodeAnswer::new(node.spec.name.clone(), region, answers.remove(id).ok_or_else(describe_timeout))
+            let result = match answers.remove(id) {
+                Some(SurveyAnswer::Status(status)) => Ok(*status),
+                _ => Err(format!("it did not answer {} within {ANSWER_TIMEOUT:?}", self.config.name)),
+            };
+            NodeAnswer::new(node.spec.name.clone(), topology.get_region_name(id.get_region()), result)
         });
-        let status =
-            Arc::new(ClusterStatus::new(topology.regions.values().cloned().collect(), nodes.collect()));
-        *result = Some((status.clone(), Instant::now() + RESULT_LIFETIME));
-        status
+        ClusterStatus::new(topology.regions.values().cloned().collect(), nodes.collect())
+    }
+
+    /// Returns the answers of those `nodes` that answer within the timeout.
+    pub(crate) async fn ask_nodes(
+        &self,
+        nodes: BTreeSet<NodeId>,
+        query: SurveyQuery,
+    ) -> BTreeMap<NodeId, SurveyAnswer> {
+        let ((sender, mut receiver), survey_id) = (mpsc::unbounded_channel(), rand::random());
+        {
+            let mut senders = self.survey.answer_senders.lock();
+            senders.retain(|_, sender| !sender.is_closed());
+            senders.insert(survey_id, sender);
+        }
+        nodes
+            .iter()
+            .for_each(|&node| self.send_survey_message(node, SurveyMessage::Query(survey_id, query.clone())));
+        let (deadline, mut answers) = (Instant::now() + ANSWER_TIMEOUT, BTreeMap::new());
+        while answers.len() < nodes.len()
+            && let Ok(answer @ Some(_)) = timeout_at(deadline, receiver.recv()).await
+        {
+            answers.extend(answer);
+        }
+        answers
+    }
+
+    /// Runs `work` outside the event loops, because it passes over all databases.
+    pub(crate) async fn run_in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let node = self.share_node();
+        tokio::task::spawn_blocking(move || work(&node)).await.expect("a panic ends the process")
     }
 
     pub(crate) fn handle_survey_message(&self, sender: NodeId, message: &[u8]) {
         match serde_json::from_slice(message) {
-            Ok(SurveyMessage::Query(survey_id)) => {
-                self.send_survey_message(
-                    sender,
-                    &SurveyMessage::Answer(survey_id, Box::new(self.collect_status())),
-                );
-            }
-            Ok(SurveyMessage::Answer(survey_id, status)) => {
-                self.survey.answers.send_modify(|(latest_id, answers)| {
-                    answers.extend((survey_id == *latest_id).then_some((sender, *status)));
-                })
-            }
+            Ok(message) => self.dispatch_survey_message(sender, message),
             Err(error) => tracing::warn!(%sender, %error, "dropping a malformed status message"),
         }
     }
 
-    fn send_survey_message(&self, peer: NodeId, message: &SurveyMessage) {
-        let payload = serde_json::to_vec(message).expect("every map key is a string");
+    fn dispatch_survey_message(&self, sender: NodeId, message: SurveyMessage) {
+        match message {
+            SurveyMessage::Query(survey_id, query) => {
+                let node = self.share_node();
+                tokio::spawn(async move {
+                    node.send_survey_message(
+                        sender,
+                        SurveyMessage::Answer(survey_id, node.answer_survey(query).await),
+                    )
+                });
+            }
+            SurveyMessage::Answer(survey_id, answer) => {
+                if let Some(answer_sender) = self.survey.answer_senders.lock().get(&survey_id) {
+                    // The receiver is gone after its timeout.
+                    drop(answer_sender.send((sender, answer)));
+                }
+            }
+        }
+    }
+
+    async fn answer_survey(&self, query: SurveyQuery) -> SurveyAnswer {
+        match query {
+            SurveyQuery::Status => SurveyAnswer::Status(Box::new(self.collect_status())),
+            SurveyQuery::Candidates(query) => SurveyAnswer::Candidates(
+                self.run_in_background(move |node| node.list_candidates(&query)).await,
+            ),
+            SurveyQuery::Usages(routes) => {
+                SurveyAnswer::Usages(self.run_in_background(move |node| node.list_usages(&routes)).await)
+            }
+        }
+    }
+
+    fn send_survey_message(&self, peer: NodeId, message: SurveyMessage) {
+        if peer == self.id {
+            return self.dispatch_survey_message(peer, message);
+        }
+        let payload = serde_json::to_vec(&message).expect("every map key is a string or an integer");
         self.send_service_message(peer, ServiceId::Status, &payload);
     }
 }

@@ -33,7 +33,8 @@ pub enum ReadReplicaOutput {
 
 /// A read replica that has an inbox, and that the host has yet to run.
 pub struct ReadReplicaTask {
-    pub(crate) route: Route,
+    /// The replicated database.
+    pub route: Route,
     pub(crate) inputs: mpsc::UnboundedReceiver<Input>,
     pub(crate) budget: Arc<NodeBudget>,
     pub(crate) metrics: Arc<Mutex<ReadReplicaMetrics>>,

@@ -8,10 +8,11 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::RegionSpec;
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_node::{ClusterStatus, NodeAnswer, NodeStatus};
+use kuroshio_node::{ClusterStatus, DatabaseRanking, NodeAnswer, NodeStatus};
 use kuroshio_progress::print_notice;
 use reqwest::{Certificate, ClientBuilder, RequestBuilder};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Map, Value as Json};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -108,6 +109,16 @@ impl<'a> AdminClient<'a> {
         surveys.flat_map(|names| stream::iter(names.unwrap_or_default())).collect().await
     }
 
+    /// Makes `node` rank the databases by the parameters of `query`.
+    pub async fn fetch_database_ranking(
+        &self,
+        node: &ClusterNode,
+        query: &[(&str, &str)],
+    ) -> Result<DatabaseRanking> {
+        let request = self.http.get(format!("{}/v1/cluster/databases/status", node.url));
+        self.fetch_json(node, request.query(query)).await
+    }
+
     pub async fn force_recovery(
         &self,
         node: &ClusterNode,
@@ -120,7 +131,11 @@ impl<'a> AdminClient<'a> {
         self.send_request(node, request.json(&body)).await.map(drop)
     }
 
-    async fn send_request(&self, node: &ClusterNode, request: RequestBuilder) -> Result<NodeStatus> {
+    async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        node: &ClusterNode,
+        request: RequestBuilder,
+    ) -> Result<T> {
         let describe_error = |error| anyhow!("{}: {}", node.url, anyhow::Error::from(error).root_cause());
         let response = request.bearer_auth(&self.cluster.admin_token).send().await.map_err(describe_error)?;
         let status_code = response.status();
@@ -128,7 +143,11 @@ impl<'a> AdminClient<'a> {
             let message = response.json().await.map(|body: ErrorBody| body.message).unwrap_or_default();
             bail!("{}: HTTP {status_code}: {message}", node.url);
         }
-        let status: NodeStatus = response.json().await.map_err(describe_error)?;
+        response.json().await.map_err(describe_error)
+    }
+
+    async fn send_request(&self, node: &ClusterNode, request: RequestBuilder) -> Result<NodeStatus> {
+        let status: NodeStatus = self.fetch_json(node, request).await?;
         if status.name != node.name {
             bail!("{} is served by node {:?}, expected {:?}", node.url, status.name, node.name);
         }

@@ -1,4 +1,4 @@
-//! `kuroshio status`: asks every node directly, and names what is unhealthy and why.
+//! `kuroshio status`: asks every node directly, and names what is unhealthy and why. One node then ranks the databases.
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -7,7 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
-use kuroshio_node::{ClusterStatus, NodeAnswer};
+use kuroshio_client::ClusterFile;
+use kuroshio_node::{
+    ClusterStatus, DatabaseRanking, LatencyPercentiles, MAX_RANKING_LENGTH, NodeAnswer, RankedDatabase,
+};
+use kuroshio_progress::print_notice;
 
 use crate::admin_client::{AdminClient, block_on, load_cluster_file};
 
@@ -25,7 +29,21 @@ const HEADINGS: [&str; 11] = [
     "VERSION",
     "PROTOCOL",
 ];
-const TEXT_COLUMN_COUNT: usize = 3;
+const DATABASE_HEADINGS: [&str; 12] = [
+    "DATABASE",
+    "LEADER",
+    "CORES",
+    "SIZE MiB",
+    "KiB/S",
+    "COMMITS/S",
+    "P99 MS",
+    "READS/S",
+    "P99 MS",
+    "REJECTED/S",
+    "REFUSED/S",
+    "READ REPLICAS",
+];
+const SORT_KEYS: [&str; 7] = ["cpu", "size", "traffic", "commits", "reads", "rejections", "refusals"];
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
@@ -38,6 +56,24 @@ pub struct StatusArguments {
     /// Wait up to this long for the cluster to be healthy.
     #[arg(long, value_name = "S", default_value_t = 0)]
     wait_s: u64,
+    /// List only the databases whose names contain this text.
+    #[arg(long, value_name = "TEXT")]
+    search: Option<String>,
+    /// The figure by which the databases are ranked.
+    #[arg(long, value_name = "KEY", default_value = SORT_KEYS[0], value_parser = SORT_KEYS)]
+    sort: String,
+    /// The number of listed databases.
+    #[arg(long, value_name = "COUNT", default_value_t = 10)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_RANKING_LENGTH as u64))]
+    limit: u64,
+}
+
+/// The output of `--json`.
+#[derive(serde::Serialize)]
+struct StatusOutput {
+    #[serde(flatten)]
+    status: ClusterStatus,
+    database_ranking: Option<DatabaseRanking>,
 }
 
 fn build_row(node: &NodeAnswer) -> Vec<String> {
@@ -62,13 +98,71 @@ fn build_row(node: &NodeAnswer) -> Vec<String> {
     row
 }
 
-fn format_status(status: &ClusterStatus) -> String {
+fn build_database_row(database: &RankedDatabase) -> Vec<String> {
+    let format_p99 = |latency: Option<LatencyPercentiles>| {
+        latency.map_or("-".into(), |latency| format!("{:.1}", latency.p99_ms))
+    };
+    vec![
+        database.name.clone(),
+        database.leader.clone().unwrap_or("-".into()),
+        format!("{:.3}", database.used_cores),
+        format!("{:.1}", database.size_bytes as f64 / f64::from(1 << 20)),
+        format!("{:.0}", database.traffic_bytes_per_s / 1024.0),
+        format!("{:.0}", database.commits_per_s),
+        format_p99(database.commit_latency),
+        format!("{:.0}", database.reads_per_s),
+        format_p99(database.read_latency),
+        format!("{:.1}", database.rejections_per_s),
+        format!("{:.1}", database.refusals_per_s),
+        database.read_replicas.len().to_string(),
+    ]
+}
+
+fn format_table(
+    headings: &[&str],
+    text_column_count: usize,
+    rows: impl Iterator<Item = Vec<String>>,
+) -> String {
     let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(HEADINGS).add_rows(status.nodes.iter().map(build_row));
+    table.load_preset(presets::NOTHING).set_header(headings).add_rows(rows);
     for (index, column) in table.column_iter_mut().enumerate() {
-        let alignment = if index < TEXT_COLUMN_COUNT { CellAlignment::Left } else { CellAlignment::Right };
+        let alignment = if index < text_column_count { CellAlignment::Left } else { CellAlignment::Right };
         column.set_padding((0, 2)).set_cell_alignment(alignment);
     }
+    table.trim_fmt()
+}
+
+fn format_ranking(DatabaseRanking { databases, match_count, .. }: &DatabaseRanking) -> String {
+    if databases.is_empty() {
+        return "No database was found.\n\n".into();
+    }
+    let table = format_table(&DATABASE_HEADINGS, 2, databases.iter().map(build_database_row));
+    format!("{table}\n({} of {match_count} databases)\n\n", databases.len())
+}
+
+/// Asks the answering node with the fewest problems. A failure does not hide the cluster's health.
+async fn fetch_ranking(
+    client: &AdminClient<'_>,
+    cluster: &ClusterFile,
+    status: &ClusterStatus,
+    arguments: &StatusArguments,
+) -> Option<DatabaseRanking> {
+    let answers = cluster
+        .nodes
+        .iter()
+        .zip(&status.nodes)
+        .filter_map(|(node, answer)| Some((node, answer.status.as_ref()?)));
+    let (node, _) = answers.min_by_key(|(_, status)| status.problems.len())?;
+    let (search, limit) = (arguments.search.as_deref().unwrap_or_default(), arguments.limit.to_string());
+    let result = client
+        .fetch_database_ranking(node, &[("search", search), ("sort", &arguments.sort), ("limit", &limit)])
+        .await;
+    result.inspect_err(|error| print_notice!("warning: cannot rank the databases: {error}")).ok()
+}
+
+fn format_status(StatusOutput { status, database_ranking }: &StatusOutput) -> String {
+    let table = format_table(&HEADINGS, 3, status.nodes.iter().map(build_row));
+    let ranking = database_ranking.as_ref().map(format_ranking).unwrap_or_default();
     let verdict = match &status.problems[..] {
         [] => "The cluster is healthy.".to_owned(),
         problems => format!("The cluster is unhealthy:\n  {}", problems.join("\n  ")),
@@ -78,22 +172,23 @@ fn format_status(status: &ClusterStatus) -> String {
         .cluster_version
         .map(|version| format!("The cluster version is {version}.\n"))
         .unwrap_or_default();
-    format!("{}\n\n{version}{notices}{verdict}", table.trim_fmt())
+    format!("{table}\n\n{ranking}{version}{notices}{verdict}")
 }
 
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitCode> {
     let (cluster, start_time) = (load_cluster_file(&arguments.cluster)?, Instant::now());
-    let status = block_on(async {
+    let output = block_on(async {
         let client = AdminClient::new(&cluster)?;
         loop {
             let status = client.fetch_cluster_status().await;
             if status.problems.is_empty() || start_time.elapsed().as_secs() >= arguments.wait_s {
-                return Ok(status);
+                let database_ranking = fetch_ranking(&client, &cluster, &status, arguments).await;
+                return Ok(StatusOutput { status, database_ranking });
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     })?;
-    let text = if arguments.json { serde_json::to_string_pretty(&status)? } else { format_status(&status) };
+    let text = if arguments.json { serde_json::to_string_pretty(&output)? } else { format_status(&output) };
     writeln!(std::io::stdout(), "{text}")?;
-    Ok(if status.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if output.status.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

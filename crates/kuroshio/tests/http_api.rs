@@ -208,6 +208,7 @@ async fn check_cluster(client: &ValidatingClient) {
         ("POST", "/v1/cluster", json!({"resume_node": "us-east-1"})),
         ("GET", "/v1/cluster/regions/us-east/databases", Json::Null),
         ("GET", "/v1/cluster/status", Json::Null),
+        ("GET", "/v1/cluster/databases/status?search=game&sort=size&limit=5", Json::Null),
         ("GET", "/v1/node/status", Json::Null),
         ("POST", "/v1/node/force-recovery", json!({"absent_nodes": []})),
         ("PUT", "/v1/node/faults", json!({})),

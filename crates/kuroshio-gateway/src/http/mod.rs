@@ -25,6 +25,7 @@ use kuroshio_grpc::PENALTY_HEADER;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
+pub use self::extract::QueryParameters;
 use self::extract::require_empty_query;
 pub use self::reply::{HttpError, reply_with_confirmation};
 use self::reply::{HttpResult, reply_with_object};
@@ -32,6 +33,8 @@ use crate::readiness::NodeInspector;
 use crate::service::{Service, Session};
 
 const METRICS_PATH: &str = "/metrics";
+/// The only route of the node that has a query string.
+pub const DATABASE_RANKING_PATH: &str = "/v1/cluster/databases/status";
 
 /// Builds the routes of the API and of the node's probes.
 pub fn build_router(
@@ -102,7 +105,7 @@ async fn run_admin_request(
     } else {
         session.authorize_cluster_admin()?;
     }
-    if path != METRICS_PATH {
+    if path != METRICS_PATH && path != DATABASE_RANKING_PATH {
         require_empty_query(request.uri())?;
     }
     if request.method().is_safe() {

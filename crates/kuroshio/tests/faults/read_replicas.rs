@@ -40,6 +40,8 @@ async fn read_replicas_appear_are_replaced_survive_a_failover_and_end_with_the_r
     let description = cluster.send_request(&names[0], "GET", &path, None).await.1;
     assert_eq!(description["read_replicas"], serde_json::json!(replicas));
     assert!(replicas.iter().all(|name| !description["replicas"].to_string().contains(name)), "{description}");
+    let ranking = cluster.send_request(&names[0], "GET", "/v1/cluster/databases/status", None).await.1;
+    assert_eq!(ranking["databases"][0]["read_replicas"], description["read_replicas"]);
     let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
     let output =
         String::from_utf8(run_program(&["db", "show", DATABASE_NAME, &cluster_flag]).stdout).unwrap();

@@ -5,6 +5,7 @@ mod common;
 
 mod cluster_directory;
 mod configuration;
+mod database_ranking;
 mod deployment;
 mod failure_domains;
 mod foreign_data;

@@ -40,6 +40,19 @@ try {
   await waitForText("#regions tr", /us-west3 of 3/);
   await waitForText("#links tr", /us-east–\d+ ms \d+\.\d%/);
   await waitForText("#databases tr", /gameus-east-\d/);
+  const firstRow = "#databases tbody tr:first-child";
+  await waitForText(firstRow, /^gameus-east-\d.*\d \/ \d+\.\d ms/);
+  await waitForText("#database-count", "10 of 31");
+  await page.getByLabel("Find by name").fill("idle-2");
+  await waitForText("#database-count", "10 of 11");
+  await waitForText(firstRow, /^an-idle-2us-east/);
+  await page.getByLabel("Find by name").fill("&limit=1");
+  await waitForText("#databases", "No database was found");
+  await page.getByLabel("Find by name").fill("");
+  await waitForText(firstRow, /^game/);
+  await page.getByLabel("Rank by").selectOption("reads");
+  await waitForText(firstRow, /^an-idle-0/);
+  await page.getByLabel("Rank by").selectOption("cpu");
   const route = page.locator("#latencies tr", { hasText: /us-westus-east/ });
   await route.waitFor();
   const [rttMs, p50Ms, p99Ms] = (await route.locator("td").allTextContents()).slice(3).map(parseFloat);
@@ -53,7 +66,7 @@ try {
 
   // Names are validated elsewhere, so markup can be tested only by rewriting a reply.
   const markup = "<img src=x><b>bold</b>";
-  await page.route("**/v1/cluster/status", async (interception) => {
+  await page.route(/\/v1\/cluster\//, async (interception) => {
     const text = await (await interception.fetch()).text();
     await interception.fulfill({ contentType: "application/json", body: text.replace(/us-west|game/g, markup) });
   });

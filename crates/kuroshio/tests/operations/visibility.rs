@@ -108,6 +108,8 @@ async fn status_page_shows_the_live_cluster_in_chromium() {
     let tools_directory = install_test_tools();
     let cluster = TestCluster::start(CLUSTER_FLAGS).await;
     let database = cluster.create_database("game", "us-east").await;
+    let definitions = (0..30).map(|index| DatabaseDefinition::new(format!("an-idle-{index}"), "us-east"));
+    cluster.connect_client("us-east").await.create_databases(definitions.collect()).await.unwrap();
     let create_token = async |scope: &str| {
         let definition = json!({"databases": [scope], "access": "monitor"});
         let (_, reply) = cluster.send_request("us-east-1", "POST", "/v1/tokens", Some(definition)).await;

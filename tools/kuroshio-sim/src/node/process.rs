@@ -548,7 +548,7 @@ impl Process {
                         simulation.probe_liveness(id, handle.shard, probe)
                     });
                 }
-                NodeOutput::RecordCommits(_)
+                NodeOutput::RecordRequests(_)
                 | NodeOutput::PrepareProbes(_)
                 | NodeOutput::Withdraw(..)
                 | NodeOutput::DeliverMessage(..) => {}

@@ -1,10 +1,10 @@
-// Polls GET /v1/cluster/status and renders it. Every value enters the document as a text node.
+// Polls the status of the cluster and the ranking of its databases. Every value enters the document as a text node.
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
 /** The serving node waits 2 s for the others. */
 const OVERDUE_REPLY_MS = 3000;
-const MAX_DATABASE_COUNT = 10;
+const SEARCH_DELAY_MS = 250;
 const TOKEN_KEY = "kuroshio-token";
 
 const main = document.querySelector("main");
@@ -12,6 +12,7 @@ const getElement = (id) => document.getElementById(id);
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 const findMaximum = (items, getValue) => Math.max(0, ...items.map(getValue));
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 const formatMilliseconds = (ms) => `${ms.toFixed(1)} ms`;
 
 function formatBytes(bytes) {
@@ -126,16 +127,26 @@ function renderLinks({ regions, nodes }) {
   renderTable("links", regions, [["", "", (region) => region.name], ...columns]);
 }
 
-function renderDatabases({ nodes }) {
-  const databases = nodes.flatMap((node) => (node.status?.databases ?? []).map((load) => ({ ...load, node })));
-  databases.sort((first, second) => second.requests_per_s - first.requests_per_s);
-  renderTable("databases", databases.slice(0, MAX_DATABASE_COUNT), [
+function renderDatabases({ databases, match_count, unreachable_nodes }) {
+  const omission = unreachable_nodes.length > 0 ? `; nodes without an answer: ${unreachable_nodes.length}` : "";
+  getElement("database-count").textContent = `${databases.length} of ${formatCount(match_count)}${omission}`;
+  const maximumCores = findMaximum(databases, (database) => database.used_cores) || 1;
+  const formatLatency = (latency) => latency && `${latency.p50_ms.toFixed(1)} / ${formatMilliseconds(latency.p99_ms)}`;
+  renderTable("databases", databases, [
     ["Database", "", (database) => database.name],
-    ["Leader", "", (database) => database.node.name],
+    ["Leader", "", (database) => database.leader],
+    ["CPU cores", "number", (database) => database.used_cores.toFixed(3)],
+    ["", "", (database) => createBars({ rate: database.used_cores }, maximumCores)],
     ["Size", "number", (database) => formatBytes(database.size_bytes)],
-    ["Requests/s", "number", (database) => formatCount(database.requests_per_s)],
-    ["", "", (database) => createBars({ rate: database.requests_per_s }, databases[0].requests_per_s)],
-  ], "No database had requests recently.");
+    ["Traffic/s", "number", (database) => formatBytes(database.traffic_bytes_per_s)],
+    ["Commits/s", "number", (database) => formatCount(database.commits_per_s)],
+    ["p50 / p99", "number", (database) => formatLatency(database.commit_latency)],
+    ["Reads/s", "number", (database) => formatCount(database.reads_per_s)],
+    ["p50 / p99", "number", (database) => formatLatency(database.read_latency)],
+    ["Rejected/s", "number", (database) => database.rejections_per_s.toFixed(1)],
+    ["Refused/s", "number", (database) => database.refusals_per_s.toFixed(1)],
+    ["Read replicas", "number", (database) => formatCount(database.read_replicas.length)],
+  ], "No database was found.");
 }
 
 function renderNodes({ nodes }) {
@@ -166,7 +177,7 @@ function renderCluster(cluster) {
   const routes = listRoutes(cluster);
   renderSummary(cluster, routes);
   renderLatencies(routes);
-  for (const render of [renderRegions, renderLinks, renderDatabases, renderNodes]) render(cluster);
+  for (const render of [renderRegions, renderLinks, renderNodes]) render(cluster);
   main.hidden = false;
 }
 
@@ -178,16 +189,39 @@ function setError(message) {
 }
 
 let polling = new AbortController();
+let databasePolling = new AbortController();
+
+function sendRequest(path, token, signal) {
+  const headers = { authorization: `Bearer ${token}` };
+  return fetch(path, { headers, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) });
+}
+
+/** Polls the ranking that the controls select, in place of the previous one. */
+async function pollDatabases(delayMs) {
+  databasePolling.abort();
+  databasePolling = new AbortController();
+  const [{ signal }, token] = [databasePolling, sessionStorage.getItem(TOKEN_KEY)];
+  const query = new URLSearchParams({ search: getElement("search").value.trim(), sort: getElement("sort").value });
+  for (await sleepFor(delayMs); token && !signal.aborted; await sleepFor(POLL_INTERVAL_MS)) {
+    try {
+      const response = await sendRequest(`v1/cluster/databases/status?${query}`, token, signal);
+      const body = await response.json();
+      if (!response.ok) throw new Error(body.message);
+      renderDatabases(body);
+    } catch (error) {
+      if (signal.aborted) return;
+      getElement("database-count").textContent = "";
+      renderTable("databases", [], [], `Cannot rank the databases: ${error.message}`);
+    }
+  }
+}
 
 async function pollStatus(token, signal) {
   while (!signal.aborted) {
     const markOverdue = () => signal.aborted || setError(`${location.host} has not answered within ${OVERDUE_REPLY_MS} ms.`);
     const overdueTimer = setTimeout(markOverdue, OVERDUE_REPLY_MS);
     try {
-      const response = await fetch("v1/cluster/status", {
-        headers: { authorization: `Bearer ${token}` },
-        signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
-      });
+      const response = await sendRequest("v1/cluster/status", token, signal);
       const body = await response.json();
       if (response.ok) renderCluster(body);
       if (response.status === 401 || response.status === 403) setToken("");
@@ -196,7 +230,7 @@ async function pollStatus(token, signal) {
       if (!signal.aborted) setError(`Cannot get the status from ${location.host}: ${error.message}`);
     }
     clearTimeout(overdueTimer);
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    await sleepFor(POLL_INTERVAL_MS);
   }
 }
 
@@ -212,6 +246,7 @@ function setToken(token) {
   main.hidden = true;
   setError("");
   if (token) pollStatus(token, polling.signal);
+  pollDatabases(0);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -222,4 +257,5 @@ getElement("sign-in").addEventListener("submit", (event) => {
   else setToken(token);
 });
 getElement("sign-out").addEventListener("click", () => setToken(""));
+for (const id of ["search", "sort"]) getElement(id).addEventListener("input", () => pollDatabases(SEARCH_DELAY_MS));
 setToken(sessionStorage.getItem(TOKEN_KEY) ?? "");
