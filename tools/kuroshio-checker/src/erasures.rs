@@ -111,6 +111,25 @@ impl<'a> ErasureIndex<'a> {
         Self(erasures)
     }
 
+    /// Returns `original` without the values that the erasures up to `durable_sequence` remove, and without those that
+    /// `answer` lacks and that an erasure sent by `end_us` covers.
+    pub fn build_expected_answer(
+        &self,
+        answer: &Outcome,
+        bundle: &Bundle,
+        original: &Outcome,
+        durable_sequence: u64,
+        end_us: u64,
+    ) -> Outcome {
+        let erasures =
+            &self.0[self.0.partition_point(|erasure| erasure.sequence <= original.get_sequence())..];
+        erase_values(original, bundle, |index, key| {
+            let max_sequence = if lacks_value(answer, index, key) { u64::MAX } else { durable_sequence };
+            (erasures.iter().take_while(|erasure| erasure.sequence <= max_sequence))
+                .any(|erasure| erasure.start_us <= end_us && covers_key(erasure.range, key))
+        })
+    }
+
     /// Compares each answer to `request` with the `original` outcome of its `bundle`.
     pub fn check_answers(
         &self,
@@ -120,15 +139,10 @@ impl<'a> ErasureIndex<'a> {
         timeline: &Timeline,
         summary: &mut Summary,
     ) -> Result<(), Violation> {
-        let erasures =
-            &self.0[self.0.partition_point(|erasure| erasure.sequence <= original.get_sequence())..];
         for (call, answer) in request.iter_answers() {
             let durable_sequence = timeline.find_sequence_before(call.start_us);
-            let expected = erase_values(original, bundle, |index, key| {
-                let max_sequence = if lacks_value(answer, index, key) { u64::MAX } else { durable_sequence };
-                (erasures.iter().take_while(|erasure| erasure.sequence <= max_sequence))
-                    .any(|erasure| erasure.start_us <= call.end_us && covers_key(erasure.range, key))
-            });
+            let expected =
+                self.build_expected_answer(answer, bundle, original, durable_sequence, call.end_us);
             require!(
                 *answer == expected,
                 WrongErasure,

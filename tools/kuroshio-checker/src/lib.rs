@@ -48,5 +48,5 @@ pub use history::{Call, ClockBounds, History, HistoryOptions, build_full_read};
 pub use model::Model;
 pub use replay::check_history;
 pub use report::{Summary, Violation, ViolationKind};
-pub use restore::check_restored_state;
+pub use restore::{check_restored_outcomes, check_restored_state};
 pub use serial_database::SerialDatabase;

@@ -1,12 +1,15 @@
 //! Compares a restored database with the history of its source.
 
-use kuroshio_proto::{Entry, Key, KeyRange, ReadResponse};
+use kuroshio_proto::{Entry, Key, KeyRange, Operation, Outcome, ReadResponse};
 
+use crate::erasures::{ErasureIndex, erase_values, lacks_value};
 use crate::feed::merge_feed_pages;
 use crate::model::Model;
 use crate::purges::index_marked_purges;
 use crate::report::require;
-use crate::{History, Summary, Violation};
+use crate::requests::RequestIndex;
+use crate::timeline::Timeline;
+use crate::{Call, History, Summary, Violation};
 
 /// Checks `restored`, the answer to [`build_full_read`](crate::build_full_read) on a database that was restored to
 /// `sequence`. `history` must have passed [`check_history`](crate::check_history) with an untrimmed feed.
@@ -41,6 +44,34 @@ pub fn check_restored_state(
                 && actual.is_none_or(|entry| entry.versionstamp.sequence > history.find_last_sequence()),
             WrongRestore,
             "the restore to sequence {sequence} has {actual:?}, expected {expected:?} with a new versionstamp"
+        );
+    }
+    Ok(())
+}
+
+/// Checks the answers of a database that was restored to `sequence`. Each of `retries` has the answered commit of `history`
+/// that it repeats. A backup reads a record after its commit, so the record may reflect erasures after `sequence` too.
+pub fn check_restored_outcomes(
+    history: &History,
+    sequence: u64,
+    retries: &[(&Call, Outcome)],
+) -> Result<(), Violation> {
+    let requests = RequestIndex::build_checked(history, &Timeline::new(history), &mut Summary::default())?;
+    let erasures = ErasureIndex::new(&requests);
+    for (call, answer) in retries {
+        let (Operation::Commit { bundle, .. }, Some(commit_sequence)) =
+            (&call.operation, call.get_observed_sequence())
+        else {
+            panic!("{call:?} is not an answered commit")
+        };
+        let original = requests.resolved[&commit_sequence].outcome.expect("the request is resolved");
+        // No answer of the source has shown these values.
+        let known_part = erase_values(answer, bundle, |index, key| lacks_value(original, index, key));
+        let expected = erasures.build_expected_answer(answer, bundle, original, sequence, u64::MAX);
+        require!(
+            known_part == expected,
+            WrongRestore,
+            "the restore to sequence {sequence} answered the retry of {call:?} with {answer:?}, expected {expected:?}"
         );
     }
     Ok(())

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_backup::{Backup, Connection, Location, Manifest, RestorePoint, Restorer};
-use kuroshio_checker::{build_full_read, check_restored_state};
+use kuroshio_checker::{build_full_read, check_restored_outcomes, check_restored_state};
 use kuroshio_client::Client;
 use kuroshio_proto::Response;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::recorder::{RecordedDatabase, send_operation};
-use crate::recreation::check_retries;
+use crate::recreation::retry_commits;
 use crate::run::Run;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -80,7 +80,11 @@ pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Resul
         }
     });
     let name = &restore.await.with_context(|| format!("cannot restore database {}", source.get_name()))?;
-    check_retries(run, name, &source.sample_recorded_commits(sequence), true).await?;
+    let commits = source.sample_recorded_commits(sequence);
+    let retries = retry_commits(run, name, &commits).await?;
+    check_restored_outcomes(&source.lock_history(), sequence, &retries)
+        .with_context(|| format!("database {name}"))?;
+    retries.iter().for_each(|_| run.count_event("restored outcomes"));
     let read =
         run.retry_until_recovered(|client| send_operation(client.get_database(name), build_full_read()));
     let Response::Read(state) = read.await? else { unreachable!("the SDK checks the type of a reply") };

@@ -1,11 +1,9 @@
 //! The creation of a database under the name of one that an earlier round has deleted.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kuroshio_checker::Call;
-use kuroshio_proto::{
-    Operation, OperationResult, Outcome, ReadRequest, RequestError, RequestId, Response, UnknownReason,
-};
+use kuroshio_proto::{Operation, Outcome, ReadRequest, RequestError, RequestId, UnknownReason};
 
 use crate::recorder::{RecordedDatabase, send_operation};
 use crate::run::Run;
@@ -59,7 +57,9 @@ impl DeletedDatabase {
                 .collect();
             try_join_all(checks).await?;
         }
-        check_retries(run, name, &recorded_commits, false).await?;
+        if let Some((commit, outcome)) = retry_commits(run, name, &recorded_commits).await?.first() {
+            bail!("database {name} answered the retry of {commit:?} with {outcome:?}");
+        }
         let read = run.retry_until_recovered(|client| async {
             client.get_database(name).read(ReadRequest::default()).await
         });
@@ -77,17 +77,14 @@ fn has_timed_id(commit: &Call) -> bool {
     matches!(commit.operation, Operation::Commit { request_id: RequestId::Timed(_), .. })
 }
 
-fn find_outcome(result: &OperationResult) -> Option<&Outcome> {
-    match result {
-        Ok(Response::Outcome(outcome) | Response::OutcomeWithRead(outcome, _)) => Some(outcome),
-        _ => None,
-    }
-}
-
-/// Retries `commits` of another database on the database `name`. A UUIDv7 may be refused as expired. If `name` `is_restored`
-/// from that database, every other retry must return its original outcome.
-pub(crate) async fn check_retries(run: &Run, name: &str, commits: &[Call], is_restored: bool) -> Result<()> {
-    let check_retry = async |commit: &Call| {
+/// Retries `commits` of another database on the database `name`, and returns each with its outcome. It omits the UUIDv7s
+/// that are refused as expired.
+pub(crate) async fn retry_commits<'a>(
+    run: &Run,
+    name: &str,
+    commits: &'a [Call],
+) -> Result<Vec<(&'a Call, Outcome)>> {
+    let retry_commit = async |commit: &'a Call| {
         let retry = run.retry_until_recovered(|client| async {
             match send_operation(client.get_database(name), commit.operation.clone()).await {
                 Err(RequestError::Unknown(cause))
@@ -98,14 +95,11 @@ pub(crate) async fn check_retries(run: &Run, name: &str, commits: &[Call], is_re
                 result => result.map(Some),
             }
         });
-        if let Some(result) = retry.await?.map(Ok) {
-            ensure!(
-                is_restored && find_outcome(&result) == find_outcome(&commit.result),
-                "database {name} answered the retry of {commit:?} with {result:?}"
-            );
-            run.count_event("restored outcomes");
-        }
-        Ok(())
+        let Some(response) = retry.await? else { return anyhow::Ok(None) };
+        Ok(Some((
+            commit,
+            response.into_outcome_reply().context("the reply to a commit has no outcome")?.outcome,
+        )))
     };
-    try_join_all(commits.iter().map(check_retry)).await.map(drop)
+    Ok(try_join_all(commits.iter().map(retry_commit)).await?.into_iter().flatten().collect())
 }
