@@ -15,7 +15,7 @@ use futures::future::{AbortHandle, Abortable};
 use kuroshio_catalog::{Catalog, Credential, Grant};
 use parking_lot::Mutex;
 
-/// One in this many connections is never protected, so that a new connection has time to authenticate.
+/// 1/16 of the connections is never protected, so that a new connection has time to authenticate.
 const EVICTABLE_DIVISOR: usize = 16;
 
 /// By slot id, which is the order of arrival.
