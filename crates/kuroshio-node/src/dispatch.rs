@@ -99,7 +99,8 @@ impl Node {
             NodeOutput::RunJob(handle, job) => {
                 let pool = match job.get_kind() {
                     JobKind::Evaluate | JobKind::Read => &Handle::current(),
-                    JobKind::ReadSnapshot => self.snapshot_pool.handle(),
+                    JobKind::ReadSnapshot => self.demoted_pool.handle(),
+                    JobKind::Apply if job.has_slack() => self.demoted_pool.handle(),
                     _ => self.background_pool.handle(),
                 };
                 let node = self.share_node();

@@ -64,7 +64,7 @@ impl Node {
     ) -> std::io::Result<()> {
         let node = self.clone();
         let run_steps = move || {
-            set_thread_class(ThreadClass::Throughput);
+            set_thread_class(ThreadClass::Maintenance);
             loop {
                 if let Err(error) = run_step(&node.store.segmented) {
                     node.stop_on_storage_error(&error);

@@ -55,8 +55,8 @@ pub(crate) struct Node {
     pub ticker: Arc<Ticker>,
     /// Runs the jobs for which no request waits. Only its blocking pool is used.
     pub background_pool: tokio::runtime::Runtime,
-    /// The same for the reads of snapshots, at a lower priority.
-    pub snapshot_pool: tokio::runtime::Runtime,
+    /// The same at a lower priority, for the reads of snapshots and the applies that have slack.
+    pub demoted_pool: tokio::runtime::Runtime,
     pub job_pool: JobPool,
     pub memory: MemoryShares,
     pub budget: Arc<NodeBudget>,
@@ -154,7 +154,7 @@ impl Node {
                 .build()
         };
         let background_pool = build_pool("background", ThreadClass::Throughput)?;
-        let snapshot_pool = build_pool("snapshot", ThreadClass::Demoted)?;
+        let demoted_pool = build_pool("demoted", ThreadClass::Demoted)?;
         let node = Arc::new_cyclic(|self_reference| Self {
             id,
             spec,
@@ -164,7 +164,7 @@ impl Node {
             log_writer,
             ticker,
             background_pool,
-            snapshot_pool,
+            demoted_pool,
             job_pool,
             budget,
             gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),

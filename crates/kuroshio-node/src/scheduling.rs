@@ -11,7 +11,9 @@ pub(crate) enum ThreadClass {
     Latency,
     /// Apply, flush, compaction and snapshots.
     Throughput,
-    /// The reads of a database that uses much CPU. Eight of these threads have the weight of one other.
+    /// The writers of history segments, at the priority of RocksDB's flushes.
+    Maintenance,
+    /// Applies with slack, and the reads of a database that uses much CPU. Eight of these threads have the weight of one other.
     Demoted,
 }
 
@@ -19,9 +21,15 @@ pub(crate) fn set_thread_class(class: ThreadClass) {
     let (policy, slice_ns) = match class {
         ThreadClass::Log => (libc::SCHED_OTHER, 100_000),
         ThreadClass::Latency => (libc::SCHED_OTHER, 500_000),
-        ThreadClass::Throughput | ThreadClass::Demoted => (libc::SCHED_BATCH, 3_000_000),
+        ThreadClass::Throughput | ThreadClass::Maintenance | ThreadClass::Demoted => {
+            (libc::SCHED_BATCH, 3_000_000)
+        }
     };
-    let nice_increment = if matches!(class, ThreadClass::Demoted) { 10 } else { 0 };
+    let nice_increment = match class {
+        ThreadClass::Log | ThreadClass::Latency | ThreadClass::Throughput => 0,
+        ThreadClass::Maintenance => 5,
+        ThreadClass::Demoted => 10,
+    };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: policy as u32,

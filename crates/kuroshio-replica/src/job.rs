@@ -47,11 +47,21 @@ pub struct Job {
     pub(crate) flow: Option<Flow>,
     pub(crate) prefetch: Option<Arc<Prefetch>>,
     pub(crate) probe: Option<ProbeSlot>,
+    pub(crate) has_slack: bool,
     pub(crate) instance: u64,
     pub(crate) work: Work,
 }
 
 impl Job {
+    pub(crate) fn new(kind: JobKind, instance: u64, work: Work) -> Self {
+        Self { kind, flow: None, prefetch: None, probe: None, has_slack: false, instance, work }
+    }
+
+    /// Returns whether the job is an apply that may take several times as long, so that the host can lower its priority.
+    pub fn has_slack(&self) -> bool {
+        self.has_slack
+    }
+
     /// Returns the purpose of the job.
     pub fn get_kind(&self) -> JobKind {
         self.kind

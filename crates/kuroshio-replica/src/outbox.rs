@@ -140,13 +140,16 @@ impl Outbox {
         probe: Option<ProbeSlot>,
         work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) {
-        self.outputs.push(ReplicaOutput::RunJob(Job {
-            kind,
-            flow,
-            prefetch,
-            probe,
-            instance: self.instance,
-            work: Box::new(work),
-        }));
+        let job = Job::new(kind, self.instance, Box::new(work));
+        self.outputs.push(ReplicaOutput::RunJob(Job { flow, prefetch, probe, ..job }));
+    }
+
+    pub fn start_apply_job(
+        &mut self,
+        has_slack: bool,
+        work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
+    ) {
+        let job = Job::new(JobKind::Apply, self.instance, Box::new(work));
+        self.outputs.push(ReplicaOutput::RunJob(Job { has_slack, ..job }));
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
 struct QueueState {
-    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
+    jobs: VecDeque<(Handle, Box<dyn FnOnce() + Send>)>,
     free_thread_count: usize,
 }
 
@@ -25,21 +25,24 @@ impl JobQueue {
     /// Runs `work` on the blocking pool of `runtime`. Jobs start in the order of their submission.
     pub fn submit_job(self: &Arc<Self>, runtime: &Handle, work: impl FnOnce() + Send + 'static) {
         let mut state = self.0.lock();
-        state.jobs.push_back(Box::new(work));
-        if state.free_thread_count > 0 {
+        state.jobs.push_back((runtime.clone(), Box::new(work)));
+        self.start_next_job(state);
+    }
+
+    fn start_next_job(self: &Arc<Self>, mut state: MutexGuard<'_, QueueState>) {
+        if state.free_thread_count > 0
+            && let Some((runtime, work)) = state.jobs.pop_front()
+        {
             state.free_thread_count -= 1;
             drop(state);
             let queue = self.clone();
-            runtime.spawn_blocking(move || queue.run_jobs());
+            runtime.spawn_blocking(move || {
+                work();
+                let mut state = queue.0.lock();
+                state.free_thread_count += 1;
+                queue.start_next_job(state);
+            });
         }
-    }
-
-    fn run_jobs(&self) {
-        let mut state = self.0.lock();
-        while let Some(work) = state.jobs.pop_front() {
-            MutexGuard::unlocked(&mut state, work);
-        }
-        state.free_thread_count += 1;
     }
 }
 
@@ -49,6 +52,21 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn queued_job_runs_on_its_own_runtime() {
+        let (queue, (name_sender, thread_names)) = (JobQueue::new(1), std::sync::mpsc::sync_channel(0));
+        let names = ["demoted", "normal"];
+        let runtimes = names
+            .map(|name| tokio::runtime::Builder::new_current_thread().thread_name(name).build().unwrap());
+        for runtime in &runtimes {
+            let name_sender = name_sender.clone();
+            queue.submit_job(runtime.handle(), move || {
+                name_sender.send(std::thread::current().name().unwrap().to_owned()).unwrap()
+            });
+        }
+        assert_eq!(names.map(|_| thread_names.recv_timeout(Duration::from_secs(30)).unwrap()), names);
+    }
 
     #[tokio::test]
     async fn jobs_beyond_thread_count_start_in_order_as_others_end() {

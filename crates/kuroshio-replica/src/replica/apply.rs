@@ -1,13 +1,14 @@
 //! Applies committed entries to the store.
 //!
-//! Entries are applied in coalesced runs, by one job at a time, with the applied position in the same write.
+//! Entries are applied in coalesced runs, by one job at a time, with the applied position in the same write. A run
+//! that shares a core with the event loop sets the p99 of commits, so the host is told which ones may yield to that loop.
 
 use kuroshio_pipeline::{Applier, Pipeline};
 use kuroshio_storage::WriteBatch;
 
 use crate::Replica;
 use crate::entry_log::{EntryPosition, collect_entries};
-use crate::job::{Completion, JobKind};
+use crate::job::Completion;
 use crate::records::{AppliedState, StoreState, put_store_state};
 
 /// The entry size above which the applies of a node take turns. Only range deletions over long keys exceed it.
@@ -23,6 +24,9 @@ const LARGE_BACKLOG_BYTES: u64 = 1 << 20;
 const LARGE_INTERVAL_COUNT: u64 = 2;
 /// A run is extended only as far as the store, at the speed of the previous run, applies it in this time.
 const MAX_EXTENDED_RUN_US: u64 = 150_000;
+/// After a longer run, none has slack for that time. On a busy core, a lower priority would bring it near the stall timeout.
+const MAX_RUN_WITH_SLACK_US: u64 = 125_000;
+const SLACK_SUSPENSION_US: u64 = 5_000_000;
 
 /// The times at which committed entries began to accumulate, and at which they are applied.
 #[derive(Clone, Copy)]
@@ -36,6 +40,8 @@ pub(super) struct Apply {
     /// Absent while a job holds it, and after an install.
     applier: Option<Applier>,
     backlog: Option<Backlog>,
+    /// The age of the replica from which runs may have slack.
+    slack_resume_us: u64,
 }
 
 impl Replica {
@@ -83,8 +89,7 @@ impl Replica {
         let threshold_bytes =
             self.context.config.apply_threshold_bytes.min(self.context.config.max_apply_lag_bytes);
         // During an election every replica applies its backlog, because the winner cannot start before.
-        let is_due = self.context.clock.time_us >= apply_us
-            || backlog_bytes >= threshold_bytes + self.context.store.apply_extension_bytes
+        let is_urgent = backlog_bytes >= threshold_bytes + self.context.store.apply_extension_bytes
             || view_index.is_some()
             || self.get_leader().is_none()
             || !self.context.is_caught_up()
@@ -92,6 +97,7 @@ impl Replica {
                 .role
                 .as_leader()
                 .is_some_and(|leader| leader.get_pipeline().is_none_or(Pipeline::is_apply_urgent));
+        let is_due = is_urgent || self.context.clock.time_us >= apply_us;
         if !is_due || self.context.store.write_started_us.is_some() {
             return;
         }
@@ -112,7 +118,11 @@ impl Replica {
             membership: self.context.history.committed.clone(),
         });
         let (budget, now_us) = (self.context.budget.clone(), self.context.clock.now.monotonic_us);
-        self.context.outbox.start_job(JobKind::Apply, move || {
+        // A smaller run ends within a tick.
+        let has_slack = !is_urgent
+            && backlog_bytes >= BUSY_BACKLOG_BYTES
+            && self.context.clock.age_us >= self.apply.slack_resume_us;
+        self.context.outbox.start_apply_job(has_slack, move || {
             let data: Vec<_> =
                 entries.iter().filter_map(|entry| Some((entry.get_term(), entry.get_data()?))).collect();
             let is_large = data.iter().any(|(_, entry)| entry.len() > LARGE_ENTRY_BYTES);
@@ -136,16 +146,19 @@ impl Replica {
             position.index > previous.index && self.context.raft.store().contains_position(position),
             "the applied {position:?} must be in the log, after {previous:?}"
         );
-        self.update_apply_extension(self.context.raft.store().measure_bytes(previous.index, position.index));
+        self.record_run_duration(self.context.raft.store().measure_bytes(previous.index, position.index));
         self.context.record_storage_duration(self.context.store.write_started_us);
         (self.context.store.applied, self.apply.applier, self.context.store.write_started_us) =
             (position, Some(applier), None);
         self.context.metrics.apply_count += 1;
     }
 
-    fn update_apply_extension(&mut self, run_bytes: u64) {
+    fn record_run_duration(&mut self, run_bytes: u64) {
         let (config, store) = (&self.context.config, &mut self.context.store);
         let duration_us = store.write_started_us.map_or(0, |start_us| self.context.clock.time_us - start_us);
+        if duration_us > MAX_RUN_WITH_SLACK_US {
+            self.apply.slack_resume_us = self.context.clock.age_us + SLACK_SUSPENSION_US;
+        }
         store.apply_extension_bytes = (run_bytes * MAX_EXTENDED_RUN_US / duration_us.max(1))
             .saturating_sub(config.apply_threshold_bytes)
             .min(config.max_apply_extension_bytes);

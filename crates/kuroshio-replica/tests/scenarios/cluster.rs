@@ -76,6 +76,8 @@ pub struct Node {
     pub disk_budget: Arc<DiskBudget>,
     pub fsync_us: u64,
     pub job_durations_us: BTreeMap<JobKind, u64>,
+    /// Whether each started apply had slack.
+    pub apply_slacks: Vec<bool>,
     /// Whether scans report progress while they run.
     pub are_scans_progressing: bool,
     pub paused_until_us: u64,
@@ -183,6 +185,7 @@ impl Cluster {
             process: None,
             fsync_us: 8 * MS,
             job_durations_us: BTreeMap::new(),
+            apply_slacks: Vec::new(),
             are_scans_progressing: false,
             paused_until_us: 0,
             pause_kind: PauseKind::DescheduledProcess,
@@ -440,6 +443,7 @@ impl Cluster {
                 self.schedule_event(delay_us, index, Event::Sync(waiter));
             }
             NodeOutput::RunJob(handle, job) => {
+                node.apply_slacks.extend((job.get_kind() == JobKind::Apply).then(|| job.has_slack()));
                 let duration_us = node.job_durations_us.get(&job.get_kind()).copied().unwrap_or(200);
                 let (progress_count, increment) = (AtomicU64::new(0), node.are_scans_progressing.into());
                 job.set_progress_probe(move || progress_count.fetch_add(increment, Ordering::Relaxed));

@@ -319,6 +319,28 @@ fn apply_runs_are_extended_only_on_a_fast_store() {
     );
 }
 
+#[test]
+fn apply_has_slack_unless_it_is_small_or_urgent_or_follows_a_slow_one() {
+    let mut cluster = Cluster::start(3, |config| config.apply_threshold_bytes = 50_000);
+    let steps = [
+        (1_000, 1, false),
+        (40_000, 1, true),
+        (60_000, 1, false),
+        (40_000, 200, true),
+        (40_000, 1, false),
+        (40_000, 1, true),
+    ];
+    for (id, (value_bytes, apply_ms, expected_slack)) in (1_000..).zip(steps) {
+        cluster.nodes[1].job_durations_us.insert(JobKind::Apply, apply_ms * MS);
+        cluster.nodes[1].apply_slacks.clear();
+        let token =
+            cluster.send_commit_with_value(0, id, kuroshio_proto::Value::Bytes(vec![7; value_bytes].into()));
+        cluster.wait_for_reply(token);
+        cluster.run_for(3_000 * MS);
+        assert_eq!(cluster.nodes[1].apply_slacks, [expected_slack], "id is {id}");
+    }
+}
+
 fn start_with_lagging_follower() -> Cluster {
     let mut cluster = Cluster::start(3, shorten_log);
     cluster.isolate_node(2);
