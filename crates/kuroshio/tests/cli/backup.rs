@@ -191,13 +191,20 @@ async fn s3_compatible_storage_holds_a_backup() {
     let mut history = History::fill_database(&database).await;
     let writers = Writers::start_writers(&database);
     expect_exit_code(&run_s3_command("backup game --to s3://backups/daily/game").await, 0);
+    expect_exit_code(&run_s3_command("backup --all --to s3://backups/all").await, 0);
     writers.stop_writers(&mut history).await;
     expect_exit_code(&run_s3_command("backup game --to s3://backups/daily/game").await, 0);
-    expect_exit_code(&run_s3_command("restore copy --from s3://backups/daily/game").await, 0);
-    assert_equal_states(
-        &read_state(&open_database(&cluster, "copy").await).await,
-        &history.compute_state(u64::MAX),
-    );
+    expect_exit_code(&run_s3_command("backup --all --to s3://backups/all").await, 0);
+    for (name, prefix) in [("copy", "daily/game"), ("second-copy", "all")] {
+        expect_exit_code(
+            &run_s3_command(&format!("restore {name} --source game --from s3://backups/{prefix}")).await,
+            0,
+        );
+        assert_equal_states(
+            &read_state(&open_database(&cluster, name).await).await,
+            &history.compute_state(u64::MAX),
+        );
+    }
     assert_failure(&run_s3_command("restore other --from s3://backups/daily").await, "no complete backup");
     assert_failure(&run_s3_command("backup game --to s3://absent/game").await, "absent");
 }
