@@ -3,6 +3,7 @@
 //! While a request is unanswered, new connections probe the regions. A slow request is therefore sent again only if
 //! the first region that answers has changed.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use kuroshio_progress::print_notice;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, ReadRequest, ReadResponse, RequestError, Unknown, UnknownReason,
 };
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 /// The time without an answer after which the regions are probed, and the pause between two such searches.
@@ -34,6 +35,14 @@ type ConfigLister = dyn Fn(Option<&str>) -> Result<Vec<ClientConfig>> + Send + S
 pub struct Connection {
     name: Arc<str>,
     shared: Arc<SharedState>,
+    /// Only a connection without a name has them.
+    regions: Option<Arc<RegionalConnections>>,
+}
+
+/// One connection for each home region, which is opened on its first use.
+struct RegionalConnections {
+    list_configs: Arc<ConfigLister>,
+    connections: Mutex<HashMap<String, Arc<OnceCell<Connection>>>>,
 }
 
 struct SharedState {
@@ -47,7 +56,7 @@ struct SharedState {
 }
 
 struct RegionSelector {
-    list_configs: Box<ConfigLister>,
+    list_configs: Arc<ConfigLister>,
     selected: Selection,
 }
 
@@ -137,15 +146,27 @@ impl RegionSelector {
 impl Connection {
     /// Connects to the first region that answers for the database `name`. `list_configs` returns one configuration per
     /// region, starting with the given one, and is called for each search. This call and each later request are
-    /// repeated for `request_timeout`.
+    /// repeated for `request_timeout`. For a transfer of all databases, `name` is empty.
     pub async fn connect(
         name: &str,
-        mut home_region: Option<String>,
+        home_region: Option<String>,
         request_timeout: Duration,
         list_configs: impl Fn(Option<&str>) -> Result<Vec<ClientConfig>> + Send + Sync + 'static,
     ) -> Result<Self> {
-        let mut selector =
-            RegionSelector { list_configs: Box::new(list_configs), selected: Selection::default() };
+        let list_configs: Arc<ConfigLister> = Arc::new(list_configs);
+        let regions =
+            RegionalConnections { list_configs: list_configs.clone(), connections: Mutex::default() };
+        let connection = Self::open_connection(name, home_region, request_timeout, list_configs).await?;
+        Ok(Self { regions: name.is_empty().then(|| regions.into()), ..connection })
+    }
+
+    async fn open_connection(
+        name: &str,
+        mut home_region: Option<String>,
+        request_timeout: Duration,
+        list_configs: Arc<ConfigLister>,
+    ) -> Result<Self> {
+        let mut selector = RegionSelector { list_configs, selected: Selection::default() };
         let start_time = Instant::now();
         let client = loop {
             match selector.select_region(name, home_region.as_deref()).await {
@@ -161,7 +182,7 @@ impl Connection {
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(home_region));
         let selector = Some(selector.into());
         let shared = SharedState { probed_name: name.into(), request_timeout, client, home_region, selector };
-        Ok(Self { name: name.into(), shared: shared.into() })
+        Ok(Self { name: name.into(), shared: shared.into(), regions: None })
     }
 
     /// Uses only `client`.
@@ -169,12 +190,26 @@ impl Connection {
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(None));
         let shared =
             SharedState { probed_name: name.into(), request_timeout, client, home_region, selector: None };
-        Self { name: name.into(), shared: shared.into() }
+        Self { name: name.into(), shared: shared.into(), regions: None }
     }
 
     /// Returns a connection to the database `name` that shares the client and its region.
     pub(crate) fn with_name(&self, name: impl Into<Arc<str>>) -> Self {
-        Self { name: name.into(), shared: self.shared.clone() }
+        Self { name: name.into(), ..self.clone() }
+    }
+
+    /// Returns a connection that prefers `home_region`, so that the data stays off the links between regions.
+    pub(crate) async fn route_through(self, home_region: &str) -> Self {
+        let Some(regions) = &self.regions else { return self };
+        let cell = regions.connections.lock().await.entry(home_region.into()).or_default().clone();
+        let open_connection = async || {
+            let (region, list_configs) = (Some(home_region.into()), regions.list_configs.clone());
+            // The request that follows reports an outage.
+            let result =
+                Box::pin(Self::open_connection("", region, self.get_request_timeout(), list_configs)).await;
+            result.unwrap_or_else(|_| Self { regions: None, ..self.clone() })
+        };
+        cell.get_or_init(open_connection).await.with_name(self.name.clone())
     }
 
     pub(crate) fn get_name(&self) -> &str {

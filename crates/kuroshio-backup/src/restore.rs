@@ -86,7 +86,8 @@ pub(crate) async fn restore_chain(
         "--keep-tokens requires the name of the source, {:?}, which its tokens have as their scope",
         chain.database
     );
-    let connection = restorer.connection.with_name(definition.name.as_str());
+    let connection =
+        restorer.connection.with_name(definition.name.as_str()).route_through(&definition.home_region).await;
     let load = Load::begin_load(
         &connection,
         &definition,

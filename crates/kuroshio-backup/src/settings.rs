@@ -14,7 +14,7 @@ pub(crate) struct SourceSettings {
     /// The revision, the number of moves begun, and whether the last has ended. It increases with every change.
     #[serde(default)]
     version: (u64, u64, bool),
-    home_region: String,
+    pub home_region: String,
     survives_region: bool,
     max_size_bytes: u64,
     max_commits_per_s: Option<u32>,

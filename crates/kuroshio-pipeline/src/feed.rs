@@ -190,30 +190,24 @@ impl FeedRead {
     }
 
     fn fill_page(&self, page: &mut Page, view: StoreView<'_>) -> Result<(), ReadError> {
-        if matches!(self.selection, Selection::Export(_)) && view.mode == ReadMode::CachedOnly {
-            // Each event may need a lookup of its record.
-            return Err(ReadError::NotCached);
-        }
         let first_sequence = self.get_next_sequence(page) - u64::from(page.start.is_none());
         if first_sequence <= self.applied.sequence {
             let (start, end) = (first_sequence.to_be_bytes(), (self.applied.sequence + 1).to_be_bytes());
-            let max_record_bytes =
-                if view.mode == ReadMode::CachedOnly { MAX_INLINE_RECORD_BYTES } else { usize::MAX };
-            let mut record_bytes = 0;
+            let (mut record_bytes, mut needs_job) = (0, false);
             view.scan_section(Section::Feed, &start, Some(&end), Direction::Forward, |_, record| {
                 record_bytes += record.len();
-                if record_bytes > max_record_bytes {
-                    Ok(ControlFlow::Break(()))
-                } else {
-                    self.append_events(page, record, view)
-                }
+                needs_job = view.mode == ReadMode::CachedOnly
+                    && (record_bytes > MAX_INLINE_RECORD_BYTES || self.needs_request_lookup(record)?);
+                if needs_job { Ok(ControlFlow::Break(())) } else { self.append_events(page, record, view) }
             })?;
-            if record_bytes > max_record_bytes {
-                // A job continues the read.
+            if needs_job {
                 return Err(ReadError::NotCached);
             }
         }
         for record in &self.unapplied_records {
+            if view.mode == ReadMode::CachedOnly && self.needs_request_lookup(record)? {
+                return Err(ReadError::NotCached);
+            }
             if self.append_events(page, record, view)?.is_break() {
                 break;
             }
@@ -222,6 +216,18 @@ impl FeedRead {
             return Err(report_gap(self.get_next_sequence(page)).into());
         }
         Ok(())
+    }
+
+    /// Returns whether the page would read the record of a request id in the feed `record`, which may block.
+    fn needs_request_lookup(&self, record: &[u8]) -> Result<bool, StorageError> {
+        if !matches!(self.selection, Selection::Export(_)) {
+            return Ok(false);
+        }
+        let mut reader = FeedRecordReader::new(record)?;
+        while reader.request.is_none() && reader.peek_versionstamp().is_some() {
+            reader.read_event(|_, _| Ok(()))?;
+        }
+        Ok(reader.request.is_some())
     }
 
     fn append_events(&self, page: &mut Page, record: &[u8], view: StoreView<'_>) -> Visit {

@@ -54,7 +54,9 @@ impl Reader {
 
     /// Completes the scan of `name` if possible, and fetches its next page from `due_time` on, if it needs one.
     pub(super) fn advance_chain(&mut self, name: &Arc<str>, due_time: Instant) -> Result<()> {
-        let Some(Cursor { head, task, chain: Some(chain), .. }) = self.cursors.get_mut(name) else {
+        let Some(Cursor { head, task, chain: Some(chain), settings: Some(settings), .. }) =
+            self.cursors.get_mut(name)
+        else {
             return Ok(());
         };
         if head.is_some_and(|head| chain.position.matches_position(head.position))
@@ -76,11 +78,13 @@ impl Reader {
         let Some(head) = head.filter(|head| task.is_none() && reached_at < Some(head.listed_at)) else {
             return Ok(());
         };
+        let home_region = settings.home_region.clone();
         let (after, connection, can_overshoot) =
             (chain.position, self.connection.with_name(name.clone()), self.is_sole());
         let (permits, queue) = (self.fetch_permits.clone(), self.queue.clone());
         let fetch = async move {
             sleep_until(due_time).await;
+            let connection = connection.route_through(&home_region).await;
             let weight = head.position.sequence.saturating_sub(after.sequence).clamp(1, MAX_FETCH_WEIGHT);
             let _permits = permits.acquire_many(weight as u32).await?;
             // Boxed, so that a task is small until it is due.
@@ -121,16 +125,13 @@ impl Reader {
             };
             self.queue.send_record(Record::Begin(id, start.into()), None);
             let connection = self.connection.with_name(name.clone());
-            let scan = write_snapshot(
-                connection,
-                self.directory.clone(),
-                id,
-                position.sequence,
-                self.page_permits.clone(),
-            );
+            let (home_region, directory, page_permits) =
+                (settings.home_region.clone(), self.directory.clone(), self.page_permits.clone());
             let task = self.spawn_task(&name, async move {
-                let _permit = permit;
-                TaskOutput::Scan(scan.await)
+                let (_permit, connection) = (permit, connection.route_through(&home_region).await);
+                TaskOutput::Scan(
+                    write_snapshot(connection, directory, id, position.sequence, page_permits).await,
+                )
             });
             let scan = Some(ScanState::new(position, Some(task)).into());
             self.get_cursor(&name).chain = Some(OpenChain { scan, ..OpenChain::new(id, position) });
