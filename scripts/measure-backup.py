@@ -147,7 +147,7 @@ def main() -> None:
             report = bench.wait_for_report()
         print(f"{report['completed_per_s']:.0f}/s, {report['server_cpu_us_per_transaction']:.0f} µs of server CPU each")
         print(f"the workers use {cpu_s / arguments.duration_s:.2f} cores")
-        for name in ["remote_commit_excess_ms", "local_commit_ms"]:
+        for name in ["remote_commit_excess_ms", "local_commit_ms", "send_delay_ms"]:
             print(f"{name}: p50 {report[name]['p50']:.1f}, p99 {report[name]['p99']:.1f}")
         if arguments.restore:
             for worker in workers:

@@ -17,8 +17,12 @@ use crate::record::Record;
 use crate::settings::SourceSettings;
 use crate::tokens::split_token;
 
-/// The longest pause between the fetches of two databases.
+/// The longest mean pause between the fetches of two databases.
 const MAX_FETCH_SPACING: Duration = Duration::from_millis(1);
+/// The CPU time that a fetch costs the cluster besides its events, in units of one event.
+const REQUEST_COST: u64 = 20;
+/// Keeps one database from compressing the fetches of all others into a burst.
+const MAX_BACKLOG_COST: u64 = 10_000;
 
 impl Reader {
     pub(super) fn start_listing(&mut self) {
@@ -111,11 +115,13 @@ impl Reader {
         backlogs.sort_unstable_by_key(|(event_count, name)| {
             (*event_count, super::ChainId::get_name_range(name).start().0)
         });
-        let spacing = MAX_FETCH_SPACING.min(interval * 7 / 8 / backlogs.len().max(1) as u32);
+        let estimate_cost = |event_count: u64| (REQUEST_COST + event_count.min(MAX_BACKLOG_COST)) as f64;
+        let total_cost: f64 = backlogs.iter().map(|&(event_count, _)| estimate_cost(event_count)).sum();
+        let duration = (interval * 7 / 8).min(MAX_FETCH_SPACING * backlogs.len() as u32);
         let mut due_time = Instant::now();
-        for (_, name) in backlogs.iter().rev() {
+        for (event_count, name) in backlogs.iter().rev() {
             self.advance_chain(name, due_time)?;
-            due_time += spacing;
+            due_time += duration.mul_f64(estimate_cost(*event_count) / total_cost);
         }
         Ok(())
     }

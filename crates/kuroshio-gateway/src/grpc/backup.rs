@@ -2,9 +2,10 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 use futures::stream::{self, Stream, StreamExt};
 use kuroshio_catalog::{
     Access, Catalog, DatabaseRecord, DatabaseScope, ExportedToken, Grant, Incarnation, Rebinding,
@@ -24,6 +25,9 @@ use crate::service::{Service, Session, convert_result};
 const LISTED_DATABASE_BYTES: usize = 32;
 /// The memory of one exported token, besides its record.
 const EXPORTED_TOKEN_BYTES: usize = 192;
+/// The pause after each page, in which the event loop serves other requests.
+const PAGE_INTERVAL: Duration = Duration::from_millis(1);
+const GROUPS_PER_SHARD: usize = 4;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 1024;
 
 /// Returns the databases of `partition` that `grant` may read.
@@ -132,7 +136,8 @@ pub async fn list_heads(
     });
     service.authorize_result(&session, Ok(())).await?;
 
-    let concurrency = service.catalog.get_topology().shards.len().clamp(1, MAX_CONCURRENT_GROUP_COUNT);
+    let concurrency =
+        (GROUPS_PER_SHARD * service.catalog.get_topology().shards.len()).clamp(1, MAX_CONCURRENT_GROUP_COUNT);
     let catalog = service.catalog.clone();
     let fetch_page = move |records: Vec<Arc<DatabaseRecord>>| {
         let (catalog, cluster_id) = (catalog.clone(), cluster_id.clone());
@@ -143,8 +148,11 @@ pub async fn list_heads(
             v1::HeadPage { databases, ..v1::HeadPage::default() }
         }
     };
-    let pages =
-        stream::iter(groups).map(fetch_page).buffer_unordered(concurrency).chain(stream::iter(last_pages));
+    let pages = stream::iter(groups)
+        .map(fetch_page)
+        .buffer_unordered(concurrency)
+        .then(|page| tokio::time::sleep(PAGE_INTERVAL).map(|()| page))
+        .chain(stream::iter(last_pages));
     Ok(pages.map(move |page| {
         // The stream owns the reservation of its pending pages.
         let (_pending, mut reservation) = (&reservation, service.create_reservation(&session));
