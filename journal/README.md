@@ -11,6 +11,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 ## Decisions
 
 - [Backup, restore and import](decisions/backup.md)
+- [The backup of all databases](decisions/backup-of-all-databases.md)
 - [Verifying every answer of a benchmark](decisions/bench-verifier.md)
 - [The catalog's tree of peers](decisions/catalog-tree.md)
 - [The catalog](decisions/catalog.md)
