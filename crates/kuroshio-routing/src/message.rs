@@ -61,6 +61,8 @@ pub(crate) struct RelayReport {
     pub hold_us: u64,
     /// Whether this is a read of a database that has read servers.
     pub has_read_servers: bool,
+    /// Whether the relay's node is a read replica among them.
+    pub is_read_replica: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

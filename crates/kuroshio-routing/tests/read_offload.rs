@@ -153,6 +153,20 @@ fn remote_gateway_spreads_busy_reads_over_its_ingresses_except_the_leader() {
 }
 
 #[test]
+fn remote_gateway_prefers_the_ingress_with_a_read_replica_and_followers_answer_no_read() {
+    let (mut region, gateway) = (Region::new(1), NodeId::new(RegionId(1), 0));
+    region.run_reads(GATEWAY, 550, 3000);
+    let [replica] = region.list_read_replicas()[..] else { panic!("expected 1 read replica") };
+    let mut router = Router::new(gateway, RouterConfig::default(), 0);
+    router.set_region(RegionId(0), &[MEMBERS[1], replica, MEMBERS[2]]);
+    region.routers.insert(gateway, router);
+    assert_eq!(region.run_reads(MEMBERS[1], 550, 2000).last(), Some(&replica));
+    assert_eq!(region.run_reads(gateway, 550, 1000), [replica]);
+    let relayed_count = region.routers[&replica].get_metrics().relayed_count;
+    assert!(relayed_count > 990, "relayed_count is {relayed_count}");
+}
+
+#[test]
 fn feed_avoids_slow_followers_and_the_page_of_a_read_replica_does_not() {
     let request = ShardRequest::new(ROUTE, &Operation::Read(ReadRequest::default()));
     let page = ShardRequest { class: RequestClass::Control, ..request };

@@ -32,11 +32,13 @@ const SMOOTHING_FACTOR: u64 = 16;
 const LATENCY_STEP_US: u64 = 2_000;
 
 /// A follower's reads cost more and delay commits. So it gets none while a read replica is not saturated, and otherwise counts this many times.
+/// An ingress that must pass a read to another node counts the same.
 const FOLLOWER_COST_FACTOR: u64 = 8;
 
 /// What this router has measured about the reads of one database on one node.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadServer {
+    pub is_read_replica: bool,
     unanswered_count: u64,
     latency_us: u64,
     has_new_sample: bool,
@@ -94,19 +96,25 @@ impl PathTable {
         replicas: &[PlannedReplica],
     ) {
         let region = self.node.get_region();
-        let members = members.iter().copied().filter(|node| node.get_region() == region);
+        let near_members = members.iter().copied().filter(|node| node.get_region() == region);
         let replicas = replicas.iter().filter(|replica| replica.is_serving).map(|replica| replica.node);
-        self.renew_servers(now_us, route, members.chain(replicas));
+        self.renew_servers(now_us, route, near_members.chain(replicas));
+        for (node, server) in &mut self.busy_databases.entry(route).or_default().servers {
+            server.is_read_replica = !members.contains(node);
+        }
     }
 
-    /// Records that an ingress has read servers for the database at `route`, which is in another region.
-    pub fn spread_remote_reads(&mut self, now_us: u64, route: Route) {
+    /// Records that `ingress` has read servers for the database at `route`, which is in another region.
+    pub fn spread_remote_reads(&mut self, now_us: u64, route: Route, ingress: NodeId, is_read_replica: bool) {
         let is_recent =
             |database: &BusyDatabase| now_us + HINT_LIFETIME_US < database.end_us + READ_REPORT_INTERVAL_US;
         if !self.busy_databases.get(&route).is_some_and(is_recent) {
             self.remove_expired_read_servers(now_us);
             let relays = self.get_relays(route.shard.get_region()).to_vec();
             self.renew_servers(now_us, route, relays.into_iter().take(self.ingress_count));
+        }
+        if let Some(server) = self.find_read_server(route, ingress) {
+            server.is_read_replica = is_read_replica;
         }
     }
 
@@ -171,31 +179,34 @@ impl PathTable {
         };
         let mut failed_nodes = Vec::new();
         let (mut local, mut best) = (None, None);
-        let has_replica = servers.last().is_some_and(|(node, _)| !shard.members.contains(node));
+        let has_replica = servers.iter().any(|(_, server)| server.is_read_replica);
+        // Any ingress can take the work of the link between regions, so a remote router excludes none.
         let has_free_replica = servers.iter().any(|(node, server)| {
-            server.latency_us <= SATURATED_LATENCY_US
+            server.is_read_replica
+                && server.latency_us <= SATURATED_LATENCY_US
                 && server.accepts_read(now_us)
-                && !shard.members.contains(node)
                 && node.get_region() == self.node.get_region()
                 && !self.has_failed(*node)
         });
-        let is_reserved =
-            |node| shard.leader == Some(node) || (has_free_replica && shard.members.contains(&node));
-        let get_factor =
-            |node| if has_replica && shard.members.contains(&node) { FOLLOWER_COST_FACTOR } else { 1 };
+        let is_usable = |(node, server): &&(NodeId, ReadServer)| {
+            shard.leader != Some(*node)
+                && server.accepts_read(now_us)
+                && (server.is_read_replica || !has_free_replica)
+        };
+        let get_factor = |server: &ReadServer| {
+            if has_replica && !server.is_read_replica { FOLLOWER_COST_FACTOR } else { 1 }
+        };
         let get_cost = |(node, server): &(NodeId, ReadServer)| {
             let tiebreaker = FixedState::default().hash_one((request.token, node));
             (
                 (server.latency_us / LATENCY_STEP_US + 1).pow(2)
                     * (server.unanswered_count + 1)
-                    * get_factor(*node),
+                    * get_factor(server),
                 tiebreaker,
             )
         };
-        for entry @ &(node, _) in
-            servers.iter().filter(|(node, server)| !is_reserved(*node) && server.accepts_read(now_us))
-        {
-            if node == self.node && get_factor(node) == 1 {
+        for entry @ &(node, ref server) in servers.iter().filter(is_usable) {
+            if node == self.node && get_factor(server) == 1 {
                 local = Some(entry);
             } else if self.has_failed(node) {
                 failed_nodes.push(node);

@@ -218,8 +218,15 @@ impl<C> Router<C> {
         }
         let has_read_servers =
             pending.request.allows_read_server && self.paths.has_read_servers(pending.request.route);
-        let report =
-            RelayReport { leader, has_read_servers, hold_us: now_us.saturating_sub(pending.arrival_us) };
+        let is_read_replica = has_read_servers
+            && (self.paths.find_read_server(pending.request.route, self.node))
+                .is_some_and(|server| server.is_read_replica);
+        let report = RelayReport {
+            leader,
+            has_read_servers,
+            is_read_replica,
+            hold_us: now_us.saturating_sub(pending.arrival_us),
+        };
         self.deliver_result(
             now_us,
             pending.origin,

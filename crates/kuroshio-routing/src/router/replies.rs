@@ -108,7 +108,7 @@ impl<C> Router<C> {
         now_us: u64,
         sender: NodeId,
         token: u64,
-        RelayReport { leader, hold_us, has_read_servers }: RelayReport,
+        RelayReport { leader, hold_us, has_read_servers, is_read_replica }: RelayReport,
         result: &[u8],
     ) {
         let Some(Pending { request, attempts, .. }) = self.pending.get(&token) else { return };
@@ -122,7 +122,7 @@ impl<C> Router<C> {
         let shard = request.route.shard;
         if has_read_servers && self.shards.get(&shard).is_some_and(|state| !state.is_direct(self.node, shard))
         {
-            self.paths.spread_remote_reads(now_us, request.route);
+            self.paths.spread_remote_reads(now_us, request.route, sender, is_read_replica);
         }
         if let Some(leader) = leader.filter(|&leader| leader != sender)
             && (![shard.get_region(), leader.get_region()].contains(&sender.get_region())
