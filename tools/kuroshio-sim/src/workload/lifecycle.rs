@@ -2,7 +2,7 @@
 //!
 //! The history checker models neither deletion nor quotas. This workload checks that sequence numbers continue, that
 //! no key outlives a deletion, that no outcome outlives a creation, and that the outcome of a request
-//! changes only if its id is permanent and a deletion lies in between.
+//! changes only by an erasure, or if its id is permanent and a deletion lies in between.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +12,8 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use kuroshio_checker::{Generator, GeneratorOptions};
 use kuroshio_proto::{
-    Consistency, DatabaseSettings, Operation, OperationResult, Outcome, RequestId, Response, Route,
+    Consistency, DatabaseSettings, MutationResult, Operation, OperationResult, Outcome, RequestId, Response,
+    Route,
 };
 use rand::Rng;
 
@@ -39,6 +40,37 @@ struct Lifecycle {
     /// The last of `deletion_sequences` at the last acknowledged creation.
     creation_sequence: Cell<u64>,
     outcomes: RefCell<BTreeMap<RequestId, Outcome>>,
+}
+
+/// Returns whether the outcomes are equal without the values that either marks as erased.
+fn are_equal_except_for_erasures(first: &Outcome, second: &Outcome) -> bool {
+    copy_erasures(first, second.clone()) == copy_erasures(second, first.clone())
+}
+
+fn copy_erasures(source: &Outcome, mut target: Outcome) -> Outcome {
+    use MutationResult::{Entries, Erased, RemainingEntries, Score, Value};
+    match (source, &mut target) {
+        (Outcome::Committed(source), Outcome::Committed(target)) => {
+            for (source, target) in source.results.iter().zip(&mut target.results) {
+                *target = match (source, &*target) {
+                    (Erased, Value(_) | Score(_)) => Erased,
+                    (RemainingEntries(remaining), Entries(entries) | RemainingEntries(entries)) => {
+                        RemainingEntries(
+                            entries.iter().filter(|entry| remaining.contains(entry)).cloned().collect(),
+                        )
+                    }
+                    _ => continue,
+                };
+            }
+        }
+        (Outcome::NotCommitted(source), Outcome::NotCommitted(target)) => {
+            for (source, target) in source.failed_checks.iter().zip(&mut target.failed_checks) {
+                target.is_erased |= target.entry.take_if(|_| source.is_erased).is_some();
+            }
+        }
+        _ => {}
+    }
+    target
 }
 
 impl LifecycleWorkload {
@@ -142,7 +174,7 @@ impl Lifecycle {
         let previous = self.outcomes.borrow_mut().insert(request_id.clone(), outcome.clone());
         assert!(
             previous.as_ref().is_none_or(|previous| {
-                previous == outcome
+                are_equal_except_for_erasures(previous, outcome)
                     || (request_id.get_time_ms().is_none()
                         && count_earlier_deletions(previous) != count_earlier_deletions(outcome))
             }),
