@@ -33,3 +33,19 @@ and keep their numbers. A patch returns nothing, so it needs no key.
 
 The export feed carries each erasure with its sequence number, and a restore repeats them after its last record. The number is needed because a snapshot page may hold
 a record from after the erasure, which must keep its values. Backup files are never rewritten.
+
+## Figures
+
+One run on 3 nodes, on a 32-core machine with a load above 60. The database had 2,000,000 string ids, each with a failed check of a 100-byte value, and the erasure covered a tenth of them.
+
+| Figure | Value |
+|---|---|
+| The erasure's commit; the next lookup of the last record was already erased | 2 ms |
+| The sweep | 34 s, or 60,000 records/s |
+| p50 and p99 of sequential commits before the sweep; during it | 2.7 and 8.9 ms; 3.5 and 18.3 ms |
+
+## The checker
+
+An answer must lack a value once a later erasure of it is known to be durable, and may lack it once one was sent. The planted bug `sweep-finishes-later-erasures` fails 6 of 250 seeds.
+Three other checks assumed that an outcome never changes, and reported false violations: the retries on a restored database in `kuroshio verify`, the simulator's lifecycle workload, and the
+inference of a lease's end, for a claim whose only answer was erased and whose feed event was trimmed. The first 500 seeds showed none of them.

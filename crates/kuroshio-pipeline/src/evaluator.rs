@@ -21,7 +21,7 @@ use kuroshio_proto::{
 };
 
 use self::claim::Leases;
-pub(crate) use self::claim::find_queue_key;
+pub(crate) use self::claim::parse_lease_key;
 pub(crate) use self::ranked_set::compute_score;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::purge::PurgeSet;

@@ -9,6 +9,7 @@ use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::applier::visit_writes;
+use crate::evaluator::parse_lease_key;
 use crate::format::descriptor::{Contents, Descriptor, Header};
 use crate::format::entry::{decode_entry, iter_writes};
 use crate::format::feed_record::FeedRecordReader;
@@ -40,7 +41,7 @@ pub fn list_move_statuses(entry: &[u8]) -> Result<Vec<(DatabaseId, MoveStatus)>,
     Ok(statuses)
 }
 
-/// Returns the database, the sequence number and the deadline of each expiring row that `entry` writes.
+/// Returns the database, the sequence number and the deadline of each expiring row and each lease that `entry` writes.
 pub fn list_written_deadlines(entry: &[u8]) -> Result<Vec<(DatabaseId, u64, u64)>, StorageError> {
     let mut deadlines = Vec::new();
     for batch in decode_entry(entry)?.1 {
@@ -49,10 +50,14 @@ pub fn list_written_deadlines(entry: &[u8]) -> Result<Vec<(DatabaseId, u64, u64)
             let (Section::Feed, _, Some(record)) = write? else { continue };
             let mut reader = FeedRecordReader::new(record)?;
             while let Some(versionstamp) = reader.peek_versionstamp() {
-                reader.read_event(|_, row| {
+                reader.read_event(|key, row| {
                     let deadline_ms = row.and_then(Row::decode_deadline_ms);
+                    let lease_end_ms = row.and(parse_lease_key(key)).map(|(_, end_ms)| end_ms);
                     deadlines.extend(
-                        deadline_ms.map(|deadline_ms| (batch.database, versionstamp.sequence, deadline_ms)),
+                        deadline_ms
+                            .into_iter()
+                            .chain(lease_end_ms)
+                            .map(|deadline_ms| (batch.database, versionstamp.sequence, deadline_ms)),
                     );
                     Ok(())
                 })?;

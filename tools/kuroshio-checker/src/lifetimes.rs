@@ -129,8 +129,14 @@ impl Lifetimes {
             }
         }
         evaluations.sort_by_cached_key(|Evaluation { writes, .. }| {
-            let is_written =
-                |deadline_ms| writes.values().flatten().any(|entry| entry.expires_at_ms == Some(deadline_ms));
+            // An erased outcome lacks the keys of its claims.
+            let is_written = |deadline_ms| {
+                writes.values().flatten().any(|entry| {
+                    entry.expires_at_ms == Some(deadline_ms)
+                        || parse_lease_key(&entry.key)
+                            .is_some_and(|(lease_end_ms, _)| lease_end_ms == deadline_ms)
+                })
+            };
             let unknown_deadlines_ms = (writes.values().flatten().filter_map(|entry| entry.expires_at_ms))
                 .filter(|deadline_ms| !known_deadlines_ms.clone().any(|known_ms| known_ms == deadline_ms));
             (

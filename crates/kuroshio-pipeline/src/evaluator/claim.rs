@@ -27,12 +27,16 @@ impl Leases {
     }
 }
 
-/// Returns the key that the entry had in its queue, if `key` is that of a claimed entry.
-pub(crate) fn find_queue_key(key: &Key) -> Option<Key> {
+/// Returns the key that the entry had in its queue and the end of its lease, if `key` is that of a claimed entry.
+pub(crate) fn parse_lease_key(key: &[u8]) -> Option<(Key, u64)> {
     let parts = Key::copy_from_slice(key.strip_prefix(b"\x02$claim\x00")?).decode_parts().ok()?;
     let (&KeyPart::Number(part_count), parts) = parts.split_first()? else { return None };
-    let (prefix, [_, suffix @ ..]) = parts.split_at_checked(part_count as usize)? else { return None };
-    Some(Key::from_parts(&[prefix, suffix].concat()))
+    let (prefix, [KeyPart::Number(deadline_ms), suffix @ ..]) =
+        parts.split_at_checked(part_count as usize)?
+    else {
+        return None;
+    };
+    Some((Key::from_parts(&[prefix, suffix].concat()), *deadline_ms as u64))
 }
 
 impl<S: RowSource> Transaction<'_, S> {

@@ -9,7 +9,7 @@ use kuroshio_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
 use super::recorded_reply::RecordedReply;
-use crate::evaluator::find_queue_key;
+use crate::evaluator::parse_lease_key;
 
 /// The key suffix of the next record that a sweep visits.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ impl ErasureFilter {
         self.erasures
             .iter()
             .any(|erasure| sequence < erasure.before_sequence && erasure.range.contains_key(key))
-            || find_queue_key(key).is_some_and(|key| self.covers_key(&key, sequence))
+            || parse_lease_key(key).is_some_and(|(key, _)| self.covers_key(&key, sequence))
     }
 
     /// Returns whether it changed `outcome`.
