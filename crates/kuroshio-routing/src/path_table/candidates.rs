@@ -147,6 +147,9 @@ impl PathTable {
                 candidates.iter().position(|relay| relay.hop.get_node() == server.hop.get_node())
         {
             candidates[..=index].rotate_right(1);
+            // The latency of its reads includes that of the path, and follows the load sooner. So only a detour can be faster.
+            let ingresses = candidates.iter().filter(|relay| relay.hop.get_node().get_region() == home);
+            candidates[0].latency_us = ingresses.filter_map(|relay| relay.latency_us).min();
         }
         let ingresses = self.get_relays(home);
         // An outage of the shard stalls every hop, and must not connect every gateway to the members.
