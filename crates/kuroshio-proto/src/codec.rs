@@ -8,7 +8,12 @@ use serde::{Deserialize, Deserializer, Serialize};
 thread_local! {
     /// The input of the running [`decode_shared`]. Serde passes no context to the decoder of a field.
     static SHARED_INPUT: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+    /// The buffer of [`encode`], which nested calls find empty.
+    static SCRATCH_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
+
+/// Up to this size, copying an encoding is cheaper than measuring it first.
+const MAX_SCRATCH_BYTES: usize = 4096;
 
 /// The reason that bytes are not a valid encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -23,26 +28,33 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Appender(output)).expect("writing to a Vec cannot fail");
+    postcard::serialize_with_flavor(value, Appender { output, max_bytes: usize::MAX })
+        .expect("writing to a Vec cannot fail");
 }
 
 /// The output of [`encode_into`]. The flavors of `postcard` call `memcpy` for every tag and length.
-struct Appender<'a>(&'a mut Vec<u8>);
+struct Appender<'a> {
+    output: &'a mut Vec<u8>,
+    /// The size of `output` above which the encoding fails.
+    max_bytes: usize,
+}
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {
     type Output = ();
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
+        self.try_extend(&[byte])
     }
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match bytes {
-            &[byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ if self.output.len() + bytes.len() > self.max_bytes => {
+                return Err(postcard::Error::SerializeBufferFull);
+            }
+            &[byte] => self.output.push(byte),
+            _ => self.output.extend_from_slice(bytes),
         }
         Ok(())
     }
@@ -59,6 +71,17 @@ pub fn measure_encoding<T: Serialize + ?Sized>(value: &T) -> usize {
 
 /// Returns the encoding of `value`, in a buffer of exactly its size.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut scratch = SCRATCH_BUFFER.take();
+    scratch.clear();
+    let result = postcard::serialize_with_flavor(
+        value,
+        Appender { output: &mut scratch, max_bytes: MAX_SCRATCH_BYTES },
+    );
+    let encoding = result.map(|()| Bytes::copy_from_slice(&scratch));
+    SCRATCH_BUFFER.set(scratch);
+    if let Ok(encoding) = encoding {
+        return encoding;
+    }
     let mut output = Vec::with_capacity(measure_encoding(value));
     encode_into(value, &mut output);
     output.into()
@@ -91,4 +114,22 @@ pub fn deserialize_bytes<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Byt
         Some(input) => <&[u8]>::deserialize(deserializer).map(|bytes| input.slice_ref(bytes)),
         None => Bytes::deserialize(deserializer),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encoding_has_its_exact_capacity_on_both_sides_of_the_scratch_limit() {
+        for size_bytes in (MAX_SCRATCH_BYTES - 8..MAX_SCRATCH_BYTES + 8).chain([0, 100_000, 1]) {
+            // `Bytes` is one slice, and a `Vec` consists of single bytes.
+            let content = vec![7_u8; size_bytes];
+            for encoding in [encode(&(Bytes::from(content.clone()), 300_u32)), encode(&(&content, 300_u32))] {
+                assert_eq!(decode(&encoding), Ok((content.clone(), 300_u32)));
+                assert_eq!(Vec::from(encoding).capacity(), measure_encoding(&(&content, 300_u32)));
+            }
+            assert!(SCRATCH_BUFFER.with_borrow(Vec::capacity) <= 2 * MAX_SCRATCH_BYTES);
+        }
+    }
 }

@@ -1,12 +1,52 @@
 //! The memory allocator. It also serves RocksDB. `journal/decisions/memory.md` has the measurements behind its options.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, c_char};
 use std::ptr::null_mut;
 
 use tikv_jemalloc_sys::mallctl;
+use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// Up to this size, an allocation and a copy are faster than jemalloc's reallocation, which has no fast path.
+const MAX_COPIED_BYTES: usize = 4096;
+
+struct Allocator;
+
+// SAFETY: every block comes from `Jemalloc`, and returns to it with its layout.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's obligations are the same.
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's obligations are the same.
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's obligations are the same.
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
+        // SAFETY: the caller guarantees that `block` has `layout`, and that `new_bytes` is valid with its alignment.
+        unsafe {
+            if layout.size() > MAX_COPIED_BYTES {
+                return Jemalloc.realloc(block, layout, new_bytes);
+            }
+            let new_block = Jemalloc.alloc(Layout::from_size_align_unchecked(new_bytes, layout.align()));
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_bytes));
+                Jemalloc.dealloc(block, layout);
+            }
+            new_block
+        }
+    }
+}
 
 /// - With one arena for all sizes, any thread reuses what another has freed. The resident memory is then the peak of the
 ///   process, and not the sum of the peaks of its 70 or more threads.
