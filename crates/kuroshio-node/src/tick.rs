@@ -59,6 +59,8 @@ thread_local! {
 /// The work that waits for its phase.
 #[derive(Default)]
 struct DeferredWork {
+    /// Whether the phases have been requested or are running.
+    is_scheduled: bool,
     turns: Vec<Waker>,
     writes: Vec<Waker>,
     acknowledgments: Vec<Waker>,
@@ -227,8 +229,10 @@ impl Ticker {
     fn lock_deferred_work(&self) -> Option<MutexGuard<'_, DeferredWork>> {
         let has_phases =
             self.loop_count == 1 && self.read_time_us() >= self.suspension_end_us.load(Ordering::Relaxed);
-        let work = has_phases.then(|| self.deferred_work.lock())?;
-        self.work_deferred.notify_one();
+        let mut work = has_phases.then(|| self.deferred_work.lock())?;
+        if !std::mem::replace(&mut work.is_scheduled, true) {
+            self.work_deferred.notify_one();
+        }
         Some(work)
     }
 
@@ -259,12 +263,23 @@ impl Ticker {
         }
     }
 
+    /// Requests the phases again if work was deferred after its phase.
+    fn schedule_remaining_work(&self) {
+        let DeferredWork { is_scheduled, turns, writes, acknowledgments, results } =
+            &mut *self.deferred_work.lock();
+        *is_scheduled = turns.len() + writes.len() + acknowledgments.len() + results.len() > 0;
+        if *is_scheduled {
+            self.work_deferred.notify_one();
+        }
+    }
+
     /// Runs the phases whenever work waits for one.
     pub async fn run_phases(self: Arc<Self>, log_writer: Arc<LogWriter>) {
         let (log_writer, ticker) = (self.log_writer.get_or_init(|| log_writer), self.clone());
         log_writer.set_sync_listener(move || ticker.handle_sync_end());
         loop {
             self.work_deferred.notified().await;
+            self.deferred_work.lock().is_scheduled = true;
             let start_us = self.read_time_us();
             for _ in 0..INPUT_PASS_COUNT {
                 requeue_task().await;
@@ -288,6 +303,7 @@ impl Ticker {
                 }
                 acknowledgments.into_iter().for_each(Waker::wake);
             }
+            self.schedule_remaining_work();
             let end_us = self.read_time_us();
             if end_us - start_us >= MAX_PHASES_DURATION_US {
                 self.suspension_end_us.store(end_us + SUSPENSION_DURATION_US, Ordering::Relaxed);
