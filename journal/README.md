@@ -128,6 +128,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Measuring the targets against the baseline](measurements/performance.md)
 - [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
 - [Read scaling, hot leaders and the cost of a transaction](measurements/read-scaling-and-cost.md)
+- [One popular title, many subscribers and a large ranked set](measurements/popular-title.md)
 - [The cost of the request path](measurements/request-path.md)
 - [Scale on separate machines](measurements/scale.md)
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
