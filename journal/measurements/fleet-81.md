@@ -58,3 +58,8 @@ kuroshio bench --cluster cluster/cluster.json --workload arcade.toml --run-id RU
 **The benchmark reported 3 violations among 270 million answers, and its model was wrong.** Three keys of one batch had a deadline 4 ms after their commit time plus TTL, while
 one replica of their shard was cut off. The guarantees state that case: the TTL then counts from the faster of the two remaining clocks. On one machine the clocks agree, so the
 model had never needed it. Our first guess, a preemption between two clock readings, was wrong. The verifier now takes `--max-clock-skew-ms`, and is as strict as before without it.
+
+## Second attempt
+
+The question is the same, after hedging and the reductions of packets. A second one precedes it: does a longer tick lower the p99 where the network costs more CPU time than the node?
+On one host it only trades latency for CPU time.
