@@ -238,6 +238,6 @@ impl TenantPlan {
     fn count_ranks_per_preload_bundle(&self) -> u32 {
         let max_rank_count = kuroshio_proto::limits::MAX_MUTATION_COUNT as u32
             / (2 + u32::from(self.preload_scores.is_some()));
-        (PRELOAD_BUNDLE_BYTES / self.get_preload_rank_bytes()).min(max_rank_count)
+        (PRELOAD_BUNDLE_BYTES / self.get_preload_rank_bytes()).clamp(1, max_rank_count)
     }
 }

@@ -155,6 +155,13 @@ fn finds_missing_feed_rows_of_ranked_sets_and_claims() {
 }
 
 #[test]
+fn preloads_values_of_the_maximum_size() {
+    let workload = create_workload(2, "commit = ['add c0 1']")
+        .replace("value_bytes = [8, 64]", "value_bytes = [262144, 262144]\npreload_fraction = 1.0");
+    assert_verified(&run_with_fault(Fault::None, &workload));
+}
+
+#[test]
 fn resolves_unknown_outcomes() {
     let report = run_with_fault(Fault::Timeouts, EVERY_OPERATION);
     assert_verified(&report);
