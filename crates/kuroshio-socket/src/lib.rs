@@ -47,7 +47,9 @@ impl SocketState {
         // `WouldBlock` clears the readiness that preceded the peek, and no later one.
         let _ = self.socket.try_io(Interest::READABLE, || {
             result = self.socket.poll_peek(context, buffer);
-            if buffer.remaining() > 0 { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            // The peek is also pending if the task has used up its budget, and the input is then still unread.
+            let is_drained = result.is_ready() && buffer.remaining() > 0;
+            if is_drained { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
         result.map_ok(|size_bytes| self.peeked_bytes = size_bytes)
     }

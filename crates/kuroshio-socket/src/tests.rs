@@ -53,6 +53,21 @@ async fn close_with_peeked_input_does_not_reset_the_connection() {
     assert_eq!(sender.read(&mut [0]).await.unwrap(), 0);
 }
 
+#[tokio::test]
+async fn read_that_exhausts_the_budget_of_its_task_needs_no_further_input() {
+    // Tokio gives a task 128 operations per poll.
+    for operation_count in 120..128 {
+        let (mut sender, mut stream, _wakers) = connect_streams().await;
+        sender.write_all(&[1; 1000]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        for _ in 0..operation_count {
+            tokio::task::coop::consume_budget().await;
+        }
+        let result = timeout(Duration::from_secs(5), stream.read(&mut [0; 4096])).await;
+        assert!(matches!(result, Ok(Ok(1000))), "{result:?} after {operation_count} operations");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn concurrent_writes_and_ticks_neither_lose_nor_repeat_a_byte() {
     let (mut sender, mut stream, wakers) = connect_streams().await;
