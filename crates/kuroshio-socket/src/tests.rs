@@ -74,12 +74,16 @@ async fn concurrent_writes_and_ticks_neither_lose_nor_repeat_a_byte() {
     let expected = Vec::from_iter((0..500_000_u32).flat_map(u32::to_le_bytes));
     let input = expected.clone();
     tokio::spawn(async move {
-        for (index, chunk) in input.chunks(701).enumerate() {
+        for chunk in input.chunks(701) {
             sender.write_all(chunk).await.unwrap();
-            if index % 3 == 0 {
-                let due_wakers = std::mem::take(&mut *wakers.lock());
-                due_wakers.into_iter().for_each(Waker::wake);
-            }
+        }
+    });
+    // Peeked input can close the receive window, so the ticks must continue after the last write.
+    tokio::spawn(async move {
+        loop {
+            let due_wakers = std::mem::take(&mut *wakers.lock());
+            due_wakers.into_iter().for_each(Waker::wake);
+            tokio::task::yield_now().await;
         }
     });
     let mut output = Vec::new();
