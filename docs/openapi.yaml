@@ -51,7 +51,7 @@ paths:
               required: [home_region]
               properties:
                 home_region: {type: string}
-                survive: {enum: [zone, region]}
+                survive: {type: string, enum: [zone, region]}
       responses:
         "202":
           description: The move is recorded, or the database already has this placement.
@@ -134,13 +134,17 @@ paths:
       requestBody:
         required: true
         description: One call per line, in at most 1 MiB.
-        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchCall"}}}
+        content:
+          application/octet-stream: {schema: {type: string, format: binary, description: The same lines as bytes.}}
+          application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchCall"}}
       responses:
         "200":
           description: One line per call, sent when its reply is ready. The first line can be empty.
           headers:
             Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchReply"}}}
+          content:
+            application/octet-stream: {schema: {type: string, format: binary, description: "The same lines as bytes, for generators without NDJSON."}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchReply"}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/databases/{name}/changes:
@@ -153,15 +157,11 @@ paths:
           in: query
           description: The exclusive start, which is a position, a sequence number or now. It is required unless a stream has Last-Event-ID.
           schema: {type: string}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
-        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
-        - {name: prefix, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
-        - name: prefixes
-          in: query
-          content: {application/json: {schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}}
-        - name: keys
-          in: query
-          content: {application/json: {schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 100000, default: 1000}}
+        - {name: wait_ms, in: query, schema: {type: integer, format: int64, minimum: 0, maximum: 60000, default: 0}}
+        - {name: prefix, in: query, description: The JSON text of a Key., schema: {type: string}}
+        - {name: prefixes, in: query, description: "The JSON text of an array of at most 1,000 Keys.", schema: {type: string}}
+        - {name: keys, in: query, description: "The JSON text of an array of at most 1,000 Keys.", schema: {type: string}}
         - {name: omit_empty, in: query, description: Omits the events without a selected change., schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
@@ -175,7 +175,7 @@ paths:
                 required: [events, next_after, position]
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
-                  next_after: {$ref: "#/components/schemas/Int64"}
+                  next_after: {$ref: "#/components/schemas/LargeInteger"}
                   position: {type: string, description: The opaque after of the next request.}
             text/event-stream:
               schema: {type: string, description: "The data of each message is a FeedEvent, or an Error for the type error."}
@@ -205,32 +205,32 @@ paths:
           content:
             application/json:
               schema:
-                allOf: [$ref: "#/components/schemas/Definition"]
+                allOf: [$ref: "#/components/schemas/Definition", type: object]
                 type: object
                 unevaluatedProperties: false
                 required: [moving_to, move_count, revision, incarnation, leader, replicas, read_replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count, erasure_count]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
-                  move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
-                  revision: {type: integer, description: "Increases with every creation, deletion and change of the settings."}
-                  incarnation: {type: integer, description: "0 for the first database of the name, and higher for each later one."}
+                  move_count: {type: integer, format: int64, description: "The moves that have begun under this name, also automatic ones."}
+                  revision: {type: integer, format: int64, description: "Increases with every creation, deletion and change of the settings."}
+                  incarnation: {type: integer, format: int64, description: "0 for the first database of the name, and higher for each later one."}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
                   read_replicas: {type: array, items: {type: string}, description: The nodes whose read replicas have caught up.}
-                  sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}
-                  size_bytes: {type: [integer, "null"]}
-                  request_bytes: {type: [integer, "null"]}
+                  sequence: {oneOf: [$ref: "#/components/schemas/LargeInteger", type: "null"]}
+                  size_bytes: {type: [integer, "null"], format: int64}
+                  request_bytes: {type: [integer, "null"], format: int64}
                   max_request_bytes: {type: integer, format: int64}
-                  feed_bytes: {type: [integer, "null"]}
-                  purge_count: {type: [integer, "null"], description: The purges that have rows left to remove.}
-                  erasure_count: {type: [integer, "null"], description: The erasures that have stored records left to rewrite.}
-                  effective_feed_retention_ms: {type: [integer, "null"], description: "`feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves"}
+                  feed_bytes: {type: [integer, "null"], format: int64}
+                  purge_count: {type: [integer, "null"], format: int64, description: The purges that have rows left to remove.}
+                  erasure_count: {type: [integer, "null"], format: int64, description: The erasures that have stored records left to rewrite.}
+                  effective_feed_retention_ms: {type: [integer, "null"], format: int64, description: "`feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteDatabase
       summary: Deletes a database with all its keys.
       parameters:
-        - {name: revision, in: query, required: true, description: A database of another revision is a conflict., schema: {type: integer, minimum: 0}}
+        - {name: revision, in: query, required: true, description: A database of another revision is a conflict., schema: {type: integer, format: int64, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Error"}
@@ -241,7 +241,7 @@ paths:
       summary: Lists the databases that the token reaches, in name order.
       parameters:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/DatabaseName"}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000}}
       responses:
         "200":
           description: One page. next_after is null on the last one.
@@ -361,7 +361,7 @@ paths:
               type: [object, "null"]
               additionalProperties: false
               properties:
-                issued_at_ms: {type: integer, minimum: 0, description: A token with another issued_at_ms is a conflict. Only the first rotation may omit it.}
+                issued_at_ms: {type: integer, format: int64, minimum: 0, description: A token with another issued_at_ms is a conflict. Only the first rotation may omit it.}
       responses:
         "200": {$ref: "#/components/responses/IssuedToken"}
         "202": {$ref: "#/components/responses/IssuedToken"}
@@ -390,7 +390,7 @@ paths:
                 add_region:
                   type: object
                   required: [name, rtt_ms]
-                  properties: {name: {type: string}, rtt_ms: {type: array, items: {type: number}}}
+                  properties: {name: {type: string}, rtt_ms: {type: array, items: {type: number, format: double}}}
                 add_node:
                   type: object
                   additionalProperties: false
@@ -401,8 +401,8 @@ paths:
                     zone: {type: string}
                     peer_address: {type: string}
                     client_url: {type: string}
-                    disk: {type: integer}
-                    core_count: {type: integer, minimum: 1}
+                    disk: {type: integer, format: int64}
+                    core_count: {type: integer, format: int64, minimum: 1}
                 drain_node: {type: string}
                 resume_node: {type: string}
                 remove_node: {type: string}
@@ -434,8 +434,8 @@ paths:
                 additionalProperties: false
                 required: [previous_version, cluster_version, unconfirmed_nodes]
                 properties:
-                  previous_version: {type: integer}
-                  cluster_version: {type: integer}
+                  previous_version: {type: integer, format: int64}
+                  cluster_version: {type: integer, format: int64}
                   unconfirmed_nodes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -551,9 +551,9 @@ paths:
               additionalProperties: false
               properties:
                 blocked_peers: {type: array, items: {type: string}}
-                send_delay_ms: {type: integer, minimum: 0, maximum: 65535}
-                fsync_stall_ms: {type: integer, minimum: 0}
-                clock_offset_ms: {type: integer}
+                send_delay_ms: {type: integer, format: int64, minimum: 0, maximum: 65535}
+                fsync_stall_ms: {type: integer, format: int64, minimum: 0}
+                clock_offset_ms: {type: integer, format: int64}
                 resets_time: {type: boolean}
                 is_writer_paused: {type: boolean}
                 failed_stage: {enum: [sequencer, writer, null]}
@@ -574,10 +574,10 @@ paths:
           headers:
             kuroshio-penalty-ms:
               description: The time that a client adds to this request's latency when it compares gateways.
-              schema: {type: integer, minimum: 0}
+              schema: {type: integer, format: int64, minimum: 0}
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, required: [status], properties: {status: {const: ok}}}
+              schema: {type: object, additionalProperties: false, required: [status], properties: {status: {type: string, enum: [ok]}}}
 
   /readyz:
     get:
@@ -589,7 +589,7 @@ paths:
           description: The node is ready.
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, required: [status], properties: {status: {const: ready}}}
+              schema: {type: object, additionalProperties: false, required: [status], properties: {status: {type: string, enum: [ready]}}}
         default: {$ref: "#/components/responses/Error"}
 
   /metrics:
@@ -612,17 +612,17 @@ components:
       name: revision
       in: query
       description: The request is a conflict unless the database that had this revision exists. With 0, a PUT only creates.
-      schema: {type: integer, minimum: 0}
+      schema: {type: integer, format: int64, minimum: 0}
     Incarnation:
       name: incarnation
       in: query
       description: The request is a conflict in any other database of the name. After a recreation, string ids, updates and moves require it.
-      schema: {type: integer, minimum: 0}
+      schema: {type: integer, format: int64, minimum: 0}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 
   headers:
-    Gateway: {description: "The id of the answering node, if it names preferred gateways.", schema: {type: integer}}
-    PreferredGateway: {description: "The id of the database's preferred gateway, if it has one.", schema: {type: integer}}
+    Gateway: {description: "The id of the answering node, if it names preferred gateways.", schema: {type: integer, format: int64}}
+    PreferredGateway: {description: "The id of the database's preferred gateway, if it has one.", schema: {type: integer, format: int64}}
 
   responses:
     Outcome:
@@ -636,7 +636,7 @@ components:
     Error:
       description: An invalid request (400, 413), or a request without a final answer.
       headers:
-        Retry-After: {description: Seconds to wait. Present with 429 and 503., schema: {type: integer}}
+        Retry-After: {description: Seconds to wait. Present with 429 and 503., schema: {type: integer, format: int64}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     PutDatabase:
       description: The database is usable through every node.
@@ -661,7 +661,7 @@ components:
       content:
         application/json:
           schema:
-            allOf: [$ref: "#/components/schemas/TokenRecord"]
+            allOf: [$ref: "#/components/schemas/TokenRecord", type: object]
             type: object
             unevaluatedProperties: false
             required: [token]
@@ -676,7 +676,7 @@ components:
             properties:
               regions: {type: object, additionalProperties: {type: object, required: [name, rtt_ms]}}
               nodes: {type: object, additionalProperties: {type: object, required: [spec, is_draining, is_dead]}}
-              removed_nodes: {type: array, items: {type: integer}}
+              removed_nodes: {type: array, items: {type: integer, format: int64}}
               shards: {type: object, additionalProperties: {type: object, required: [id, survive, state, members]}}
     NodeStatus:
       description: The status of the serving node.
@@ -689,9 +689,9 @@ components:
             type: object
             required: [problems, notices, cluster_version, regions, nodes]
             properties:
-              problems: {type: array}
+              problems: {type: array, items: {}}
               notices: {type: array, items: {type: string}}
-              cluster_version: {type: [integer, "null"]}
+              cluster_version: {type: [integer, "null"], format: int64}
               regions: {type: array, items: {type: object, required: [name, rtt_ms]}}
               nodes:
                 type: array
@@ -731,17 +731,17 @@ components:
     RequestId: {type: string, minLength: 1, maxLength: 128, description: At most 128 bytes; preferably a UUIDv7.}
     Versionstamp: {type: string, pattern: "^[0-9a-f]{20}$"}
     Base64: {type: string, contentEncoding: base64}
-    Int64:
+    LargeInteger:
       description: A signed 64-bit integer. Replies write a magnitude above 2^53 - 1 as a string.
-      oneOf: [{type: integer}, {type: string, pattern: "^-?[0-9]+$"}]
-    TtlMs: {type: integer, minimum: 1, maximum: 3153600000000}
+      oneOf: [{type: integer, format: int64}, {type: string, pattern: "^-?[0-9]+$"}]
+    TtlMs: {type: integer, format: int64, minimum: 1, maximum: 3153600000000}
 
     Key: {type: array, items: {$ref: "#/components/schemas/KeyPart"}}
     KeyPart:
       oneOf:
         - type: string
         - type: boolean
-        - {type: number, minimum: -9007199254740991, maximum: 9007199254740991}
+        - {type: number, format: double, minimum: -9007199254740991, maximum: 9007199254740991}
         - type: object
           additionalProperties: false
           minProperties: 1
@@ -757,7 +757,7 @@ components:
       minProperties: 1
       maxProperties: 1
       properties:
-        int: {$ref: "#/components/schemas/Int64"}
+        int: {$ref: "#/components/schemas/LargeInteger"}
         string: {type: string}
         json: {}
         bytes: {$ref: "#/components/schemas/Base64"}
@@ -771,12 +771,13 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         value: {$ref: "#/components/schemas/Value"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
-        expires_at_ms: {type: integer}
-    OptionalEntry: {oneOf: [$ref: "#/components/schemas/Entry", type: "null"]}
+        expires_at_ms: {type: integer, format: int64}
 
     Range:
       type: object
-      anyOf: [required: [prefix], required: [start, end]]
+      # Generators would turn an anyOf into a union of untyped objects.
+      if: {required: [prefix]}
+      else: {required: [start, end]}
       properties:
         prefix: {$ref: "#/components/schemas/Key"}
         start: {$ref: "#/components/schemas/Key"}
@@ -793,151 +794,242 @@ components:
         read: {$ref: "#/components/schemas/ReadRequest", description: A strong read that follows the outcome.}
 
     Check:
-      type: object
       oneOf:
-        - additionalProperties: false
-          required: [key, versionstamp]
-          properties:
-            key: {$ref: "#/components/schemas/Key"}
-            versionstamp: {oneOf: [$ref: "#/components/schemas/Versionstamp", type: "null"]}
-        - additionalProperties: false
-          required: [key, equals]
-          properties:
-            key: {$ref: "#/components/schemas/Key"}
-            equals: {$ref: "#/components/schemas/Value"}
-        - additionalProperties: false
-          required: [key]
-          minProperties: 2
-          properties:
-            key: {$ref: "#/components/schemas/Key"}
-            at_least: {$ref: "#/components/schemas/Int64"}
-            at_most: {$ref: "#/components/schemas/Int64"}
-        - additionalProperties: false
-          required: [range_token]
-          properties:
-            range_token: {type: string}
-        - additionalProperties: false
-          required: [range, count_at_most]
-          properties:
-            range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
-            count_at_most: {type: integer, minimum: 0, maximum: 9999}
+        - $ref: "#/components/schemas/VersionstampCheck"
+        - $ref: "#/components/schemas/EqualityCheck"
+        - $ref: "#/components/schemas/AtLeastCheck"
+        - $ref: "#/components/schemas/AtMostCheck"
+        - $ref: "#/components/schemas/RangeCheck"
+        - $ref: "#/components/schemas/CountCheck"
+    VersionstampCheck:
+      type: object
+      additionalProperties: false
+      required: [key, versionstamp]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        versionstamp: {type: [string, "null"], pattern: "^[0-9a-f]{20}$"}
+    EqualityCheck:
+      type: object
+      additionalProperties: false
+      required: [key, equals]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        equals: {$ref: "#/components/schemas/Value"}
+    AtMostCheck:
+      type: object
+      additionalProperties: false
+      required: [key, at_most]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        at_most: {$ref: "#/components/schemas/LargeInteger"}
+    AtLeastCheck:
+      type: object
+      additionalProperties: false
+      required: [key, at_least]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        at_least: {$ref: "#/components/schemas/LargeInteger"}
+        at_most: {$ref: "#/components/schemas/LargeInteger"}
+    RangeCheck:
+      type: object
+      additionalProperties: false
+      required: [range_token]
+      properties:
+        range_token: {type: string}
+    CountCheck:
+      type: object
+      additionalProperties: false
+      required: [range, count_at_most]
+      properties:
+        range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
+        count_at_most: {type: integer, format: int64, minimum: 0, maximum: 9999}
 
     Mutation:
-      type: object
       oneOf:
-        - additionalProperties: false
-          required: [op, key, value]
-          properties:
-            op: {const: set}
-            key: {$ref: "#/components/schemas/Key"}
-            value: {$ref: "#/components/schemas/Value"}
-            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
-        - additionalProperties: false
-          required: [op, key]
-          properties:
-            op: {const: delete}
-            key: {$ref: "#/components/schemas/Key"}
-        - additionalProperties: false
-          required: [op, range]
-          properties:
-            op: {enum: [delete_range, purge_range, erase]}
-            range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
-        - additionalProperties: false
-          required: [op, key, amount]
-          properties:
-            op: {const: add}
-            key: {$ref: "#/components/schemas/Key"}
-            amount: {$ref: "#/components/schemas/Int64"}
-            min: {$ref: "#/components/schemas/Int64"}
-            max: {$ref: "#/components/schemas/Int64"}
-            clamp: {type: boolean, default: false}
-            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
-        - additionalProperties: false
-          required: [op, key, amount]
-          properties:
-            op: {enum: [min, max]}
-            key: {$ref: "#/components/schemas/Key"}
-            amount: {$ref: "#/components/schemas/Int64"}
-            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
-        - additionalProperties: false
-          required: [op, prefix, value]
-          properties:
-            op: {const: push}
-            prefix: {$ref: "#/components/schemas/Key"}
-            value: {$ref: "#/components/schemas/Value"}
-            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
-        - additionalProperties: false
-          required: [op, prefix, count]
-          properties:
-            op: {const: pop}
-            prefix: {$ref: "#/components/schemas/Key"}
-            count: {type: integer, minimum: 1, maximum: 1000}
-            min_count: {type: integer, minimum: 0, description: The default is count.}
-            into: {$ref: "#/components/schemas/Key"}
-        - additionalProperties: false
-          required: [op, key, patch]
-          properties:
-            op: {const: patch}
-            key: {$ref: "#/components/schemas/Key"}
-            patch: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/PatchOperation"}}
-        - additionalProperties: false
-          required: [op, prefix, member, score]
-          properties:
-            op: {const: set_score}
-            prefix: {$ref: "#/components/schemas/Key"}
-            member: {$ref: "#/components/schemas/KeyPart"}
-            score: {$ref: "#/components/schemas/Int64"}
-            mode: {enum: [set, max, min, add], default: set}
-        - additionalProperties: false
-          required: [op, prefix, member]
-          properties:
-            op: {const: remove_score}
-            prefix: {$ref: "#/components/schemas/Key"}
-            member: {$ref: "#/components/schemas/KeyPart"}
-        - additionalProperties: false
-          required: [op, prefix, count, lease_ms]
-          properties:
-            op: {const: claim}
-            prefix: {$ref: "#/components/schemas/Key"}
-            count: {type: integer, minimum: 1, maximum: 1000}
-            min_count: {type: integer, minimum: 0, description: The default is count.}
-            lease_ms: {$ref: "#/components/schemas/TtlMs"}
+        - $ref: "#/components/schemas/SetMutation"
+        - $ref: "#/components/schemas/DeleteMutation"
+        - $ref: "#/components/schemas/RangeMutation"
+        - $ref: "#/components/schemas/AddMutation"
+        - $ref: "#/components/schemas/MinMaxMutation"
+        - $ref: "#/components/schemas/PushMutation"
+        - $ref: "#/components/schemas/PopMutation"
+        - $ref: "#/components/schemas/PatchMutation"
+        - $ref: "#/components/schemas/SetScoreMutation"
+        - $ref: "#/components/schemas/RemoveScoreMutation"
+        - $ref: "#/components/schemas/ClaimMutation"
+      discriminator:
+        propertyName: op
+        mapping:
+          set: "#/components/schemas/SetMutation"
+          delete: "#/components/schemas/DeleteMutation"
+          delete_range: "#/components/schemas/RangeMutation"
+          purge_range: "#/components/schemas/RangeMutation"
+          erase: "#/components/schemas/RangeMutation"
+          add: "#/components/schemas/AddMutation"
+          min: "#/components/schemas/MinMaxMutation"
+          max: "#/components/schemas/MinMaxMutation"
+          push: "#/components/schemas/PushMutation"
+          pop: "#/components/schemas/PopMutation"
+          patch: "#/components/schemas/PatchMutation"
+          set_score: "#/components/schemas/SetScoreMutation"
+          remove_score: "#/components/schemas/RemoveScoreMutation"
+          claim: "#/components/schemas/ClaimMutation"
+    SetMutation:
+      type: object
+      additionalProperties: false
+      required: [op, key, value]
+      properties:
+        op: {type: string, enum: [set]}
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+    DeleteMutation:
+      type: object
+      additionalProperties: false
+      required: [op, key]
+      properties:
+        op: {type: string, enum: [delete]}
+        key: {$ref: "#/components/schemas/Key"}
+    RangeMutation:
+      type: object
+      additionalProperties: false
+      required: [op, range]
+      properties:
+        op: {type: string, enum: [delete_range, purge_range, erase]}
+        range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
+    AddMutation:
+      type: object
+      additionalProperties: false
+      required: [op, key, amount]
+      properties:
+        op: {type: string, enum: [add]}
+        key: {$ref: "#/components/schemas/Key"}
+        amount: {$ref: "#/components/schemas/LargeInteger"}
+        min: {$ref: "#/components/schemas/LargeInteger"}
+        max: {$ref: "#/components/schemas/LargeInteger"}
+        clamp: {type: boolean, default: false}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+    MinMaxMutation:
+      type: object
+      additionalProperties: false
+      required: [op, key, amount]
+      properties:
+        op: {type: string, enum: [min, max]}
+        key: {$ref: "#/components/schemas/Key"}
+        amount: {$ref: "#/components/schemas/LargeInteger"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+    PushMutation:
+      type: object
+      additionalProperties: false
+      required: [op, prefix, value]
+      properties:
+        op: {type: string, enum: [push]}
+        prefix: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+    PopMutation:
+      type: object
+      additionalProperties: false
+      required: [op, prefix, count]
+      properties:
+        op: {type: string, enum: [pop]}
+        prefix: {$ref: "#/components/schemas/Key"}
+        count: {type: integer, format: int64, minimum: 1, maximum: 1000}
+        min_count: {type: integer, format: int64, minimum: 0, description: The default is count.}
+        into: {$ref: "#/components/schemas/Key"}
+    PatchMutation:
+      type: object
+      additionalProperties: false
+      required: [op, key, patch]
+      properties:
+        op: {type: string, enum: [patch]}
+        key: {$ref: "#/components/schemas/Key"}
+        patch: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/PatchOperation"}}
+    SetScoreMutation:
+      type: object
+      additionalProperties: false
+      required: [op, prefix, member, score]
+      properties:
+        op: {type: string, enum: [set_score]}
+        prefix: {$ref: "#/components/schemas/Key"}
+        member: {$ref: "#/components/schemas/KeyPart"}
+        score: {$ref: "#/components/schemas/LargeInteger"}
+        mode: {type: string, enum: [set, max, min, add], default: set}
+    RemoveScoreMutation:
+      type: object
+      additionalProperties: false
+      required: [op, prefix, member]
+      properties:
+        op: {type: string, enum: [remove_score]}
+        prefix: {$ref: "#/components/schemas/Key"}
+        member: {$ref: "#/components/schemas/KeyPart"}
+    ClaimMutation:
+      type: object
+      additionalProperties: false
+      required: [op, prefix, count, lease_ms]
+      properties:
+        op: {type: string, enum: [claim]}
+        prefix: {$ref: "#/components/schemas/Key"}
+        count: {type: integer, format: int64, minimum: 1, maximum: 1000}
+        min_count: {type: integer, format: int64, minimum: 0, description: The default is count.}
+        lease_ms: {$ref: "#/components/schemas/TtlMs"}
 
     JsonPointer: {type: string, pattern: "^(/([^/~]|~[01])*)*$"}
-    Decimal: {type: [number, string], description: "A JSON number, or its text."}
+    Decimal: {oneOf: [{type: number, format: double}, {type: string}], description: "A JSON number, or its text."}
     PatchOperation:
-      type: object
       oneOf:
-        - additionalProperties: false
-          required: [op, path, value]
-          properties: {op: {enum: [add, replace, test]}, path: {$ref: "#/components/schemas/JsonPointer"}, value: {}}
-        - additionalProperties: false
-          required: [op, path]
-          properties: {op: {const: remove}, path: {$ref: "#/components/schemas/JsonPointer"}}
-        - additionalProperties: false
-          required: [op, path, from]
-          properties:
-            op: {enum: [move, copy]}
-            path: {$ref: "#/components/schemas/JsonPointer"}
-            from: {$ref: "#/components/schemas/JsonPointer"}
-        - additionalProperties: false
-          required: [op, path, amount]
-          properties:
-            op: {const: increment}
-            path: {$ref: "#/components/schemas/JsonPointer"}
-            amount: {$ref: "#/components/schemas/Decimal"}
-            min: {$ref: "#/components/schemas/Decimal"}
-            max: {$ref: "#/components/schemas/Decimal"}
+        - $ref: "#/components/schemas/ValueOperation"
+        - $ref: "#/components/schemas/RemoveOperation"
+        - $ref: "#/components/schemas/TransferOperation"
+        - $ref: "#/components/schemas/IncrementOperation"
+      discriminator:
+        propertyName: op
+        mapping:
+          add: "#/components/schemas/ValueOperation"
+          replace: "#/components/schemas/ValueOperation"
+          test: "#/components/schemas/ValueOperation"
+          remove: "#/components/schemas/RemoveOperation"
+          move: "#/components/schemas/TransferOperation"
+          copy: "#/components/schemas/TransferOperation"
+          increment: "#/components/schemas/IncrementOperation"
+    ValueOperation:
+      type: object
+      additionalProperties: false
+      required: [op, path, value]
+      properties: {op: {type: string, enum: [add, replace, test]}, path: {$ref: "#/components/schemas/JsonPointer"}, value: {}}
+    RemoveOperation:
+      type: object
+      additionalProperties: false
+      required: [op, path]
+      properties: {op: {type: string, enum: [remove]}, path: {$ref: "#/components/schemas/JsonPointer"}}
+    TransferOperation:
+      type: object
+      additionalProperties: false
+      required: [op, path, from]
+      properties:
+        op: {type: string, enum: [move, copy]}
+        path: {$ref: "#/components/schemas/JsonPointer"}
+        from: {$ref: "#/components/schemas/JsonPointer"}
+    IncrementOperation:
+      type: object
+      additionalProperties: false
+      required: [op, path, amount]
+      properties:
+        op: {type: string, enum: [increment]}
+        path: {$ref: "#/components/schemas/JsonPointer"}
+        amount: {$ref: "#/components/schemas/Decimal"}
+        min: {$ref: "#/components/schemas/Decimal"}
+        max: {$ref: "#/components/schemas/Decimal"}
 
     Committed:
       type: object
       additionalProperties: false
       required: [status, sequence, versionstamp, time_ms, results]
       properties:
-        status: {const: committed}
-        sequence: {$ref: "#/components/schemas/Int64"}
+        status: {type: string, enum: [committed]}
+        sequence: {$ref: "#/components/schemas/LargeInteger"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
-        time_ms: {type: integer}
+        time_ms: {type: integer, format: int64}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}
         erased: {type: boolean, description: Present and true if a result is erased.}
@@ -950,7 +1042,7 @@ components:
               erased: {type: boolean, description: "Present and true if an erasure has removed the value, the score or some entries."}
               value: {$ref: "#/components/schemas/Value"}
               key: {$ref: "#/components/schemas/Key"}
-              score: {$ref: "#/components/schemas/Int64"}
+              score: {$ref: "#/components/schemas/LargeInteger"}
               entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
 
     Rejected:
@@ -958,13 +1050,14 @@ components:
       additionalProperties: false
       required: [status, sequence, time_ms, reason, failed_checks]
       properties:
-        status: {const: not_committed}
-        sequence: {$ref: "#/components/schemas/Int64"}
-        time_ms: {type: integer}
+        status: {type: string, enum: [not_committed]}
+        sequence: {$ref: "#/components/schemas/LargeInteger"}
+        time_ms: {type: integer, format: int64}
         reason:
+          type: string
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
                  result_too_large, key_exists, patch_failed]
-        mutation_index: {type: integer}
+        mutation_index: {type: integer, format: int64}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}
         erased: {type: boolean, description: Present and true if a failed check is erased.}
@@ -975,31 +1068,42 @@ components:
             additionalProperties: false
             required: [index, entry]
             properties:
-              index: {type: integer}
-              entry: {$ref: "#/components/schemas/OptionalEntry"}
+              index: {type: integer, format: int64}
+              entry: {oneOf: [$ref: "#/components/schemas/Entry", type: "null"]}
               erased: {type: boolean, description: Present and true if an erasure has removed the entry.}
 
     Error:
-      type: object
       oneOf:
-        - additionalProperties: false
-          required: [status, reason, message]
-          properties:
-            status: {const: not_committed}
-            reason: {const: invalid_request}
-            message: {type: string}
-        - additionalProperties: false
-          required: [status, retryable, reason, message]
-          properties:
-            status: {const: unknown}
-            retryable: {type: boolean}
-            reason:
-              enum: [invalid_request, unauthenticated, permission_denied, database_not_found, not_seen, token_not_found,
-                     route_not_found, method_not_allowed, request_id_conflict, conflict, incarnation_required, request_id_expired,
-                     request_id_quota_exceeded, feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
-            message: {type: string}
-            oldest_sequence: {$ref: "#/components/schemas/Int64"}
-            incarnation: {type: integer, description: "The incarnation that has the name, or will have it next."}
+        - $ref: "#/components/schemas/InvalidRequest"
+        - $ref: "#/components/schemas/UnknownOutcome"
+      discriminator:
+        propertyName: status
+        mapping:
+          not_committed: "#/components/schemas/InvalidRequest"
+          unknown: "#/components/schemas/UnknownOutcome"
+    InvalidRequest:
+      type: object
+      additionalProperties: false
+      required: [status, reason, message]
+      properties:
+        status: {type: string, enum: [not_committed]}
+        reason: {type: string, enum: [invalid_request]}
+        message: {type: string}
+    UnknownOutcome:
+      type: object
+      additionalProperties: false
+      required: [status, retryable, reason, message]
+      properties:
+        status: {type: string, enum: [unknown]}
+        retryable: {type: boolean}
+        reason:
+          type: string
+          enum: [invalid_request, unauthenticated, permission_denied, database_not_found, not_seen, token_not_found,
+                 route_not_found, method_not_allowed, request_id_conflict, conflict, incarnation_required, request_id_expired,
+                 request_id_quota_exceeded, feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
+        message: {type: string}
+        oldest_sequence: {$ref: "#/components/schemas/LargeInteger"}
+        incarnation: {type: integer, format: int64, description: "The incarnation that has the name, or will have it next."}
 
     ReadRequest:
       type: object
@@ -1010,11 +1114,11 @@ components:
           type: array
           maxItems: 100
           items:
-            allOf: [$ref: "#/components/schemas/Range"]
+            allOf: [$ref: "#/components/schemas/Range", type: object]
             type: object
             unevaluatedProperties: false
             properties:
-              limit: {type: integer, minimum: 1, maximum: 10000}
+              limit: {type: integer, format: int64, minimum: 1, maximum: 10000}
               reverse: {type: boolean, default: false}
               cursor: {type: [string, "null"]}
               count: {type: boolean, default: false}
@@ -1029,25 +1133,25 @@ components:
                 properties:
                   prefix: {$ref: "#/components/schemas/Key"}
                   member: {$ref: "#/components/schemas/KeyPart"}
-                  around: {type: integer, minimum: 0, maximum: 1000}
+                  around: {type: integer, format: int64, minimum: 0, maximum: 1000}
               - additionalProperties: false
                 required: [prefix, start_rank, limit]
                 properties:
                   prefix: {$ref: "#/components/schemas/Key"}
-                  start_rank: {type: integer, minimum: 1}
-                  limit: {type: integer, minimum: 1, maximum: 10000}
-        consistency: {enum: [strong, eventual], default: strong}
+                  start_rank: {type: integer, format: int64, minimum: 1}
+                  limit: {type: integer, format: int64, minimum: 1, maximum: 10000}
+        consistency: {type: string, enum: [strong, eventual], default: strong}
         min_sequence:
           type: integer
           minimum: 0
           description: The lowest `sequence` that an eventual read accepts. If the database has not reached it, the read is strong.
 
     RankResult:
-      type: [object, "null"]
+      type: object
       additionalProperties: false
       properties:
-        score: {$ref: "#/components/schemas/Int64"}
-        rank: {type: integer}
+        score: {$ref: "#/components/schemas/LargeInteger"}
+        rank: {type: integer, format: int64}
         members:
           type: array
           items:
@@ -1056,8 +1160,8 @@ components:
             required: [member, score, rank]
             properties:
               member: {$ref: "#/components/schemas/KeyPart"}
-              score: {$ref: "#/components/schemas/Int64"}
-              rank: {type: integer}
+              score: {$ref: "#/components/schemas/LargeInteger"}
+              rank: {type: integer, format: int64}
 
     ReadReply:
       type: object
@@ -1065,10 +1169,10 @@ components:
       required: [sequence, time_ms, position, entries, ranges]
       properties:
         position: {type: string, description: The opaque after from which the feed has every later change.}
-        sequence: {$ref: "#/components/schemas/Int64"}
-        time_ms: {type: integer}
-        entries: {type: array, items: {$ref: "#/components/schemas/OptionalEntry"}}
-        ranks: {type: array, items: {$ref: "#/components/schemas/RankResult"}}
+        sequence: {$ref: "#/components/schemas/LargeInteger"}
+        time_ms: {type: integer, format: int64}
+        entries: {type: array, items: {oneOf: [$ref: "#/components/schemas/Entry", type: "null"]}}
+        ranks: {type: array, items: {oneOf: [$ref: "#/components/schemas/RankResult", type: "null"]}}
         ranges:
           type: array
           items:
@@ -1083,7 +1187,7 @@ components:
               - additionalProperties: false
                 required: [count, exact, range_token]
                 properties:
-                  count: {type: integer}
+                  count: {type: integer, format: int64}
                   exact: {type: boolean}
                   cursor: {type: string}
                   range_token: {type: string}
@@ -1098,17 +1202,18 @@ components:
       type: object
       additionalProperties: false
       required: [incarnation]
-      properties: {incarnation: {type: integer, minimum: 0}}
+      properties: {incarnation: {type: integer, format: int64, minimum: 0}}
 
     BatchCall:
       type: object
       additionalProperties: false
       required: [database]
       oneOf: [required: [commit], required: [cancel], required: [lookup], required: [read], required: [get_incarnation]]
+      # In Go, a property of this name collides with the getter of incarnation.
+      patternProperties: {^get_incarnation$: {type: object, maxProperties: 0}}
       properties:
         database: {$ref: "#/components/schemas/DatabaseName"}
-        incarnation: {type: integer, minimum: 0}
-        get_incarnation: {type: object, maxProperties: 0}
+        incarnation: {type: integer, format: int64, minimum: 0}
         commit: {$ref: "#/components/schemas/Bundle"}
         cancel: {$ref: "#/components/schemas/OutcomeRequest"}
         lookup: {$ref: "#/components/schemas/OutcomeRequest"}
@@ -1119,10 +1224,10 @@ components:
       additionalProperties: false
       required: [index, status_code, body]
       properties:
-        index: {type: integer, minimum: 0}
-        status_code: {type: integer}
-        preferred_gateway: {type: integer}
-        credit_count: {type: integer, minimum: 0}
+        index: {type: integer, format: int64, minimum: 0}
+        status_code: {type: integer, format: int64}
+        preferred_gateway: {type: integer, format: int64}
+        credit_count: {type: integer, format: int64, minimum: 0}
         body:
           anyOf:
             - $ref: "#/components/schemas/Committed"
@@ -1136,9 +1241,9 @@ components:
       additionalProperties: false
       required: [sequence, versionstamp, time_ms, changes]
       properties:
-        sequence: {$ref: "#/components/schemas/Int64"}
+        sequence: {$ref: "#/components/schemas/LargeInteger"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
-        time_ms: {type: integer}
+        time_ms: {type: integer, format: int64}
         changes:
           type: array
           items:
@@ -1148,29 +1253,29 @@ components:
             properties:
               key: {$ref: "#/components/schemas/Key"}
               value: {oneOf: [$ref: "#/components/schemas/Value", type: "null"]}
-              expires_at_ms: {type: integer}
+              expires_at_ms: {type: integer, format: int64}
 
     Settings:
       type: object
       required: [home_region]
       properties:
         home_region: {type: string}
-        survive: {enum: [zone, region]}
-        max_size_bytes: {$ref: "#/components/schemas/Int64", minimum: 1}
-        max_commits_per_s: {type: [integer, "null"], minimum: 1}
-        request_retention_ms: {$ref: "#/components/schemas/Int64", minimum: 1}
-        feed_retention_ms: {$ref: "#/components/schemas/Int64", minimum: 1}
-        max_feed_bytes: {$ref: "#/components/schemas/Int64", minimum: 1}
-        initial_sequence: {$ref: "#/components/schemas/Int64", minimum: 0, writeOnly: true}
+        survive: {type: string, enum: [zone, region]}
+        max_size_bytes: {$ref: "#/components/schemas/LargeInteger", minimum: 1}
+        max_commits_per_s: {type: [integer, "null"], format: int64, minimum: 1}
+        request_retention_ms: {$ref: "#/components/schemas/LargeInteger", minimum: 1}
+        feed_retention_ms: {$ref: "#/components/schemas/LargeInteger", minimum: 1}
+        max_feed_bytes: {$ref: "#/components/schemas/LargeInteger", minimum: 1}
+        initial_sequence: {$ref: "#/components/schemas/LargeInteger", minimum: 0, writeOnly: true}
 
     Definition:
-      allOf: [$ref: "#/components/schemas/Settings"]
+      allOf: [$ref: "#/components/schemas/Settings", type: object]
       type: object
       required: [name]
       properties:
         name: {$ref: "#/components/schemas/DatabaseName"}
-        revision: {type: integer, minimum: 0, description: "In a bulk creation, it acts like the query parameter of a PUT."}
-        incarnation: {type: integer, minimum: 0, description: Likewise.}
+        revision: {type: integer, format: int64, minimum: 0, description: "In a bulk creation, it acts like the query parameter of a PUT."}
+        incarnation: {type: integer, format: int64, minimum: 0, description: Likewise.}
 
     UnconfirmedNodes: {type: array, items: {type: string}, description: The nodes that have not confirmed the change.}
     Deletion:
@@ -1199,14 +1304,14 @@ components:
           minItems: 1
           maxItems: 100
           items: {type: string}
-        access: {enum: [monitor, read, write, admin]}
+        access: {type: string, enum: [monitor, read, write, admin]}
         description: {type: string, maxLength: 256}
-        expires_at_ms: {type: integer, description: "The Unix time from which the token is invalid, at most 100 years ahead."}
+        expires_at_ms: {type: integer, format: int64, description: "The Unix time from which the token is invalid, at most 100 years ahead."}
 
     TokenRecord:
-      allOf: [$ref: "#/components/schemas/TokenDefinition"]
+      allOf: [$ref: "#/components/schemas/TokenDefinition", type: object]
       type: object
       required: [id, description, issued_at_ms]
       properties:
         id: {type: string}
-        issued_at_ms: {type: integer}
+        issued_at_ms: {type: integer, format: int64}

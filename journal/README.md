@@ -102,6 +102,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Arguments and large integers in the TypeScript SDK](decisions/typescript-arguments.md)
 - [Batches in the TypeScript SDK](decisions/typescript-batching.md)
 - [The TypeScript SDK](decisions/typescript-sdk.md)
+- [Ordinary clients: small HTTP/2 frames, generated code and process limits](decisions/ordinary-clients.md)
 - [Shards, paths and nodes that look alive](decisions/unreachable-parts.md)
 - [Recording JavaScript clients under faults](decisions/verify-javascript-clients.md)
 - [Lasting faults in `kuroshio verify`](decisions/verify-lasting-faults.md)

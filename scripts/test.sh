@@ -14,6 +14,8 @@ exclusive_tests=(backlogs:: _40000_speculated_bundles killed_leader_loses hot_co
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.
 cargo test --workspace --locked --no-fail-fast -- --test-threads "$((($(nproc) + 3) / 4))" "${exclusive_tests[@]/#/--skip=}"
 cargo test --workspace --locked --no-fail-fast --tests -- --test-threads 1 "${exclusive_tests[@]}"
-KUROSHIO_PROGRAM=$(realpath "${CARGO_TARGET_DIR:-target}/debug/kuroshio") scripts/test-typescript.sh
+program=$(realpath "${CARGO_TARGET_DIR:-target}/debug/kuroshio")
+KUROSHIO_PROGRAM=$program scripts/test-typescript.sh
+KUROSHIO_PROGRAM=$program scripts/test-generated-clients.sh
 KUROSHIO_URL='' scripts/test-rust-packages.sh
 scripts/check-planted-bugs.sh

@@ -37,6 +37,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     fs::write(output_directory.join("schemas.rs"), schemas)?;
 
+    let mut reflected_descriptors = descriptors.clone();
+    reflected_descriptors.file.iter_mut().for_each(|file| file.source_code_info = None);
+    fs::write(
+        output_directory.join("descriptors.bin"),
+        prost::Message::encode_to_vec(&reflected_descriptors),
+    )?;
+
     let builder = tonic_prost_build::configure()
         .emit_rerun_if_changed(false)
         .boxed(".kuroshio.v1.Outcome.read")

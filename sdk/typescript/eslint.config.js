@@ -5,7 +5,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["**/build", "**/dist", "**/target", ".*/"] },
+  { ignores: ["**/build", "**/dist", "**/target", ".*/", "tests/generated-clients"] },
   js.configs.recommended,
   { files: ["**/*.mjs"], languageOptions: { globals: { ...globals.nodeBuiltin, Deno: "readonly" } } },
   { files: ["crates/**/*.js"], languageOptions: { globals: globals.browser } },

@@ -1,6 +1,6 @@
 //! The operations on one database.
 
-use std::fmt::Display;
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -289,15 +289,15 @@ pub(crate) fn describe_mismatched_reply() -> RequestError {
 }
 
 fn require_client_fields(request: &ReadRequest) -> Result<(), InvalidRequest> {
-    require_default("is_unpaged", request.is_unpaged)?;
+    require_default("paging", request.paging)?;
     require_default("max_result_bytes", request.max_result_bytes.unwrap_or(0))?;
     require_default("min_revision", request.min_revision)
 }
 
 /// Refuses a value in a field that only gateways set, and that the gRPC request therefore lacks.
-fn require_default<T: Default + PartialEq + Display>(field: &str, value: T) -> Result<(), InvalidRequest> {
+fn require_default<T: Default + PartialEq + Debug>(field: &str, value: T) -> Result<(), InvalidRequest> {
     if value != T::default() {
-        return Err(InvalidRequest::new(format!("{field} is {value}, expected {}", T::default())));
+        return Err(InvalidRequest::new(format!("{field} is {value:?}, expected {:?}", T::default())));
     }
     Ok(())
 }

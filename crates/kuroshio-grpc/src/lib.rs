@@ -58,6 +58,8 @@ mod generated_server {
     include!(concat!(env!("OUT_DIR"), "/server/kuroshio.v1.rs"));
 }
 
+/// The encoded `FileDescriptorSet` of `kuroshio.proto`, without comments.
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 /// The size of a message from a client. Every valid request fits.
 pub const MAX_REQUEST_MESSAGE_BYTES: usize = 4 << 20;
 /// The size of a message from a gateway. Every reply fits.

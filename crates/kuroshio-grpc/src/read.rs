@@ -9,7 +9,7 @@ use crate::value::{parse_key, parse_range};
 use crate::{DatabaseOperation, convert_list, parse_list, require_field, v1};
 
 impl v1::ReadRequest {
-    /// Addresses `request` to `database`. Reads through gRPC are always paged, so `is_unpaged` is ignored.
+    /// Addresses `request` to `database`. The gateway chooses `paging`, so it is ignored.
     pub fn new(database: String, request: ReadRequest) -> Self {
         let consistency = match request.consistency {
             Consistency::Strong => v1::Consistency::Strong,

@@ -90,7 +90,7 @@ fn every_request_round_trips() {
         ranges,
         consistency: Consistency::Eventual,
         min_sequence: Some(u64::MAX),
-        is_unpaged: false,
+        paging: kuroshio_proto::Paging::Standard,
         ..ReadRequest::default()
     };
     assert_eq!(

@@ -90,7 +90,7 @@ impl FromJson for ReadRequest {
             ranks: parse_list(object.find_non_null("ranks"), MAX_READ_RANK_COUNT)?,
             consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
             min_sequence: object.parse_optional("min_sequence")?,
-            is_unpaged: false,
+            paging: kuroshio_proto::Paging::Standard,
             min_revision: 0,
             max_result_bytes: None,
         })

@@ -220,7 +220,7 @@ impl CapturedRead {
             let reply = meter.encode_response(Response::Read(response));
             return Ok(ReadOutput { reply, ..ReadOutput::default() });
         }
-        let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
+        let page_bytes = request.paging.get_page_bytes();
         if self.attempt.is_applied_state_current {
             let Descriptor { header, contents, .. } = Descriptor::load_record(view)?;
             (self.position, self.purges) = (header.get_position(), contents.purges);

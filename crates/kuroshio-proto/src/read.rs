@@ -16,6 +16,29 @@ pub enum Consistency {
     Eventual,
 }
 
+/// The size of a page of ranges, which depends on the client's protocol.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Paging {
+    /// [`READ_PAGE_BYTES`].
+    #[default]
+    Standard,
+    /// For KV Connect clients, which take a short result for the end of a range.
+    Disabled,
+    /// With its last entry and its encoding, a page fits gRPC's default receive limit of 4 MiB.
+    UnaryGrpc,
+}
+
+impl Paging {
+    /// Returns the size of the keys and values after which a page ends.
+    pub fn get_page_bytes(self) -> usize {
+        match self {
+            Self::Standard => READ_PAGE_BYTES,
+            Self::Disabled => usize::MAX,
+            Self::UnaryGrpc => 3 << 20,
+        }
+    }
+}
+
 /// A read of keys and ranges.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
@@ -29,8 +52,8 @@ pub struct ReadRequest {
     pub consistency: Consistency,
     /// The lowest sequence number that an eventual read accepts. If the database has not reached it, the read is strong.
     pub min_sequence: Option<u64>,
-    /// Disables `READ_PAGE_BYTES`, for KV Connect clients, which take a short result for the end of a range.
-    pub is_unpaged: bool,
+    /// The size after which the ranges end early. The gateway sets it.
+    pub paging: Paging,
     /// The catalog revision that a replica must have reached to answer, so that it never answers from a deleted
     /// database of the same name. The gateway sets it; a client's value is ignored.
     pub min_revision: u64,
@@ -59,7 +82,7 @@ impl ReadRequest {
     /// Returns an upper bound on the size of the entries of the result.
     pub fn compute_result_bound_bytes(&self) -> usize {
         let entry_count = self.count_max_entries();
-        let page_bytes = if self.is_unpaged { usize::MAX } else { READ_PAGE_BYTES + MAX_ENTRY_BYTES };
+        let page_bytes = self.paging.get_page_bytes().saturating_add(MAX_ENTRY_BYTES);
         let range_bytes = ((entry_count - self.keys.len()) * MAX_ENTRY_BYTES).min(page_bytes);
         let rank_bytes = self.count_max_members() * (MAX_RANKED_KEY_BYTES + ENTRY_OVERHEAD_BYTES)
             + self.ranks.len() * ENTRY_OVERHEAD_BYTES;

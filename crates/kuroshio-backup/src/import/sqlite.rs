@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kuroshio_proto::{Entry, Key, KeyRange, Versionstamp};
 use rusqlite::{Connection, OpenFlags};
 
@@ -18,6 +18,7 @@ pub(super) struct SqliteSource(Connection);
 
 impl SqliteSource {
     pub fn open(path: &Path) -> Result<Self> {
+        ensure!(!path.is_dir(), "{} is a directory, expected a SQLite file", path.display());
         let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.execute_batch("begin")?;
         connection.prepare(PAGE_QUERY)?;

@@ -429,7 +429,7 @@ async fn error_for_too_many_reads_names_the_reads() {
 async fn read_refuses_the_fields_that_it_cannot_send() {
     let fixture = Fixture::start(|_| {}).await;
     for request in [
-        ReadRequest { is_unpaged: true, ..Default::default() },
+        ReadRequest { paging: kuroshio_proto::Paging::Disabled, ..Default::default() },
         ReadRequest { min_revision: 1, ..Default::default() },
     ] {
         assert!(matches!(fixture.database.read(request).await, Err(RequestError::Invalid(_))));

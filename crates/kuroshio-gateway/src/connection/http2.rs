@@ -259,6 +259,8 @@ async fn send_body(
             Some(Ok(Ok(data))) if body.is_end_stream() => {
                 return send_data(stream, entry, data, true).await;
             }
+            // Clients count empty frames without END_STREAM as a flood.
+            Some(Ok(Ok(data))) if data.is_empty() => {}
             Some(Ok(Ok(data))) => send_data(stream, entry, data, false).await?,
             Some(Ok(Err(frame))) => return stream.send_trailers(frame.into_trailers().unwrap_or_default()),
             Some(Err(_)) => {

@@ -12,6 +12,7 @@ mod header_receipt;
 mod http1;
 mod http2;
 mod incomplete_head;
+mod padding;
 mod pseudo_table;
 mod refusal_pacer;
 mod request_body;
@@ -39,6 +40,7 @@ pub use self::admission::{
 };
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
+pub use self::padding::StreamFormat;
 pub use self::send_window::SendWindow;
 use crate::connection_slots::{ConnectionSlot, SlotTable};
 use crate::limits::GatewayLimits;
@@ -53,6 +55,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const TCP_KEEP_ALIVE_TIME: Duration = Duration::from_secs(60);
 /// The time for which a client may accept none of a reply, whose memory is reserved meanwhile.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The connections that can wait for an accept. Tokio sets 128, and each further client waits 1 s for a retransmission.
+const LISTEN_BACKLOG: i32 = 4096;
 /// The pause after a failed accept, which usually means that file descriptors are exhausted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The shortest time between two warnings about `max_connection_count`.
@@ -71,6 +75,9 @@ pub async fn serve_connections(
     shutdown: &CancellationToken,
     &GatewayLimits { max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
 ) {
+    if let Err(error) = SockRef::from(&listener).listen(LISTEN_BACKLOG) {
+        tracing::warn!(%error, "raising the backlog of the client port failed");
+    }
     let tls_acceptor = tls.map(|config| {
         let mut config = Arc::unwrap_or_clone(config);
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];

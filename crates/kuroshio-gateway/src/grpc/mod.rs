@@ -7,6 +7,7 @@ mod exchange;
 mod page_message;
 mod reply_body;
 mod request_batches;
+mod standard_services;
 
 use std::sync::Arc;
 
@@ -18,13 +19,13 @@ use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
-use kuroshio_proto::{InvalidRequest, OutcomeReply, RequestError};
+use kuroshio_proto::{InvalidRequest, Operation, OutcomeReply, Paging, RequestError};
 use tokio_util::sync::CancellationToken;
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::exchange::open_exchange;
-use self::page_message::encode_page;
+use self::page_message::{encode_page, encode_page_start};
 use self::reply_body::{
     EmptyStream, encode_message, encode_message_parts, install_reply_body, reply_with_message,
     reply_with_parts, reply_with_stream, take_large_read,
@@ -44,9 +45,12 @@ type CallResult<T> = Result<Response<T>, Status>;
 
 pub fn build_router(service: Arc<Service>, cluster_id: String, readiness: Arc<ReadinessCache>) -> Router {
     let api = GrpcApi(service.clone(), cluster_id, readiness);
-    let server = KuroshioServer::new(api).max_decoding_message_size(MAX_BODY_BYTES);
+    let server = KuroshioServer::new(api.clone()).max_decoding_message_size(MAX_BODY_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
-    Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, admit_call))
+    Router::new()
+        .route_service(&path, server)
+        .route_layer(from_fn_with_state(service, admit_call))
+        .merge(standard_services::build_router(api))
 }
 
 async fn admit_call(
@@ -103,6 +107,7 @@ fn convert_outcome(outcome: OutcomeReply) -> (v1::Outcome, usize) {
 }
 
 /// The service, the id of its cluster, and the readiness of its node.
+#[derive(Clone)]
 struct GrpcApi(Arc<Service>, String, Arc<ReadinessCache>);
 
 impl GrpcApi {
@@ -128,7 +133,10 @@ impl GrpcApi {
     ) -> CallResult<v1::Outcome> {
         let response = self.handle_call(request, |session, message| async move {
             let body_bytes = message.encoded_len();
-            let DatabaseOperation { database, incarnation, operation } = parse_message(message)?;
+            let DatabaseOperation { database, incarnation, mut operation } = parse_message(message)?;
+            if let Operation::Commit { read: Some(read), .. } = &mut operation {
+                read.paging = Paging::UnaryGrpc;
+            }
             let (access, binding) =
                 (get_required_access(&operation), Binding::for_operation(&operation, incarnation));
             let route = self.0.resolve_bound_database(&session, &database, access, binding).await?.route;
@@ -185,7 +193,8 @@ impl Kuroshio for GrpcApi {
     async fn read(&self, request: Request<v1::ReadRequest>) -> CallResult<v1::ReadResponse> {
         let response = self.handle_call(request, |session, message| async move {
             let body_bytes = prost::Message::encoded_len(&message);
-            let (name, read) = message.parse_request()?;
+            let (name, mut read) = message.parse_request()?;
+            read.paging = Paging::UnaryGrpc;
             let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
             let _charge = self.0.charge_database(&session, database.route, body_bytes)?;
@@ -208,7 +217,7 @@ impl Kuroshio for GrpcApi {
         let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
             let page = self.0.poll_changes(session, &name, changes).await?;
-            Ok(reply_with_message(encode_page(page).await))
+            Ok(reply_with_message(encode_page_start(page).await))
         });
         response.await.map(Response::into_inner)
     }

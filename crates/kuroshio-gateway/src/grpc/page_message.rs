@@ -10,8 +10,11 @@ use kuroshio_proto::{ChangesResponse, FeedPosition};
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
 
-use super::reply_body::frame_message;
+use super::reply_body::{MESSAGE_PREFIX_BYTES, encode_prefix, frame_message};
 use crate::service::{FeedPage, Reservation, convert_result};
+
+/// The events of one message, unless it has only one. With its position, it fits gRPC's default receive limit of 4 MiB.
+const MAX_EVENT_BYTES: usize = (4 << 20) - 1024;
 
 /// The consecutive parts of a message.
 pub struct PageMessage<'a>(Vec<Cow<'a, [u8]>>);
@@ -27,10 +30,13 @@ fn encode_event(shared: &SharedEvent) -> Cow<'_, [u8]> {
 impl<'a> PageMessage<'a> {
     /// Returns a [`v1::ChangesResponse`].
     pub fn new(events: &'a [Arc<SharedEvent>], position: FeedPosition) -> Self {
+        Self::from_encoded_events(events.iter().map(|shared| encode_event(shared)), position)
+    }
+
+    fn from_encoded_events(events: impl IntoIterator<Item = Cow<'a, [u8]>>, position: FeedPosition) -> Self {
         let end = v1::ChangesResponse::from(ChangesResponse::new(position, Vec::new())).encode_to_vec();
         // The first part is for the fields of enclosing messages.
-        let parts = [Cow::default()].into_iter().chain(events.iter().map(|shared| encode_event(shared)));
-        Self(parts.chain([end.into()]).collect())
+        Self([Cow::default()].into_iter().chain(events).chain([end.into()]).collect())
     }
 
     /// Returns `parent`, with this message in its field `field_number`.
@@ -56,9 +62,46 @@ pub fn encode_with_pages(message: &impl Message, pages: &[PageMessage], reservat
     })
 }
 
-pub async fn encode_page(FeedPage { events, position, reservation }: FeedPage) -> Bytes {
+/// Returns all events of `page`, in consecutive messages.
+pub async fn encode_page(page: FeedPage) -> Bytes {
+    encode_messages(page, usize::MAX).await
+}
+
+/// Returns the first message of [`encode_page`].
+pub async fn encode_page_start(page: FeedPage) -> Bytes {
+    encode_messages(page, 1).await
+}
+
+async fn encode_messages(
+    FeedPage { events, position, reservation }: FeedPage,
+    max_message_count: usize,
+) -> Bytes {
     convert_result(reservation.get_size_bytes(), move || {
-        encode_with_pages(&(), &[PageMessage::new(&events, position)], reservation)
+        let mut remaining_events = events.iter().map(|shared| (shared, encode_event(shared))).peekable();
+        let mut messages = Vec::with_capacity(1);
+        while messages.len() < max_message_count {
+            let (mut parts, mut size_bytes, mut end) = (Vec::new(), 0, position);
+            while let Some((shared, part)) = remaining_events
+                .next_if(|(_, part)| size_bytes == 0 || size_bytes + part.len() <= MAX_EVENT_BYTES)
+            {
+                size_bytes += part.len();
+                end = shared.event.get_position();
+                parts.push(part);
+            }
+            let is_last = remaining_events.peek().is_none();
+            messages.push(PageMessage::from_encoded_events(parts, if is_last { position } else { end }));
+            if is_last {
+                break;
+            }
+        }
+        let buffer_bytes =
+            messages.iter().map(|message| MESSAGE_PREFIX_BYTES + message.get_size_bytes()).sum();
+        let mut buffer = Vec::with_capacity(buffer_bytes);
+        for message in &messages {
+            buffer.extend(encode_prefix(message.get_size_bytes()));
+            message.0.iter().for_each(|part| buffer.extend_from_slice(part));
+        }
+        reservation.hold_buffer(buffer)
     })
     .await
 }

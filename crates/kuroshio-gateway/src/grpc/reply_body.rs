@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::HeaderMap;
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, stream};
 use http_body::Frame;
@@ -112,9 +112,15 @@ pub fn take_large_read(response: &mut ReadResponse) -> Option<MessageParts> {
     Some(MessageParts::from_bytes(v1::ReadResponse::from(other_fields).encode_to_vec()).append_parts(entries))
 }
 
+pub fn encode_prefix(message_bytes: usize) -> [u8; MESSAGE_PREFIX_BYTES] {
+    let mut prefix = [0; MESSAGE_PREFIX_BYTES];
+    prefix[1..].copy_from_slice(&(message_bytes as u32).to_be_bytes());
+    prefix
+}
+
 /// Like [`encode_message`].
 pub fn encode_message_parts(message: MessageParts, reservation: Reservation) -> MessageChunks {
-    let prefix = [&[0][..], &(message.size_bytes as u32).to_be_bytes()].concat();
+    let prefix = encode_prefix(message.size_bytes).to_vec();
     stream::iter(MessageParts::from_bytes(prefix).append_parts(message).encode_parts(reservation).map(Ok))
         .boxed()
 }
@@ -131,8 +137,7 @@ pub fn frame_message(
     write_message: impl FnOnce(&mut Vec<u8>),
 ) -> Bytes {
     let mut buffer = Vec::with_capacity(MESSAGE_PREFIX_BYTES + message_bytes);
-    buffer.put_u8(0);
-    buffer.put_u32(message_bytes as u32);
+    buffer.extend(encode_prefix(message_bytes));
     write_message(&mut buffer);
     reservation.hold_buffer(buffer)
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
@@ -25,7 +26,7 @@ use super::data::{IncarnationReply, OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
-use crate::connection::UNBUFFERED_HEADER;
+use crate::connection::{StreamFormat, UNBUFFERED_HEADER};
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
     MIN_REPLY_BYTES, ReplyQueue, Reservation, Service, Session, check_escape_bytes, convert_result,
@@ -47,7 +48,12 @@ fn wrap_chunk(text: Bytes) -> Chunks {
     Either::Left(stream::once(ready(text)))
 }
 
-pub async fn run_batch(State(service): State<Arc<Service>>, mut session: Session, body: Body) -> HttpResult {
+pub async fn run_batch(
+    State(service): State<Arc<Service>>,
+    mut session: Session,
+    version: Version,
+    body: Body,
+) -> HttpResult {
     session.can_pause_upload = false;
     // An invalid batch says nothing about its bundles, which may have committed through another request.
     let ((calls, writer), mut reservation) =
@@ -85,7 +91,8 @@ pub async fn run_batch(State(service): State<Arc<Service>>, mut session: Session
     })
     .flatten()
     .filter(|chunk| ready(!chunk.is_empty()));
-    let body = Body::from_stream(first_chunks.chain(later_chunks).map(Ok::<_, Infallible>));
+    let pad_chunk = move |chunk| Ok::<_, Infallible>(StreamFormat::JsonLines.pad_chunk(version, chunk));
+    let body = Body::from_stream(first_chunks.chain(later_chunks).map(pad_chunk));
     let mut response = ([(CONTENT_TYPE, "application/x-ndjson"), UNBUFFERED_HEADER], body).into_response();
     add_node_header(&mut response, GATEWAY_HEADER, local_gateway);
     Ok(response)

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, Version};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::future::Either;
@@ -28,7 +28,7 @@ use serde::Deserialize;
 use super::extract::{PathParameters, QueryParameters};
 use super::page_text::{PageFormat, PageText, format_page};
 use super::reply::{HttpResult, reply_within_budget};
-use crate::connection::{SendWindow, UNBUFFERED_HEADER};
+use crate::connection::{SendWindow, StreamFormat, UNBUFFERED_HEADER};
 use crate::service::{FeedPage, PageStream, Service, Session};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
@@ -55,6 +55,7 @@ pub async fn get_changes(
     PathParameters(name): PathParameters<String>,
     QueryParameters(parameters): QueryParameters<ChangesParameters>,
     headers: HeaderMap,
+    version: Version,
 ) -> HttpResult {
     let get_header = |name: &str| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
     let is_stream = accepts_event_stream(&headers);
@@ -83,9 +84,8 @@ pub async fn get_changes(
         let (first_page, subscription) = service.open_subscription(session, &name, request).await?;
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
         let known_sequence = after.filter(|_| last_event_id.is_none()).map(|position| position.sequence);
-        return Ok(
-            (headers, stream_events(first_page, known_sequence, subscription, window).await).into_response()
-        );
+        let body = stream_events(first_page, known_sequence, subscription, window, version).await;
+        return Ok((headers, body).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
     let wait_ms = parameters.wait_ms.unwrap_or(0);
@@ -136,6 +136,7 @@ async fn stream_events(
     mut known_sequence: Option<u64>,
     subscription: PageStream,
     window: Option<Extension<Arc<SendWindow>>>,
+    version: Version,
 ) -> Body {
     let first_chunks = format_events(first_page, &mut known_sequence).await;
     let later_chunks = stream::unfold(Some((subscription, known_sequence)), |state| async {
@@ -149,7 +150,8 @@ async fn stream_events(
     });
     let retirement = window.map(|window| window.get_retirement_token()).unwrap_or_default();
     let later_chunks = later_chunks.take_until(retirement.cancelled_owned());
-    Body::from_stream(first_chunks.chain(later_chunks.flatten()).map(Ok::<_, Infallible>))
+    let pad_chunk = move |chunk| Ok::<_, Infallible>(StreamFormat::EventStream.pad_chunk(version, chunk));
+    Body::from_stream(first_chunks.chain(later_chunks.flatten()).map(pad_chunk))
 }
 
 fn wrap_chunk(chunk: Bytes) -> Chunks {

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::header::CONTENT_ENCODING;
 use axum::http::request::Parts;
-use axum::http::{Uri, Version};
+use axum::http::{HeaderMap, Uri, Version};
 use kuroshio_json::{FromJson, parse_json};
 use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::Deserialize;
@@ -23,8 +24,22 @@ impl FromRequestParts<Arc<Service>> for Session {
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, HttpError> {
         let mut session = service.open_session(&parts.headers, &parts.extensions).await?;
         session.can_pause_upload = parts.version < Version::HTTP_2;
+        require_uncompressed_body(&parts.headers)?;
         Ok(session)
     }
+}
+
+/// An uncompressed copy of the request can commit, so the status of the refusal is `unknown`.
+fn require_uncompressed_body(headers: &HeaderMap) -> Result<(), HttpError> {
+    // Some clients put a character set in this header.
+    const COMPRESSION_NAMES: [&str; 5] = ["gzip", "deflate", "br", "zstd", "compress"];
+    let Some(encoding) = headers.get(CONTENT_ENCODING) else { return Ok(()) };
+    let encoding = String::from_utf8_lossy(encoding.as_bytes()).to_lowercase();
+    if !COMPRESSION_NAMES.iter().any(|name| encoding.contains(name)) {
+        return Ok(());
+    }
+    let message = format!("Content-Encoding is `{encoding:.64}`, expected an uncompressed body");
+    Err(HttpError::from(InvalidRequest::new(message)).into_unknown())
 }
 
 /// The query string of a call on the data of one database.

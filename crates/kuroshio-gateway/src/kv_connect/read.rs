@@ -14,7 +14,7 @@ use denokv_proto::datapath::{
 use futures::stream;
 use kuroshio_catalog::Access;
 use kuroshio_proto::{
-    Consistency, Entry, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest, ReadResponse, Value,
+    Consistency, Entry, InvalidRequest, Key, KeyRange, Paging, RangeRead, ReadRequest, ReadResponse, Value,
 };
 use prost::Message;
 
@@ -45,7 +45,7 @@ pub(super) async fn read_snapshot(
     } = admit_request(&service, &name, Access::Read, request).await?;
     validate_limits(&ranges)?;
     let is_point_read: Vec<bool> = ranges.iter().map(covers_one_key).collect();
-    let mut request = ReadRequest { consistency, is_unpaged: true, ..ReadRequest::default() };
+    let mut request = ReadRequest { consistency, paging: Paging::Disabled, ..ReadRequest::default() };
     for (ReadRange { start, end, limit, reverse }, is_point) in ranges.into_iter().zip(&is_point_read) {
         if *is_point {
             request.keys.push(Key(start.into()));

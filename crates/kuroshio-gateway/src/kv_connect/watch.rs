@@ -29,7 +29,7 @@ use prost::Message;
 use tokio::time::Instant;
 
 use super::{AdmittedRequest, EndpointPath, KvError, admit_request, encode_entry, measure_conversion};
-use crate::connection::SendWindow;
+use crate::connection::{SendWindow, StreamFormat};
 use crate::readiness::ReadinessCache;
 use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
 
@@ -46,6 +46,7 @@ pub(super) async fn watch_keys(
     request: Request,
 ) -> Result<Response, KvError> {
     let window = request.extensions().get::<Arc<SendWindow>>().cloned();
+    let version = request.version();
     let AdmittedRequest {
         session,
         database,
@@ -82,19 +83,21 @@ pub(super) async fn watch_keys(
             watcher.retire_if_cut_off();
         }
     })?;
-    let first_frame = watcher.encode_frame(reservation).await?;
+    let pad_frame = move |frame| StreamFormat::KvWatch.pad_chunk(version, frame);
+    let first_frame = pad_frame(watcher.encode_frame(reservation).await?);
     let filter = FeedFilter::new(watcher.keys.clone(), Vec::new(), true).with_purges();
     let subscription = PageStream::new(&service, session, &name, watcher.read_position, filter);
     let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
     // A client starts a watch only for a consumer that waits, so the first frame needs no admission.
-    let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {
-        let mut frame = watcher.receive_frame(&mut subscription).await?;
-        if let Some(window) = &watcher.window {
-            frame = window.admit_frame(frame).await;
-        }
-        Some((frame, (watcher, subscription)))
-    })
-    .take_until(retirement.cancelled_owned());
+    let later_frames =
+        stream::unfold((watcher, subscription), move |(mut watcher, mut subscription)| async move {
+            let mut frame = pad_frame(watcher.receive_frame(&mut subscription).await?);
+            if let Some(window) = &watcher.window {
+                frame = window.admit_frame(frame).await;
+            }
+            Some((frame, (watcher, subscription)))
+        })
+        .take_until(retirement.cancelled_owned());
     let body = Body::from_stream(stream::iter([first_frame]).chain(later_frames).map(Ok::<_, Infallible>));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }

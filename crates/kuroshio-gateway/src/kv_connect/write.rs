@@ -13,15 +13,19 @@
 //! after a recorded rejection. See `journal/decisions/kv-connect.md` for the alternatives.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use bytes::Bytes;
 use denokv_proto::datapath::{AtomicWriteOutput, AtomicWriteStatus};
-use futures::stream;
+use futures::future::BoxFuture;
+use http_body::Frame;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
@@ -48,6 +52,28 @@ enum WriteError {
     Rejected(String),
     /// The write may have committed.
     Unknown(RequestError),
+}
+
+/// A body of one chunk, which is sent with END_STREAM. Deno closes its connection after a burst of small frames without it.
+struct DeferredBody(Option<BoxFuture<'static, Vec<u8>>>);
+
+impl http_body::Body for DeferredBody {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let Some(future) = &mut self.0 else { return Poll::Ready(None) };
+        let content = ready!(future.as_mut().poll(context));
+        self.0 = None;
+        Poll::Ready(Some(Ok(Frame::data(content.into()))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_none()
+    }
 }
 
 pub(super) async fn write_atomically(
@@ -81,15 +107,15 @@ pub(super) async fn write_atomically(
             return Err(describe_rejection(&error.message));
         }
         let confirmation = receipt.request_confirmation();
-        return Ok(reply_with_protobuf(Body::from_stream(stream::once(async move {
+        return Ok(reply_with_protobuf(Body::new(DeferredBody(Some(Box::pin(async move {
             let result = match timeout(WRITE_TIMEOUT, confirmation).await {
                 Ok(()) => perform_write(&service, &session, &database, write).await,
                 Err(_) => Err(WriteError::Rejected(format!("no PING was acknowledged in {WRITE_TIMEOUT:?}"))),
             };
             let output = result.unwrap_or_else(describe_error_in_body);
             drop((reservation, charge));
-            Ok::<_, Infallible>(output.encode_to_vec())
-        }))));
+            output.encode_to_vec()
+        }))))));
     }
     match perform_write(&service, &session, &database, write).await {
         Ok(output) => Ok(reply_with_protobuf(output.encode_to_vec())),

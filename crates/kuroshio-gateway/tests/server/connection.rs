@@ -313,3 +313,13 @@ async fn shutdown_answers_requests_in_flight_and_ends_streams_cleanly() {
     assert!(read_raw_response(&mut upload).await.contains(r#""status":"committed""#));
     tokio::time::timeout(WAIT_TIMEOUT, gateway.server).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn burst_of_connections_fits_the_backlog() {
+    let gateway = TestGateway::start().await;
+    gateway.set_key(serde_json::json!(["started"]), "").await;
+    // The gateway runs on this thread, so it accepts none of them meanwhile.
+    let open_connection = |_| std::net::TcpStream::connect_timeout(&gateway.address, WAIT_TIMEOUT);
+    let connections: Result<Vec<_>, _> = (0..300).map(open_connection).collect();
+    assert!(connections.is_ok(), "{connections:?}");
+}

@@ -180,3 +180,20 @@ async fn concurrent_bodies_of_one_token_do_not_delay_another_token() {
         wait_until("all requests are answered", async || connections.iter().all(is_answered)).await;
     }
 }
+
+#[tokio::test]
+async fn compressed_commit_is_refused_without_an_outcome() {
+    let gateway = TestGateway::start().await;
+    for (encoding, expected_status) in
+        [("gzip", "unknown"), ("deflate", "unknown"), ("identity", "committed")]
+    {
+        let request = gateway.build_request(reqwest::Method::POST, "/v1/databases/game/commit");
+        let (_, reply) =
+            fetch_json(request.header("content-encoding", encoding).body(r#"{"request_id": "a"}"#)).await;
+        assert_eq!(reply["status"], expected_status, "reply is {reply}");
+        assert!(
+            reply["message"].as_str().is_none_or(|message| message.contains(encoding)),
+            "reply is {reply}"
+        );
+    }
+}

@@ -27,6 +27,7 @@ mod refusals;
 mod revocation;
 mod shared_connections;
 mod shares;
+mod small_frames;
 mod stale_catalog;
 mod stored_tokens;
 mod successors;

@@ -176,7 +176,7 @@ impl Generator {
                 Consistency::Strong,
                 Consistency::Eventual,
             ]),
-            is_unpaged: false,
+            paging: kuroshio_proto::Paging::Standard,
             ..ReadRequest::default()
         }
     }

@@ -323,15 +323,16 @@ fn large_values_bound_pops_read_pages_and_feed_pages() {
     let mut host = start_default_host();
     host.fill_queue(100, VALUE_BYTES, None);
     host.change_epoch(0);
-    for (is_unpaged, expected_count) in [(false, 64), (true, 100)] {
+    for (paging, expected_count) in [(Paging::Standard, 64), (Paging::UnaryGrpc, 48), (Paging::Disabled, 100)]
+    {
         let range = KeyRange::from_prefix(&key!["queue"]);
         let ranges = vec![RangeRead { range, limit: 1000, reverse: false, count_only: false }];
         let result =
-            host.execute_operation(Operation::Read(ReadRequest { ranges, is_unpaged, ..Default::default() }));
+            host.execute_operation(Operation::Read(ReadRequest { ranges, paging, ..Default::default() }));
         let Ok(Response::Read(response)) = result else { panic!("unexpected reply {result:?}") };
         assert_eq!(
             (response.ranges[0].entries.len(), response.ranges[0].remainder.is_none()),
-            (expected_count, is_unpaged)
+            (expected_count, paging == Paging::Disabled)
         );
     }
     assert!(

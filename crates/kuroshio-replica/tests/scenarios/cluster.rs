@@ -126,7 +126,7 @@ pub fn build_read(consistency: Consistency) -> Operation {
         keys: vec![key!["counter"]],
         ranges: Vec::new(),
         consistency,
-        is_unpaged: false,
+        paging: kuroshio_proto::Paging::Standard,
         ..ReadRequest::default()
     })
 }

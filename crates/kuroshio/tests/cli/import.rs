@@ -55,6 +55,9 @@ async fn sqlite_file_keeps_values_expiry_and_the_order_of_versionstamped_keys() 
     let wrong_file =
         format!("import other --home-region {REGION} --from {}", cluster.get_cluster_path().display());
     assert_failure(&run_command(&cluster, &wrong_file).await, "is not a Deno KV SQLite file");
+    let directory =
+        format!("import other --home-region {REGION} --from {}", cluster.directory.path().display());
+    assert_failure(&run_command(&cluster, &directory).await, "is a directory");
 
     run_deno(&cluster, &["enqueue", &path]).await;
     let import = format!("import other --home-region {REGION} --from {path}");

@@ -79,6 +79,11 @@ async fn stock_clients_bind_string_ids_in_the_metadata_exchange() {
 }
 
 #[tokio::test]
+async fn unread_watches_fail_no_write() {
+    run_script_on_both_clients("unread_watches.mjs").await;
+}
+
+#[tokio::test]
 async fn gateway_with_a_wrong_clock_creates_a_database_and_commits_stock_writes() {
     let cluster = TestCluster::start(CLUSTER_FLAGS).await;
     let node = &cluster.file.nodes[0];

@@ -127,7 +127,7 @@ fn concurrent_transfers_keep_the_total_in_every_read() {
             keys: keys.clone(),
             ranges: vec![range.clone()],
             consistency,
-            is_unpaged: false,
+            paging: kuroshio_proto::Paging::Standard,
             ..ReadRequest::default()
         };
         let gateway = [A, B, C, GATEWAY, SPARE][index % 5];

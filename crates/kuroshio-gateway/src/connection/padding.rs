@@ -1,0 +1,40 @@
+//! Pads the small chunks of streamed HTTP/2 replies with content that their format ignores.
+//!
+//! Flow control counts only payload bytes. So `h2`, which Deno uses, charges each unread DATA frame without END_STREAM
+//! for the bytes that it lacks to `MIN_CHUNK_BYTES`, and closes the connection once the charges reach half of its window.
+//! Padded chunks are never charged, so flow control alone limits them. `h2` does not count HTTP/2's own padding.
+
+use axum::http::Version;
+use bytes::Bytes;
+
+const MIN_CHUNK_BYTES: usize = 256;
+
+/// The format of a streamed reply.
+#[derive(Clone, Copy)]
+pub enum StreamFormat {
+    /// Messages that each follow their length in 4 bytes. An empty one is a keep-alive.
+    KvWatch,
+    EventStream,
+    JsonLines,
+}
+
+impl StreamFormat {
+    /// Returns `chunk` for a connection of `version`. With `KvWatch`, it must end with a complete message.
+    pub fn pad_chunk(self, version: Version, chunk: Bytes) -> Bytes {
+        if version != Version::HTTP_2 || chunk.len() >= MIN_CHUNK_BYTES {
+            return chunk;
+        }
+        let missing_bytes = MIN_CHUNK_BYTES - chunk.len();
+        let spaces = &[b' '; MIN_CHUNK_BYTES][..missing_bytes];
+        let parts: &[&[u8]] = match self {
+            Self::KvWatch => &[&chunk, &[0; MIN_CHUNK_BYTES][..missing_bytes.next_multiple_of(4)]],
+            // The last line of the message becomes a comment.
+            Self::EventStream if chunk.ends_with(b"\n\n") => {
+                &[&chunk[..chunk.len() - 1], b":", spaces, b"\n\n"]
+            }
+            Self::JsonLines if chunk.ends_with(b"}\n") => &[&chunk[..chunk.len() - 1], spaces, b"\n"],
+            Self::EventStream | Self::JsonLines => return chunk,
+        };
+        parts.concat().into()
+    }
+}

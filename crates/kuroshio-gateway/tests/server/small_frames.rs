@@ -1,0 +1,72 @@
+//! No pattern of small frames makes `h2`, which Deno uses, close its connection. With the default window of 64 KiB, it
+//! tolerates about 130 unread ones.
+
+use denokv_proto::datapath::{AtomicWriteOutput, AtomicWriteStatus, Watch, WatchKey};
+use futures::future::join_all;
+use kuroshio_client::key;
+use prost::Message;
+use reqwest::Method;
+use serde_json::{Value as Json, json};
+
+use crate::harness::*;
+use crate::kv_connect::encode_sum;
+use crate::open_requests::Http2Client;
+
+const WINDOW_BYTES: u32 = 65_535;
+/// Their first chunks fit in the window after padding.
+const STREAM_COUNT: usize = 220;
+
+#[tokio::test]
+async fn unread_watches_and_event_streams_keep_their_connection() {
+    let gateway = TestGateway::start().await;
+    let watch = Watch { keys: vec![WatchKey { key: key!["absent"].to_vec() }] }.encode_to_vec();
+    for is_event_stream in [false, true] {
+        let client = Http2Client::connect_with_windows(&gateway, WINDOW_BYTES, WINDOW_BYTES).await;
+        let responses = join_all((0..STREAM_COUNT).map(async |_| {
+            let response = match is_event_stream {
+                true => client.send_get("/v1/databases/game/changes?after=now", ADMIN_TOKEN, 0).await,
+                false => client.send_post("/kv/game/watch", ADMIN_TOKEN, watch.clone().into(), true).await.0,
+            };
+            response.await.unwrap()
+        }))
+        .await;
+        assert_eq!(client.send_get("/healthz", ADMIN_TOKEN, 0).await.await.unwrap().status(), 200);
+        for response in responses {
+            let chunk = response.into_body().data().await.unwrap().unwrap();
+            assert!(chunk.len() >= 256, "the chunk is {chunk:?}, expected at least 256 bytes");
+        }
+    }
+}
+
+#[tokio::test]
+async fn padded_reply_of_a_batch_is_one_line_of_json() {
+    let gateway = TestGateway::start().await;
+    let call = json!({"database": "game", "get_incarnation": {}});
+    let request = gateway.build_request(Method::POST, "/v1/batch").json(&call).build().unwrap();
+    let text = build_direct_http2_client().execute(request).await.unwrap().text().await.unwrap();
+    let lines = Vec::from_iter(text.lines().filter(|line| !line.is_empty()));
+    assert!(lines.len() == 1 && text.len() >= 256, "text is {text:?}");
+    assert_eq!(serde_json::from_str::<Json>(lines[0]).unwrap()["body"], json!({"incarnation": 0}));
+}
+
+#[tokio::test]
+async fn unread_replies_of_writes_keep_their_connection() {
+    let gateway = TestGateway::start().await;
+    let client = Http2Client::connect_with_windows(&gateway, 2 * WINDOW_BYTES, WINDOW_BYTES).await;
+    let responses = join_all((0..STREAM_COUNT).map(async |_| {
+        let write = client.send_post("/kv/game/atomic_write", ADMIN_TOKEN, encode_sum(None).into(), true);
+        write.await.0.await.unwrap().into_body()
+    }));
+    let mut bodies = responses.await;
+    for body in &mut bodies {
+        let flow_control = body.flow_control().clone();
+        wait_until("the reply is buffered", async || flow_control.used_capacity() > 0).await;
+    }
+    for mut body in bodies {
+        let output = AtomicWriteOutput::decode(body.data().await.unwrap().unwrap()).unwrap();
+        assert!(
+            output.status() == AtomicWriteStatus::AwSuccess && body.is_end_stream(),
+            "output is {output:?}"
+        );
+    }
+}

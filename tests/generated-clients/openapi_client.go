@@ -1,0 +1,58 @@
+// Commits, fails a check, reads and polls the feed with the client of OpenAPI Generator's `go`.
+package main
+
+import (
+	"context"
+	"log"
+	"os"
+
+	"openapi"
+)
+
+func requireReply[Reply any](reply *Reply, _ any, err error) *Reply {
+	if err != nil {
+		log.Panic(err)
+	}
+	return reply
+}
+
+func requireEqual[Value comparable](actual Value, expected Value) {
+	if actual != expected {
+		log.Panicf("the value is %v, expected %v", actual, expected)
+	}
+}
+
+func main() {
+	address, token, database := os.Args[1], os.Args[2], os.Args[3]
+	configuration := openapi.NewConfiguration()
+	configuration.Host = address
+	client := openapi.NewAPIClient(configuration).DefaultAPI
+	ctx := context.WithValue(context.Background(), openapi.ContextAccessToken, token)
+
+	// Neither number fits in 32 bits of its type.
+	key := []openapi.KeyPart{{String: openapi.PtrString("gold")}, {Float64: openapi.PtrFloat64(16_777_217)}}
+	amount := openapi.LargeInteger{Int64: openapi.PtrInt64(1 << 40)}
+	bundle := openapi.Bundle{
+		RequestId: "first",
+		Checks:    []openapi.Check{{VersionstampCheck: &openapi.VersionstampCheck{Key: key}}},
+		Mutations: []openapi.Mutation{{AddMutation: openapi.NewAddMutation("add", key, amount)}},
+	}
+	outcome := requireReply(client.CommitBundle(ctx, database).Bundle(bundle).Execute())
+	requireEqual(*outcome.Committed.Results[0].Value.Int.Int64, 1<<40)
+	bundle.RequestId = "second"
+	outcome = requireReply(client.CommitBundle(ctx, database).Bundle(bundle).Execute())
+	requireEqual(outcome.Rejected.Reason, "check_failed")
+
+	request := openapi.ReadRequest{
+		Keys:   [][]openapi.KeyPart{key, key[:1]},
+		Ranges: []openapi.ReadRequestRangesInner{{Prefix: key[:1], Limit: openapi.PtrInt64(5)}},
+	}
+	reply := requireReply(client.ReadEntries(ctx, database).ReadRequest(request).Execute())
+	requireEqual(*reply.Entries[0].Key[1].Float64, 16_777_217)
+	requireEqual(reply.Entries[1], nil)
+	requireEqual(len(reply.Ranges[0].ReadReplyRangesInnerOneOf.Entries), 1)
+
+	page := requireReply(client.GetChanges(ctx, database).After("0").Prefix(`["gold"]`).OmitEmpty(true).Execute())
+	requireEqual(len(page.Events), 1)
+	requireEqual(requireReply(client.DescribeDatabase(ctx, database).Execute()).Name, database)
+}
