@@ -8,8 +8,10 @@ set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
 thread_count=${THREAD_COUNT:-$(nproc)}
 seed_count=${SEED_COUNT:-20000}
-# The seeds of one round. The search ends with the first round that reports the expected violation.
-round_seed_count=250
+# The search ends with the first round of seeds that reports the expected violation. Most bugs fail an early seed, so
+# the rounds start small and grow.
+min_round_seed_count=16
+max_round_seed_count=250
 
 is_dry_run=false
 if [[ ${1:-} == --dry-run ]]; then
@@ -27,8 +29,10 @@ apply_patch() {
 
 # Prints the first failed seed whose message matches the pattern $1.
 find_violation() {
-  local first_seed report
+  local first_seed round_seed_count report
   for ((first_seed = 0; first_seed < seed_count; first_seed += round_seed_count)); do
+    round_seed_count=$((first_seed + min_round_seed_count))
+    ((round_seed_count <= max_round_seed_count)) || round_seed_count=$max_round_seed_count
     report=$(./kuroshio-sim --seed "$first_seed" --count "$round_seed_count" --threads "$thread_count" \
       --max-failures "$round_seed_count" 2>&1) || true
     grep --extended-regexp --max-count=1 "^seed [0-9]+ failed at [^:]*: ($1)" <<<"$report" && return
@@ -57,8 +61,8 @@ run_worker() {
     mkdir "../$name.lock" 2>/dev/null || continue
     expected=$(sed -n 's/^Expected violation: //p' "$patch_file")
     apply_patch --input="$patch_file"
-    RUSTFLAGS=--allow=warnings CARGO_INCREMENTAL=1 cargo build --quiet --profile simulation --package kuroshio-sim \
-      --target-dir "$target_directory"
+    RUSTFLAGS=--allow=warnings CARGO_INCREMENTAL=1 CARGO_PROFILE_SIMULATION_DEBUG=0 \
+      cargo build --quiet --profile simulation --package kuroshio-sim --target-dir "$target_directory"
     mv "$target_directory/simulation/kuroshio-sim" .
     if violation=$(find_violation "${expected:?$patch_file names no expected violation}"); then
       echo "caught $name: ${violation:0:160}"
@@ -79,7 +83,7 @@ trap 'rm -rf "$work_directory/sources"' EXIT
 
 # One build keeps only a few cores busy.
 worker_ids=()
-for ((index = 0; index * 8 < thread_count && index < ${#patches[@]}; index++)); do
+for ((index = 0; index * 6 < thread_count && index < ${#patches[@]}; index++)); do
   run_worker "$index" &
   worker_ids+=($!)
 done

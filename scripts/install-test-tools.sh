@@ -10,6 +10,10 @@ if ! command -v npm >/dev/null; then
     exit 1
 fi
 
+# Several test processes can run this script at once.
+exec 9<"$0"
+flock 9
+
 if [ "$(cat "$tools_directory/packages.txt" 2>/dev/null)" != "$packages" ]; then
     mkdir -p "$tools_directory"
     # shellcheck disable=SC2086

@@ -25,5 +25,8 @@ clang-tidy --quiet crates/*/src/*.cc -- -std=c++20 -Wall -Wextra -isystem "${roc
 { cargo fmt --version && cargo clippy --version; } >/dev/null || rustup component add rustfmt clippy
 for manifest in Cargo.toml tools/kuroshio-peers/Cargo.toml; do
     cargo fmt --manifest-path "$manifest" --all --check
-    cargo clippy --manifest-path "$manifest" --workspace --all-targets --locked -- -D warnings
+    # Clippy links nothing, so ROCKSDB_LIB_DIR can skip the build of RocksDB. In the target directory of other builds, a
+    # change of that variable would invalidate their library.
+    ROCKSDB_LIB_DIR=${ROCKSDB_LIB_DIR:-/nonexistent} cargo clippy --manifest-path "$manifest" \
+        --target-dir "${CARGO_TARGET_DIR:-target}/lint" --workspace --all-targets --locked -- -D warnings
 done
