@@ -3,15 +3,20 @@
 //! The latency of a call depends on its database, so a *comparison* instead requests `/healthz` from two gateways at once.
 //! A pause of the client, or a slow uplink, delays both and counts against neither. A node may add a penalty to its time,
 //! for a delay that its clients cannot measure. Only calls start comparisons, so an idle client sends none.
+//!
+//! A gateway that gets calls and sends nothing is compared at once. If only the other one answers, it is *late*: it is avoided
+//! without a confirmation, and its calls are hedged.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc::UnboundedReceiver;
+use futures::future::{self, Either};
 use kuroshio_grpc::PENALTY_HEADER;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::connection::SharedState;
 use crate::dispatcher::convert_to_ms;
@@ -25,6 +30,12 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A gateway is compared after this many calls, and at most once per interval on average.
 const ROUTINE_CALL_COUNT: u32 = 64;
 const ROUTINE_INTERVAL_MS: u64 = 100;
+/// A gateway is also compared once it has got this many calls, over at least this time, since its latest batch.
+const SILENT_CALL_COUNT: u32 = 16;
+const MIN_SILENCE_MS: u64 = 20;
+/// The times by which a probe is later than the other one when its gateway's calls are hedged.
+const HEDGE_DELAYS: [(Duration, HedgeScope); 2] =
+    [(Duration::from_millis(25), HedgeScope::NewCalls), (Duration::from_millis(100), HedgeScope::AllCalls)];
 /// A gateway is slow after this many losses, unless `CLEARING_PASS_COUNT` other results separate two of them.
 const SLOW_LOSS_COUNT: u32 = 3;
 const CLEARING_PASS_COUNT: u32 = 12;
@@ -35,8 +46,21 @@ const RECOVERY_INTERVAL_MS: u64 = 250;
 /// The others must carry the load, so at most one gateway in this many is avoided or unresponsive.
 const AVOIDED_SHARE_DIVISOR: usize = 3;
 
+/// The calls of a late gateway that are hedged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum HedgeScope {
+    /// Those that began during its silence. After a short pause, the replies of older ones arrive before those of copies could.
+    NewCalls,
+    AllCalls,
+}
+
 #[derive(Clone, Default)]
 struct GatewayRecord {
+    /// The calls since the latest batch, and the time of the first. It is `u64::MAX` once they have caused a comparison.
+    silent_call_count: u32,
+    silence_start_ms: u64,
+    /// Whether it was late since it last had no loss.
+    was_late: bool,
     /// The calls since the last comparison.
     call_count: u32,
     /// `u64::MAX` while a comparison that this gateway has started is running.
@@ -68,7 +92,7 @@ impl Ranking {
 
     /// Counts a new call on gateway `index`, and returns the gateways of a comparison that is due.
     pub(crate) fn record_call(&mut self, now_ms: u64, index: usize) -> Option<[usize; 2]> {
-        self.records[index].call_count = self.records[index].call_count.saturating_add(1);
+        self.records[index].record_call(now_ms);
         self.visited_index = (self.visited_index + 1) % self.records.len();
         let index = [index, self.visited_index].into_iter().find(|&index| {
             let record = &self.records[index];
@@ -105,12 +129,26 @@ impl Ranking {
         }
         for index in indexes {
             let record = &mut self.records[index];
+            record.was_late &= record.loss_count > 0;
             if index == indexes[0] || record.next_comparison_ms != u64::MAX {
                 record.call_count = 0;
                 record.next_comparison_ms = now_ms + record.draw_interval_ms();
             }
         }
         self.choose_avoided_gateways();
+    }
+
+    /// Records a batch from gateway `index`.
+    pub(crate) fn record_batch(&mut self, index: usize) {
+        self.records[index].silent_call_count = 0;
+        self.set_responsive(index, true);
+    }
+
+    /// Records that gateway `index` is late. Returns whether it is avoided, because enough others remain.
+    pub(crate) fn avoid_late_gateway(&mut self, index: usize) -> bool {
+        (self.records[index].was_late, self.records[index].excess_ms) = (true, convert_to_ms(PROBE_TIMEOUT));
+        self.choose_avoided_gateways();
+        self.is_avoided(index)
     }
 
     /// Records whether gateway `index` is connected and not silent.
@@ -124,7 +162,9 @@ impl Ranking {
         let records = &self.records;
         let unresponsive_count = records.iter().filter(|record| record.is_unresponsive).count();
         self.avoided_indexes = (0..records.len())
-            .filter(|&index| records[index].is_slow() && !records[index].is_unresponsive)
+            .filter(|&index| {
+                (records[index].is_slow() || records[index].was_late) && !records[index].is_unresponsive
+            })
             .collect();
         self.avoided_indexes.sort_by_key(|&index| std::cmp::Reverse(records[index].excess_ms));
         self.avoided_indexes
@@ -135,6 +175,21 @@ impl Ranking {
 impl GatewayRecord {
     fn is_slow(&self) -> bool {
         self.loss_count == SLOW_LOSS_COUNT
+    }
+
+    fn record_call(&mut self, now_ms: u64) {
+        self.call_count = self.call_count.saturating_add(1);
+        if self.silent_call_count == 0 {
+            self.silence_start_ms = now_ms;
+        }
+        self.silent_call_count = self.silent_call_count.saturating_add(1);
+        if self.silent_call_count >= SILENT_CALL_COUNT
+            && now_ms.saturating_sub(self.silence_start_ms) >= MIN_SILENCE_MS
+            && self.next_comparison_ms != u64::MAX
+        {
+            (self.silence_start_ms, self.call_count, self.next_comparison_ms) =
+                (u64::MAX, ROUTINE_CALL_COUNT, now_ms);
+        }
     }
 
     fn record_excess(&mut self, excess_ms: u64) {
@@ -174,12 +229,39 @@ async fn measure_latency_ms(channel: Option<GatewayChannel>) -> Option<u64> {
     Some(convert_to_ms(start_time.elapsed()) + u64::from(penalty_ms.unwrap_or(0)))
 }
 
+/// Returns the result of the `probe` of gateway `index`, and hedges that gateway's calls while it is late. The other probe of
+/// `start_time` has just been answered.
+async fn await_slower_probe(
+    shared: &SharedState,
+    index: usize,
+    start_time: Instant,
+    mut probe: impl Future<Output = Option<u64>> + Unpin,
+) -> Option<u64> {
+    let expected_time = Instant::now() + start_time.elapsed();
+    for (delay, scope) in HEDGE_DELAYS {
+        if let Ok(latency_ms) = timeout_at(expected_time + delay, &mut probe).await {
+            return latency_ms;
+        }
+        shared.dispatcher.lock().handle_late_probe(shared.read_clock_ms(), index, scope);
+    }
+    probe.await
+}
+
 /// Runs the `comparisons` that the dispatcher requests.
 pub(crate) async fn run_comparisons(shared: Arc<SharedState>, comparisons: UnboundedReceiver<[usize; 2]>) {
     let shared = &shared;
     let compare_gateways = |indexes: [usize; 2]| async move {
         let [first, second] = indexes.map(|index| measure_latency_ms(shared.get_channel(index)));
-        let (first_ms, second_ms) = tokio::join!(first, second);
+        let start_time = Instant::now();
+        let (first_ms, second_ms) = match future::select(pin!(first), pin!(second)).await {
+            Either::Left((None, _)) | Either::Right((None, _)) => (None, None),
+            Either::Left((first_ms, second)) => {
+                (first_ms, await_slower_probe(shared, indexes[1], start_time, second).await)
+            }
+            Either::Right((second_ms, first)) => {
+                (await_slower_probe(shared, indexes[0], start_time, first).await, second_ms)
+            }
+        };
         let now_ms = shared.read_clock_ms();
         shared.dispatcher.lock().ranking.record_comparison(now_ms, indexes, first_ms.zip(second_ms));
     };
@@ -201,6 +283,7 @@ mod tests {
         let (mut running, mut comparison_count) = (Vec::new(), 0);
         for now_ms in times_ms.clone() {
             for index in 0..ranking.records.len() {
+                ranking.record_batch(index);
                 if let Some(indexes) = ranking.record_call(now_ms, index) {
                     let [first_ms, second_ms] = indexes.map(|index| get_latency_ms(index, now_ms));
                     let end_ms = (now_ms + first_ms.max(second_ms)).min(times_ms.end - 1);
@@ -244,6 +327,16 @@ mod tests {
         let comparison_count = run_calls(&mut ranking, 0..10_000, |_, now_ms| now_ms % 300);
         assert!(ranking.avoided_indexes.is_empty());
         assert!((100..=600).contains(&comparison_count), "comparison_count is {comparison_count}");
+    }
+
+    #[test]
+    fn silence_causes_one_early_comparison() {
+        let mut ranking = Ranking::new(3);
+        let mut start_comparison = |&now_ms: &u64| {
+            let indexes = ranking.record_call(now_ms, 0);
+            indexes.inspect(|&indexes| ranking.record_comparison(now_ms, indexes, Some((1, 1)))).is_some()
+        };
+        assert_eq!(Vec::from_iter((0..60).filter(&mut start_comparison)), [MIN_SILENCE_MS]);
     }
 
     #[test]

@@ -18,6 +18,8 @@ const MIN_OPEN_ATTEMPT_LIMIT = 3;
 const NEW_CONNECTION_TIMEOUT_RATIO = 2.5;
 /** The part of the total timeout after which an attempt is copied despite progress: only its gateway may be slow. */
 const MAX_TRANSFER_RATIO = 2 / 3;
+/** A longer request may be what delays a probe. */
+const MAX_HEDGED_LENGTH = 4096;
 
 export interface CallRequest extends HttpRequest {
   /** The database of a commit or a read, whose reply can name a preferred gateway. */
@@ -192,6 +194,15 @@ export class Call {
   /** Sends the call to another gateway if its latest attempt waits for `gateway`. */
   leaveGateway(gateway: Gateway): void {
     if (this.state === "sent" && this.carriers.at(-1)?.gateway === gateway) this.#retryCall(false);
+  }
+
+  /** Copies a small call to another gateway if its latest attempt went to `gateway` at or after `minStartMs`. */
+  hedgeAttempt(gateway: Gateway, minStartMs: number): void {
+    const carrier = this.carriers.at(-1);
+    if (this.state !== "sent" || carrier?.gateway !== gateway || carrier.startMs < minStartMs) return;
+    if ((this.request.batchLine?.length ?? Infinity) >= MAX_HEDGED_LENGTH) return;
+    // Nearly every hedged call is answered, so a token that it returned would bound nothing.
+    if (this.#context.retryBudget.takeToken(this.#getDatabase())) this.queueAttempt();
   }
 
   #getDatabase(): string | undefined {

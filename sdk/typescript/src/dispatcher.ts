@@ -17,6 +17,8 @@ import { Throttle } from "./throttle.js";
 const MIN_SILENCE_TIMEOUT_MS = 300;
 /** The silence timeout as a part of the attempt timeout, which a client with distant gateways raises. */
 const SILENCE_TIMEOUT_RATIO = 0.15;
+/** The part of the silence timeout from which a gateway can be late. */
+const LATE_SILENCE_RATIO = 1 / 8;
 
 export interface ClientMetrics {
   /** The calls that were started. Each is one round trip unless it is retried. */
@@ -39,13 +41,19 @@ export class Dispatcher implements CallContext {
   constructor(readonly config: ResolvedConfig) {
     const startExchange = createSender(config);
     this.retryBudget = new RetryBudget(config.minRetriesPerS);
-    this.#pool = new GatewayPool(config.gatewayUrls, startExchange);
+    const silenceTimeoutMs = Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS);
+    this.#pool = new GatewayPool(config.gatewayUrls, startExchange, {
+      minSilenceMs: silenceTimeoutMs * LATE_SILENCE_RATIO,
+      hedgeCalls: (gateway, minStartMs) => {
+        for (const call of this.#calls) if (!this.#findThrottle(call)) call.hedgeAttempt(gateway, minStartMs);
+      },
+    });
     this.#batcher = new Batcher({
       token: config.token,
       pool: this.#pool,
       startExchange,
       attemptTimeoutMs: config.attemptTimeoutMs,
-      silenceTimeoutMs: Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS),
+      silenceTimeoutMs,
       recordReply: (call, gateway, creditCount, kind) => {
         const throttle = creditCount === 0 ? this.#startThrottle(call) : this.#findThrottle(call);
         throttle?.recordReply(gateway, creditCount, kind);

@@ -12,7 +12,7 @@
 
 import { CopyAllowance } from "./copy-allowance.js";
 import type { StartExchange } from "./http.js";
-import { LatencyRecord, Ranking } from "./ranking.js";
+import { LatencyRecord, Ranking, type Hedger } from "./ranking.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 
 const PROBE_INTERVAL_MS = 1000;
@@ -71,10 +71,10 @@ export class GatewayPool {
   #windowEndMs = 0;
   #windowCallCount = 0;
 
-  constructor(urls: string[], startExchange: StartExchange) {
+  constructor(urls: string[], startExchange: StartExchange, hedger: Hedger) {
     this.gateways = urls.map((url) => new Gateway(url));
     this.#startExchange = startExchange;
-    this.#ranking = HAS_SHARED_IO ? new Ranking(this.gateways, startExchange) : undefined;
+    this.#ranking = HAS_SHARED_IO ? new Ranking(this.gateways, startExchange, hedger) : undefined;
     this.#rotationIndex = Math.floor(Math.random() * urls.length);
   }
 

@@ -1,7 +1,10 @@
 /** The choice of gateways by latency, in a real region whose network the test delays. */
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+
+import { BundleBuilder } from "@kuroshio/client";
 
 import { createRange, useCluster, waitUntil } from "./harness.js";
 
@@ -34,3 +37,26 @@ for (const [description, applyFault] of Object.entries(FAULTS)) {
     await waitUntil("a request uses the gateway", async () => (await readEntries(), bypassCount === 0));
   });
 }
+
+test("the commits of a gateway that answers nothing are hedged, and apply once", async () => {
+  const { name } = (await cluster.createDatabase()).database;
+  const client = cluster.connectClient({
+    // No call is repeated by a timeout: lone calls have no silence timeout.
+    attemptTimeoutMs: 20_000,
+    totalTimeoutMs: 19_000,
+    fetch: async (url, init) => {
+      const response = await fetch(url, init);
+      if (new URL(url).origin === cluster.nodes[1]!.url) await sleep(60_000, undefined, { signal: init.signal! });
+      return response;
+    },
+  });
+  const database = client.getDatabase(name);
+  const commits: Promise<{ status: string }>[] = [];
+  while (client.getMetrics().retryCount === 0 || client.getMetrics().pendingCallCount > 0) {
+    assert.ok(commits.length < 900, "expected all commits to end by hedges");
+    commits.push(database.commit(new BundleBuilder().addToCounter(["gold"], 1)));
+    await sleep(20);
+  }
+  assert.ok((await Promise.all(commits)).every(({ status }) => status === "committed"));
+  assert.equal(Number((await database.getEntry(["gold"]))?.value), commits.length);
+});

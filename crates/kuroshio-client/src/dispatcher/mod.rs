@@ -3,7 +3,7 @@
 //! A call keeps one tag and one encoded request for all its attempts, so a reply to any attempt, through any
 //! gateway, completes it. It is sent again:
 //! - at once, if its gateway disconnects or falls silent;
-//! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
+//! - if its gateway is late, after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
 //! - after a refusal that names credits, when the [`Throttle`] of its database releases it.
 //!
 //! A copy of a bulk call would share the link with the transfer that delays it. Its attempt timeout therefore restarts
@@ -15,6 +15,7 @@
 mod assignment;
 mod call;
 mod gateways;
+mod hedging;
 mod replies;
 mod throttling;
 mod timers;
@@ -72,7 +73,7 @@ pub struct ClientMetrics {
     pub attempt_count: u64,
     /// The retryable refusals that were received for unfinished calls.
     pub refusal_count: u64,
-    /// The times that a call left a disconnected or silent gateway.
+    /// The times that a call left a disconnected, silent or late gateway.
     pub failover_count: u64,
     /// The gateways that are connected now.
     pub connected_gateway_count: usize,

@@ -20,7 +20,7 @@ impl Dispatcher {
         }
         let gateway = &mut self.gateways[index];
         gateway.is_silent = false;
-        self.ranking.set_responsive(index, true);
+        self.ranking.record_batch(index);
         gateway.is_unready = is_unready;
         let batch_bytes = std::mem::take(&mut gateway.input_bytes);
         gateway.transfer_ms += u64::from(upload_ms);

@@ -1,4 +1,4 @@
-//! Throttles, the retry budget and the content of batches.
+//! Throttles, hedges, the retry budget and the content of batches.
 
 use std::task::{Poll, Waker};
 
@@ -6,6 +6,7 @@ use kuroshio_grpc::v1::ReplyBatch;
 
 use super::throttling::MAX_RESUMED_THROTTLE_COUNT;
 use super::*;
+use crate::ranking::HedgeScope;
 
 /// Returns a dispatcher with one waiting call in each of `database_count` throttles. Their tags count from 0.
 fn build_throttled_dispatcher(database_count: u64) -> Dispatcher {
@@ -164,4 +165,42 @@ fn batch_names_the_longest_remaining_time_of_its_calls() {
     let _receiver = start_commit(&mut dispatcher, 100, 4);
     let batch = dispatcher.poll_batch(150, 0, 0, Waker::noop());
     assert_eq!(batch.map(|batch| batch.unwrap().timeout_ms), Poll::Ready(Some(29_950)));
+}
+
+/// Returns the tags that leave gateway 0 of 3 when its probe is late at `now_ms`. Its latest batch, at 100 ms, lies between
+/// the calls 0 and 1.
+fn list_hedged_tags(now_ms: u64, scope: HedgeScope, prepare_dispatcher: fn(&mut Dispatcher)) -> Vec<u64> {
+    let config =
+        ClientConfig { min_retries_per_s: 0, ..ClientConfig::new(["http://127.0.0.1:1"; 3], "token") };
+    let mut dispatcher = Dispatcher::new(config);
+    dispatcher.handle_connected(0, 0, 0);
+    let _receivers = [0, 1].map(|tag| {
+        dispatcher.handle_replies(100 * tag, 0, ReplyBatch::default());
+        let receiver = start_commit(&mut dispatcher, 100 * tag, tag);
+        assert_eq!(take_sent_tags(&mut dispatcher, 100 * tag), [tag]);
+        receiver
+    });
+    (1..3).for_each(|index| dispatcher.handle_connected(100, index, 0));
+    prepare_dispatcher(&mut dispatcher);
+    dispatcher.handle_late_probe(now_ms, 0, scope);
+    dispatcher.gateways[1..].iter().flat_map(|gateway| gateway.queue.clone()).collect()
+}
+
+#[test]
+fn late_probe_hedges_the_calls_of_a_silent_stream() {
+    assert_eq!(list_hedged_tags(145, HedgeScope::NewCalls, |_| {}), [1]);
+    assert_eq!(list_hedged_tags(220, HedgeScope::AllCalls, |_| {}), [0, 1]);
+    assert_eq!(list_hedged_tags(110, HedgeScope::AllCalls, |_| {}), [0; 0]);
+}
+
+#[test]
+fn hedge_needs_a_token_enough_gateways_and_a_database_without_overload() {
+    let preparations: [fn(&mut Dispatcher); 3] = [
+        |dispatcher| while dispatcher.retry_budget.take_token(100, &"game".into()) {},
+        |dispatcher| dispatcher.handle_disconnected(100, 2, Unknown::new(UnknownReason::Unavailable, "lost")),
+        |dispatcher| _ = dispatcher.find_throttle(100, dispatcher.calls[&0].throttle_key.clone(), Some(0)),
+    ];
+    for prepare_dispatcher in preparations {
+        assert_eq!(list_hedged_tags(220, HedgeScope::AllCalls, prepare_dispatcher), [0; 0]);
+    }
 }
