@@ -100,6 +100,14 @@ impl Ranking {
                 && now_ms >= record.next_comparison_ms
                 && !record.is_unresponsive
         })?;
+        self.start_comparison(now_ms, index)
+    }
+
+    /// Returns the gateways of a comparison of gateway `index`, unless one is running.
+    pub(crate) fn start_comparison(&mut self, now_ms: u64, index: usize) -> Option<[usize; 2]> {
+        if self.records[index].next_comparison_ms == u64::MAX {
+            return None;
+        }
         let other_index = (0..self.records.len())
             .filter(|&other| {
                 other != index && !self.records[other].is_unresponsive && !self.is_avoided(other)

@@ -26,6 +26,8 @@ pub(super) struct Gateway {
     pub is_suspected: bool,
     /// Whether its latest batch came from a node that is not ready.
     pub is_unready: bool,
+    /// Whether its latest batch reported an unfinished upload, and no probe has been late since.
+    pub is_uploading: bool,
     /// The reason that the latest stream ended or did not open.
     pub last_failure: Option<Unknown>,
     /// May hold tags of calls that ended or moved, which are skipped.
@@ -172,7 +174,15 @@ impl Dispatcher {
         }
         let is_newly_silent =
             |&index: &usize| self.gateways[index].is_responsive() && is_overdue(&self.gateways[index]);
-        let silent_indexes: Vec<usize> = (0..self.gateways.len()).filter(is_newly_silent).collect();
+        let (uploading_indexes, silent_indexes): (Vec<_>, Vec<_>) = (0..self.gateways.len())
+            .filter(is_newly_silent)
+            .partition(|&index| self.gateways[index].is_uploading);
+        // The queue of this client's uplink can interrupt the reports of an upload. It then delays the probes of all gateways.
+        for indexes in
+            uploading_indexes.into_iter().filter_map(|index| self.ranking.start_comparison(now_ms, index))
+        {
+            let _ = self.comparison_sender.unbounded_send(indexes);
+        }
         for &index in &silent_indexes {
             self.gateways[index].is_silent = true;
             self.ranking.set_responsive(index, false);

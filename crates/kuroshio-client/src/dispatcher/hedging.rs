@@ -15,8 +15,11 @@ impl Dispatcher {
     /// Handles a probe that gateway `index` has not answered, although another gateway has. A saturated gateway keeps sending
     /// replies, so its calls are not hedged. Neither are those of an overloaded database.
     pub(crate) fn handle_late_probe(&mut self, now_ms: u64, index: usize, scope: HedgeScope) {
-        let gateway = &self.gateways[index];
+        let gateway = &mut self.gateways[index];
         let silence_start_ms = gateway.silence_start_ms;
+        if scope == HedgeScope::AllCalls && gateway.is_overdue(now_ms, silence_start_ms) {
+            gateway.is_uploading = false;
+        }
         if now_ms < silence_start_ms + gateway.silence_limit_ms / SILENCE_LIMIT_DIVISOR
             || !self.ranking.avoid_late_gateway(index)
         {

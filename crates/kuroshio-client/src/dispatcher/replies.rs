@@ -21,7 +21,7 @@ impl Dispatcher {
         let gateway = &mut self.gateways[index];
         gateway.is_silent = false;
         self.ranking.record_batch(index);
-        gateway.is_unready = is_unready;
+        (gateway.is_unready, gateway.is_uploading) = (is_unready, upload_ms > 0);
         let batch_bytes = std::mem::take(&mut gateway.input_bytes);
         gateway.transfer_ms += u64::from(upload_ms);
         gateway.silence_start_ms = now_ms;

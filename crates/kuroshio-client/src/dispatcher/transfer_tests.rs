@@ -6,6 +6,7 @@ use std::task::Waker;
 use kuroshio_grpc::v1::ReplyBatch;
 
 use super::*;
+use crate::ranking::HedgeScope;
 
 const BULK_OPTIONS: CallOptions = CallOptions { wait_ms: 0, is_bulk: true, deadline: Deadline::FromNow };
 
@@ -134,9 +135,7 @@ fn first_transfer_leaves_a_slow_gateway_after_the_attempt_timeout() {
     assert!(list_attempts_after_answer(100, 1).len() > 3, "no call left the slow gateway");
 }
 
-/// An open bug: see `journal/bugs/open/rust-sdk-copies-slow-upload.md`.
 #[test]
-#[should_panic(expected = "the upload was copied")]
 fn upload_is_not_copied_while_its_reports_are_delayed_by_a_second() {
     let mut fixture = Fixture::new();
     fixture.start_call(0, RequestClass::Commit, BULK_OPTIONS);
@@ -144,6 +143,9 @@ fn upload_is_not_copied_while_its_reports_are_delayed_by_a_second() {
     assert_eq!(fixture.attempt_indexes.len(), 1);
     fixture.advance_time(1500..2500, |_, _, _| {});
     assert_eq!(fixture.attempt_indexes.len(), 1, "the upload was copied");
+    fixture.dispatcher.handle_late_probe(2500, fixture.attempt_indexes[0], HedgeScope::AllCalls);
+    fixture.advance_time(2500..2600, |_, _, _| {});
+    assert_eq!(fixture.attempt_indexes.len(), 2, "another gateway has answered a probe");
 }
 
 /// Returns whether a stream fails its check after 6 s of `receive_input`.
