@@ -61,6 +61,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [One path table](decisions/path-table.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Slow nodes and silent leaders](decisions/slow-nodes.md)
+- [Hedging](decisions/hedging.md)
 - [Evaluation: overlay, row cache and parallelism](decisions/pipeline-evaluation.md)
 - [Request, feed and expiry records](decisions/pipeline-records.md)
 - [Reading the published pipeline](decisions/pipeline.md)

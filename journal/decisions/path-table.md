@@ -42,11 +42,6 @@ One model-run `measure-faults.py` with a debug build, 3 regions of 4 nodes and 3
 three times more runnable threads than cores, so the latencies prove no target: the median per-second p99 was 71 ms without a fault, and 234 to 305 ms on a detour that adds 150.
 Two runs that also slowed gateways and leaders left 899 and 302 transactions unknown; the 302 were `overloaded`.
 
-## For hedging
-
-A hedge is a transmission through the second-best candidate: `Attempts` already
-settles refusals per hop. `Pending::target` and the transit tracker still follow one hop, and a refusal still ends a request, as `unavailable` if another attempt is open.
-
 ## Limits
 
 - A direct request to a leader in another region measures no latency. Such a gateway leaves a cut link, but a slow one only if it also uses that region's ingresses.

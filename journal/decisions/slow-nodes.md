@@ -35,4 +35,3 @@ Only the chosen options were built. [The measurements](../measurements/slow-node
 - A shard that spans regions uses no probes, and its slow leader transfers only to a voter of the same region.
 - A saturated node whose CPU runs at a lower clock looks like one with a hot shard, and is left to the placement.
 - While most nodes of a region are late, none is slow.
-- Requests are not hedged, so the first second of each fault keeps its p99.
