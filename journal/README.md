@@ -10,6 +10,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 
 ## Decisions
 
+- [The priority of the apply](decisions/apply-priority.md)
 - [Backup, restore and import](decisions/backup.md)
 - [The backup of all databases](decisions/backup-of-all-databases.md)
 - [Verifying every answer of a benchmark](decisions/bench-verifier.md)

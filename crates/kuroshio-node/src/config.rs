@@ -131,8 +131,8 @@ pub struct TuningConfig {
     pub max_database_job_count: Option<NonZeroUsize>,
     /// The time for which committed entries accumulate before they are applied together.
     pub apply_interval_ms: Option<u16>,
-    /// Replaces the tick length that a busy event loop chooses. 0 saves about 3 ms of a remote commit for 50% more CPU
-    /// time, and 6,000 saves a quarter of that time for 10 ms. It is unset because the node's choice follows its load and disk; set it
+    /// Replaces the tick length that a busy event loop chooses. 0 saves about 2 ms of a remote commit for 50% more CPU
+    /// time, and 6,000 saves a fifth of that time for 12 ms. It is unset because the node's choice follows its load and disk; set it
     /// where only latency or only cost matters (`journal/decisions/tick-order.md`).
     pub tick_us: Option<u64>,
     /// Gives two removed settings an error that explains them.
