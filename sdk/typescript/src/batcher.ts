@@ -12,7 +12,7 @@ import type { Gateway } from "./gateways.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 
 /** In UTF-16 code units. A gateway parses an ASCII body of this size without a change of threads. */
-const MAX_BATCH_LENGTH = 32_000;
+export const MAX_BATCH_LENGTH = 32_000;
 const MAX_BATCH_CALL_COUNT = 256;
 /** The number of calls in flight from which flushes are paced. */
 const MIN_PACED_CALL_COUNT = 8;

@@ -5,6 +5,7 @@
  * shared one would end with the incoming request that started it.
  */
 
+import { addAbortHandler } from "./abort-listeners.js";
 import type { ResolvedConfig } from "./config.js";
 import { RequestError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
@@ -97,6 +98,7 @@ export class Call {
   previous: Call | undefined;
   next: Call | undefined;
   readonly #context: CallContext;
+  readonly #removeAbortHandler: (() => void) | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #failureCount = 0;
   #hasTakenToken = false;
@@ -114,12 +116,12 @@ export class Call {
   ) {
     this.#context = context;
     this.deadlineMs = (options.startMs ?? performance.now()) + context.config.totalTimeoutMs + (options.waitMs ?? 0);
-    options.signal?.addEventListener("abort", this);
+    const { signal } = options;
+    this.#removeAbortHandler = signal && addAbortHandler(signal, () => this.#failCall(signal.reason));
   }
 
-  /** Handles the abort of `options.signal`. */
-  handleEvent(): void {
-    this.#failCall(this.options.signal?.reason);
+  isLongPoll(): boolean {
+    return this.request.feedDatabase !== undefined && !!this.options.waitMs;
   }
 
   startAttempt(carrier: Carrier): void {
@@ -145,7 +147,7 @@ export class Call {
   ): void {
     carrier.gateway.setResponsive(isFromNode);
     if (!(result instanceof RequestError)) {
-      this.#context.retryBudget.recordAnswer(this.#getDatabase(), this.#hasTakenToken);
+      this.#context.retryBudget.recordAnswer(this.getDatabase(), this.#hasTakenToken);
       this.#finishCall();
       return this.resolve(result.result as never);
     }
@@ -179,6 +181,11 @@ export class Call {
     this.#setTimer(Infinity);
   }
 
+  /** Keeps the deadline of a call whose first attempt has to wait. */
+  waitForConnection(): void {
+    this.#setTimer(Infinity);
+  }
+
   /** Ends a call that waits for a credit. */
   failWithRefusal(): void {
     this.#failCall(this.#lastError);
@@ -202,10 +209,10 @@ export class Call {
     if (this.state !== "sent" || carrier?.gateway !== gateway || carrier.startMs < minStartMs) return;
     if ((this.request.batchLine?.length ?? Infinity) >= MAX_HEDGED_LENGTH) return;
     // Nearly every hedged call is answered, so a token that it returned would bound nothing.
-    if (this.#context.retryBudget.takeToken(this.#getDatabase())) this.queueAttempt();
+    if (this.#context.retryBudget.takeToken(this.getDatabase())) this.queueAttempt();
   }
 
-  #getDatabase(): string | undefined {
+  getDatabase(): string | undefined {
     return this.request.database ?? this.request.feedDatabase;
   }
 
@@ -217,7 +224,7 @@ export class Call {
       this.state = "waiting";
       return this.#setTimer(config.attemptTimeoutMs);
     }
-    if (performance.now() >= this.deadlineMs || !(isFailover || retryBudget.takeToken(this.#getDatabase()))) {
+    if (performance.now() >= this.deadlineMs || !(isFailover || retryBudget.takeToken(this.getDatabase()))) {
       return this.#startBackoff();
     }
     this.#hasTakenToken ||= !isFailover;
@@ -270,6 +277,10 @@ export class Call {
     }
     if (this.state === "sent") this.carriers.at(-1)!.suspectGateway();
     if (!isDeadline) return this.#retryCall(false);
+    if (this.attemptCount === 0 && this.state === "queued") {
+      const message = `all of maxConnectionCount ${this.#context.config.maxConnectionCount} were in use until the timeout`;
+      return this.#failCall(new RequestError("overloaded", message, { retryable: true }));
+    }
     const message = `no reply within ${totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
     this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
   }
@@ -286,7 +297,7 @@ export class Call {
   #finishCall(): void {
     this.state = "finished";
     clearTimeout(this.#timer);
-    this.options.signal?.removeEventListener("abort", this);
+    this.#removeAbortHandler?.();
     for (const carrier of this.carriers) carrier.releaseCall();
     this.#context.removeCall(this);
   }

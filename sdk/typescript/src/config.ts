@@ -32,6 +32,8 @@ export interface ClientConfig {
   minRetriesPerS?: number;
   /** The number of unfinished calls at which a new call fails with `overloaded`. The default is 20,000. */
   maxPendingCallCount?: number;
+  /** The connections that large calls occupy, half of them for one database. Further ones wait. The default is 512. */
+  maxConnectionCount?: number;
   /** The capacity of the cache of `transact`, which all reads and commits update. The default is 16 MiB. */
   transactionCacheBytes?: number;
   /** The number of conflicts, other than among its own calls, after which `transact` fails. The default is 20. */
@@ -85,6 +87,7 @@ const OPTIONAL_FIELDS = {
   overloadTimeoutMs: allowUndefined(parseQuantity),
   minRetriesPerS: allowUndefined(parseQuantity),
   maxPendingCallCount: allowUndefined(createCountParser(1n)),
+  maxConnectionCount: allowUndefined(createCountParser(1n)),
   transactionCacheBytes: allowUndefined(createCountParser(0n)),
   maxTransactionRunCount: allowUndefined(createCountParser(1n)),
   fetch: allowUndefined(parseFunction<ClientConfig["fetch"]>),
@@ -113,6 +116,7 @@ export function resolveConfig(config: ClientConfig) {
     overloadTimeoutMs: fields.overloadTimeoutMs ?? 700,
     minRetriesPerS: fields.minRetriesPerS ?? 100,
     maxPendingCallCount: fields.maxPendingCallCount ?? 20_000,
+    maxConnectionCount: fields.maxConnectionCount ?? 512,
     transactionCacheBytes: fields.transactionCacheBytes ?? 16 << 20,
     maxTransactionRunCount: fields.maxTransactionRunCount ?? 20,
     fetch: fields.fetch,

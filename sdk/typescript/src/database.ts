@@ -30,7 +30,7 @@ import {
   type ReadResult,
   type WireCommitRead,
 } from "./read.js";
-import { generateRequestId, isStringId } from "./request-id.js";
+import { generateRequestId, isStringId, recordExpiredId } from "./request-id.js";
 import type { ValueCache } from "./transaction/cache.js";
 import type { Submission, TransactionQueues } from "./transaction/queue.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
@@ -274,6 +274,7 @@ export class Database {
     else result = this.#bindings.sendBoundCall(this.name, requestId, send);
     return result.catch((error: unknown): CommitOutcome => {
       if (!(error instanceof RequestError)) throw error;
+      if (error.reason === "request_id_expired") recordExpiredId(requestId);
       // An invalid cancellation or lookup proves nothing about the commit that it asks about.
       if (operation !== "commit" || error.status === "unknown") return convertToUnknown(requestId, error);
       return { status: "not_committed", requestId, reason: "invalid_request", message: error.message };

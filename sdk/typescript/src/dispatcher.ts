@@ -4,6 +4,7 @@ import { Batcher } from "./batcher.js";
 import { CallList } from "./call-list.js";
 import { Call, type CallContext, type CallOptions, type CallRequest } from "./call.js";
 import type { ResolvedConfig } from "./config.js";
+import { ConnectionLimiter } from "./connection-limiter.js";
 import { RequestError } from "./errors.js";
 import { GatewayPool, type Gateway } from "./gateways.js";
 import { createSender } from "./http.js";
@@ -33,6 +34,7 @@ export class Dispatcher implements CallContext {
   readonly sequences = new SequenceTable();
   readonly #pool: GatewayPool;
   readonly #batcher: Batcher;
+  readonly #limiter: ConnectionLimiter;
   readonly #calls = new CallList();
   readonly #throttles = new Map<string | undefined, Throttle>();
   #callCount = 0;
@@ -60,6 +62,12 @@ export class Dispatcher implements CallContext {
       },
       handleSilence: (gateway, calls) => this.#handleSilence(gateway, calls),
     });
+    // Without shared I/O, a reply to one incoming request would send the calls of another.
+    this.#limiter = new ConnectionLimiter(HAS_SHARED_IO ? config.maxConnectionCount : Infinity, (call) => {
+      const throttle = this.#findThrottle(call);
+      if (throttle) throttle.addCall(call);
+      else this.sendAttempt(call);
+    });
   }
 
   getMetrics(): ClientMetrics {
@@ -82,9 +90,7 @@ export class Dispatcher implements CallContext {
       this.#callCount++;
       this.#calls.addCall(call);
       if (request.batchLine) this.#batcher.pendingCount++;
-      const throttle = this.#findThrottle(call);
-      if (throttle) throttle.addCall(call);
-      else this.sendAttempt(call);
+      this.#limiter.addCall(call);
     });
   }
 
@@ -114,7 +120,10 @@ export class Dispatcher implements CallContext {
   }
 
   removeCall(call: Call): void {
-    if (this.#calls.removeCall(call) && call.request.batchLine) this.#batcher.pendingCount--;
+    if (this.#calls.removeCall(call)) {
+      if (call.request.batchLine) this.#batcher.pendingCount--;
+      this.#limiter.removeCall(call);
+    }
     // Their timers would keep the process alive.
     if (this.#calls.size === 0) for (const throttle of this.#throttles.values()) throttle.releaseCalls();
   }

@@ -1,5 +1,6 @@
 /** The options and the iterator of the change feed. */
 
+import { addAbortHandler } from "./abort-listeners.js";
 import { Member, type FeedGroups, type FeedSource } from "./feed-groups.js";
 import { copyKey, type Key } from "./key.js";
 import { isFeedPosition, type FeedEvent } from "./read.js";
@@ -66,7 +67,7 @@ export async function* iterateChanges(
   const { after, prefix, prefixes = [], keys = [], omitEmpty = false, signal } = fields;
   const member = new Member({ keys, prefixes: prefix ? [prefix, ...prefixes] : prefixes, omitEmpty }, after);
   const leaveGroup = () => member.leaveGroup();
-  signal?.addEventListener("abort", leaveGroup);
+  const removeAbortHandler = signal && addAbortHandler(signal, leaveGroup);
   try {
     while (!signal?.aborted) {
       const events = member.pages.shift();
@@ -79,7 +80,7 @@ export async function* iterateChanges(
       }
     }
   } finally {
-    signal?.removeEventListener("abort", leaveGroup);
+    removeAbortHandler?.();
     leaveGroup();
   }
 }

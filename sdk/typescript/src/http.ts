@@ -3,8 +3,9 @@
  * (journal/decisions/typescript-sdk.md), and on Bun, where it has no limit of concurrent requests.
  */
 
-import type { ClientConfig } from "./config.js";
+import type { ResolvedConfig } from "./config.js";
 import { adjustIdleCount, closeIdleConnections } from "./idle-connections.js";
+import { recordDateHeader } from "./request-id.js";
 import { loadNodeModule, POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS } from "./runtime.js";
 
 export interface HttpRequest {
@@ -80,6 +81,7 @@ function parseHead(
   getHeader: (name: string) => string | null | undefined,
   isBatch: boolean,
 ): HttpResponse {
+  recordDateHeader(getHeader("date"));
   const getNumber = (name: string) => {
     const text = getHeader(name);
     return text ? Number(text) : undefined;
@@ -106,13 +108,18 @@ function createBodyHandler(
   };
 }
 
-function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: object): StartExchange {
+function createNodeSender(
+  modules: NodeHttp[],
+  headers: object,
+  batchHeaders: object,
+  maxFreeSockets: number,
+): StartExchange {
   const agents: Record<string, NodeAgent> = {};
   return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
     const module = modules[Number(url.startsWith("https:"))]!;
     const agent = (agents[url] ??= new module.Agent({
       keepAlive: true,
-      maxFreeSockets: Infinity,
+      maxFreeSockets,
       timeout: IDLE_SOCKET_TIMEOUT_MS,
     }));
     if (isUnresponsive) for (const socket of Object.values(agent.freeSockets).flat()) socket.destroy();
@@ -140,13 +147,14 @@ async function readChunks(body: ReadableStream<Uint8Array>, handleChunk: ChunkHa
   }
 }
 
-export function createSender(config: ClientConfig): StartExchange {
+export function createSender(config: ResolvedConfig): StartExchange {
   const headers = { authorization: `Bearer ${config.token}`, "content-type": "application/json" };
   const batchHeaders = { ...headers, "content-type": LINES_MEDIA_TYPE };
   const modules = config.fetch
     ? []
     : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
-  if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
+  const maxFreeSockets = Math.ceil(config.maxConnectionCount / 2 / config.gatewayUrls.length);
+  if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders, maxFreeSockets);
   const [pooledOptions, unpooledOptions] = config.fetch ? [] : [POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS];
   return ({ url, isUnresponsive, isSilent }, { method, path, body }, handleChunk, handleProgress) => {
     const [controller, callFetch] = [new AbortController(), config.fetch ?? fetch];
