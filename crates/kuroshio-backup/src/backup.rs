@@ -67,12 +67,13 @@ impl Backup {
         will_follow: bool,
     ) -> Result<Self> {
         let page = connection.export_tokens().await?;
-        if page.token_checksum.is_none() {
+        let has_tokens = page.token_checksum.is_some();
+        if !has_tokens {
             print_notice!(
                 "warning: tokens and revocations are not backed up, because that requires the admin token"
             );
         }
-        let scope = Scope::All { cluster_id: { page }.cluster_id, partition };
+        let scope = Scope::All { cluster_id: { page }.cluster_id, partition, has_tokens };
         let manifest =
             Manifest::load_for_extension(&location).await?.unwrap_or_else(|| Manifest::new(scope.clone()));
         ensure!(

@@ -42,6 +42,8 @@ pub enum Scope {
         cluster_id: String,
         /// The names that this backup is limited to.
         partition: Partition,
+        /// Whether the admin token writes it. Another token would extend it without the revocations of the stored tokens.
+        has_tokens: bool,
     },
 }
 
@@ -49,8 +51,9 @@ impl fmt::Display for Scope {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Database(name) => write!(formatter, "database {name:?}"),
-            Self::All { cluster_id, partition } => {
-                write!(formatter, "partition {partition} of cluster {cluster_id}")
+            Self::All { cluster_id, partition, has_tokens } => {
+                let tokens = if *has_tokens { "with its tokens" } else { "without tokens" };
+                write!(formatter, "partition {partition} of cluster {cluster_id} {tokens}")
             }
         }
     }

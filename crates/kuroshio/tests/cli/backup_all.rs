@@ -271,6 +271,13 @@ async fn only_keep_tokens_restores_tokens_and_none_reaches_another_database() {
     )
     .unwrap();
     let rotated = rotated.unwrap();
+    // In a location that both kinds of token extend, the stored tokens could lack a revocation from before its end.
+    for (arguments, expected) in [
+        (format!("{early} --token {}", prefix.token), "with its tokens, expected"),
+        (scoped.clone(), "without tokens, expected"),
+    ] {
+        assert_failure(&run_command(&cluster, &format!("backup --all --to {arguments}")).await, expected);
+    }
     cluster.create_database("game-3", REGION).await;
     assert_eq!(run_json_command(&cluster, &format!("backup --all --to {late}")).await["token_count"], 4);
 
