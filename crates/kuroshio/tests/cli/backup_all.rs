@@ -195,6 +195,24 @@ async fn restore_to_a_time_has_the_databases_of_that_time_and_idle_passes_store_
     );
 }
 
+/// A known issue: the backup has no creation time, only that of the last listing without the name.
+#[tokio::test]
+#[should_panic(expected = "a database was restored to a time before its creation")]
+async fn restore_to_a_time_between_two_passes_omits_a_later_database() {
+    let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let backup = format!("backup --all --to {location}");
+    run_json_command(&cluster, &backup).await;
+    let time_ms = client.get_cluster_time_ms().await.unwrap() + 100;
+    wait_until("time_ms has passed", async || client.get_cluster_time_ms().await.unwrap() > time_ms + 100)
+        .await;
+    create_databases(&client, 1).await;
+    run_json_command(&cluster, &backup).await;
+    let summary =
+        run_json_command(&new_cluster, &format!("restore --all --from {location} --time {time_ms}")).await;
+    assert_eq!(summary["restored_count"], 0, "a database was restored to a time before its creation");
+}
+
 #[tokio::test]
 async fn trimmed_feed_is_scanned_again_and_a_failed_restore_continues() {
     let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
