@@ -249,6 +249,16 @@ fn ingress_that_waits_for_a_leader_is_not_hedged() {
 }
 
 #[test]
+fn obsolete_round_trip_time_delays_no_hedge() {
+    let mut network = Network::new(RouterConfig::default());
+    network.get_router(GATEWAY).set_link_status(MEMBERS[0], 5 * RTT_US, false);
+    network.silent_nodes.insert(MEMBERS[0]);
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(1000);
+    assert_eq!(network.get_completion_ms(1), 360);
+}
+
+#[test]
 fn pause_of_the_gateway_causes_no_hedge() {
     let mut network = Network::new(RouterConfig::default());
     network.submit_request(GATEWAY, 1, false);

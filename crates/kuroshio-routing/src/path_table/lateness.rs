@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::latency::LatencyEstimate;
 use crate::timer_queue::TICK_US;
 
 /// The time after which a relay acknowledges a request that has no result, at its next tick.
@@ -47,9 +48,17 @@ impl Lateness {
         }
     }
 
-    /// Returns the tick at which a peer with the usual `latency_us` is late, if its silence since `silence_start_us` lasts.
-    pub fn get_deadline_us(&self, latency_us: u64, silence_start_us: u64) -> Option<u64> {
-        let due_us = self.unacknowledged_us.front()? + latency_us + LATE_MARGIN_US;
+    /// Returns the tick at which the peer is late, if its silence since `silence_start_us` lasts.
+    pub fn get_deadline_us(
+        &self,
+        rtt_us: u64,
+        latency: &LatencyEstimate,
+        silence_start_us: u64,
+    ) -> Option<u64> {
+        let sent_us = *self.unacknowledged_us.front()?;
+        // The last samples of an unused peer may be those of a pause.
+        let latency_us = latency.get_estimate_us().filter(|_| latency.is_current(sent_us));
+        let due_us = sent_us + rtt_us.max(latency_us.unwrap_or(0)) + LATE_MARGIN_US;
         Some(due_us.max(silence_start_us + MIN_SILENCE_US).next_multiple_of(TICK_US))
     }
 

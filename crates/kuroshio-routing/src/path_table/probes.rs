@@ -177,8 +177,14 @@ impl PathTable {
 
     fn get_late_deadline_us(&self, peer: NodeId) -> Option<u64> {
         let state = self.peers.get(&peer)?;
-        let latency_us = self.get_rtt_us(peer).max(state.latency.get_estimate_us().unwrap_or(0));
-        state.lateness.get_deadline_us(latency_us, self.resumed_us.max(state.answered_us.unwrap_or(0)))
+        let silence_start_us = self.resumed_us.max(state.answered_us.unwrap_or(0));
+        // The transport's measurement of an idle link keeps the samples of its peer's last pause.
+        let rtts_us = self.get_relays(peer.get_region()).iter().map(|&relay| self.get_rtt_us(relay));
+        state.lateness.get_deadline_us(
+            rtts_us.fold(self.get_rtt_us(peer), u64::min),
+            &state.latency,
+            silence_start_us,
+        )
     }
 
     fn get_answer_deadline_us(&self, peer: NodeId) -> Option<u64> {
