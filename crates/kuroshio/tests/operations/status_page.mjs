@@ -72,8 +72,8 @@ try {
   });
   for (const id of ["problems", "notices", "latencies", "regions", "links", "databases", "nodes"]) await waitForText(`#${id}`, markup);
   assert.equal(await page.locator("img, b").count(), 0);
-  await page.unrouteAll({ behavior: "wait" });
 
+  // The latest route takes precedence, so the interception never has to be switched off and on while requests are in it.
   await page.route("**/v1/cluster/status", () => {});
   await waitForText("#error", "has not answered within");
   assert.equal(await page.locator("#health").textContent(), "");
