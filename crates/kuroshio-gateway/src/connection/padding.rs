@@ -28,6 +28,8 @@ impl StreamFormat {
         let spaces = &[b' '; MIN_CHUNK_BYTES][..missing_bytes];
         let parts: &[&[u8]] = match self {
             Self::KvWatch => &[&chunk, &[0; MIN_CHUNK_BYTES][..missing_bytes.next_multiple_of(4)]],
+            // Spaces after the JSON also suit a parser that expects no comment within a message.
+            Self::EventStream if chunk.ends_with(b"}\n\n") => &[&chunk[..chunk.len() - 2], spaces, b"\n\n"],
             // The last line of the message becomes a comment.
             Self::EventStream if chunk.ends_with(b"\n\n") => {
                 &[&chunk[..chunk.len() - 1], b":", spaces, b"\n\n"]
