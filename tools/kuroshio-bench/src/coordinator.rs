@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use crate::arguments::WorkerPosition;
 use crate::assignment::Assignment;
 use crate::connection::Connection;
+use crate::feed_copies::{compute_block_digests, remove_copied_blocks};
 use crate::history::{History, Record};
 use crate::plan::{DatabaseIndex, Plan};
 
@@ -108,6 +109,11 @@ impl Coordinator {
         assignment: &Assignment,
         history: &mut History,
     ) -> Result<()> {
+        let own_digests = tokio::task::block_in_place(|| compute_block_digests(history));
+        let digests = self.pass_barrier("digested", &own_digests).await?;
+        tokio::task::block_in_place(|| {
+            remove_copied_blocks(history, own_digests, &digests[..self.position.index])
+        });
         let mut outgoing_records = vec![Vec::new(); self.position.count];
         for database in plan.list_databases() {
             let owner = assignment.get_owner(plan, database);

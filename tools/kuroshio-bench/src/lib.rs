@@ -9,6 +9,7 @@ mod assignment;
 mod connection;
 mod coordinator;
 mod digest;
+mod feed_copies;
 mod history;
 mod keys;
 mod load;

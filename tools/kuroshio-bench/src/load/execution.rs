@@ -126,7 +126,8 @@ impl<'a> Execution<'a> {
         let request_id = generate_request_id();
         let send_time = Instant::now();
         let duplicate_fraction = context.plan.workload.client.duplicate_fraction;
-        let result = if duplicate_fraction > 0.0 && rand::random_bool(duplicate_fraction) {
+        let has_duplicate = duplicate_fraction > 0.0 && rand::random_bool(duplicate_fraction);
+        let result = if has_duplicate {
             Box::pin(self.send_two_copies(request_id.clone(), bundle, read)).await
         } else {
             self.send_copy(request_id.clone(), bundle, read).await
@@ -160,8 +161,15 @@ impl<'a> Execution<'a> {
             }
             Err(error) => {
                 self.record_error(&error);
-                let bundle =
-                    UnknownBundle { database: self.target.database, id: self.id, request_id, send_time };
+                let is_refused = !has_duplicate
+                    && matches!(&error, RequestError::Unknown(unknown) if unknown.reason == UnknownReason::Overloaded);
+                let bundle = UnknownBundle {
+                    database: self.target.database,
+                    id: self.id,
+                    request_id,
+                    send_time,
+                    is_refused,
+                };
                 self.generator.observations.lock().unknown_bundles.push(bundle);
                 None
             }

@@ -38,6 +38,8 @@ pub struct UnknownBundle {
     pub id: TransactionId,
     pub request_id: RequestId,
     pub send_time: Instant,
+    /// Whether its only copy ended as `overloaded`, which promises that it has no effect.
+    pub is_refused: bool,
 }
 
 /// What generators and subscribers observed.

@@ -23,6 +23,10 @@ pub enum Fault {
     Timeouts,
     /// Permitted: like `Timeouts`, and every cancellation fails.
     FailedCancellations,
+    /// One commit is refused as `overloaded`, and cannot be cancelled. It is permitted unless the commit takes effect.
+    ExpiredRefusal {
+        takes_effect: bool,
+    },
     /// Permitted: only the last 5 feed events are retained.
     TrimmedFeed,
     /// Permitted: every commit takes 300 ms.
@@ -94,6 +98,12 @@ impl FaultyDatabase {
                 database.serial.model.ttl_delay_ms =
                     if self.commit_count.is_multiple_of(2) { delay_ms } else { 0 };
                 database.apply_bundle(&bundle)
+            }
+            Fault::ExpiredRefusal { takes_effect } if is_faulty_commit => {
+                if takes_effect {
+                    database.apply_bundle(&bundle);
+                }
+                return Err(Unknown::new(UnknownReason::Overloaded, "injected").into());
             }
             Fault::LostWrites if is_faulty_commit => {
                 let previous_entries = database.serial.model.entries.clone();
@@ -184,7 +194,7 @@ impl Connection for MemoryCluster {
     }
 
     async fn cancel_request(&self, database: &str, id: RequestId) -> Result<Outcome, RequestError> {
-        if self.fault == Fault::FailedCancellations {
+        if matches!(self.fault, Fault::FailedCancellations | Fault::ExpiredRefusal { .. }) {
             return Err(Unknown::new(UnknownReason::Unavailable, "injected").into());
         }
         Ok(self.access_database(database, |FaultyDatabase { database, .. }| {

@@ -176,6 +176,16 @@ fn reports_unresolved_outcomes_as_incomplete() {
 }
 
 #[test]
+fn verifies_that_a_refused_bundle_with_an_expired_id_has_no_effect() {
+    let workload = create_workload(1, "commit = ['add c0 1']\n[client]\ntimeout_ms = 500")
+        .replace("key_zipf", "retention_ms = 1000\nkey_zipf")
+        .replace("duration_s = 1", "duration_s = 3");
+    assert_verified(&run_with_fault(Fault::ExpiredRefusal { takes_effect: false }, &workload));
+    let report = run_with_fault(Fault::ExpiredRefusal { takes_effect: true }, &workload);
+    assert_violation(&report, "no client received this bundle's outcome");
+}
+
+#[test]
 fn accepts_gaps_that_the_feed_no_longer_retains() {
     let report = run_with_fault(Fault::TrimmedFeed, &create_workload(50, "commit = ['add c0 1 ttl=20']"));
     assert_verified(&report);

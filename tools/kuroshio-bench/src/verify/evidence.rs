@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use kuroshio_progress::start_step_progress;
@@ -51,7 +51,15 @@ impl CircuitBreaker {
 
 /// Cancels each bundle without an outcome, which returns its recorded outcome or ensures that it never commits.
 pub async fn resolve_unknown_bundles(context: &RunContext, observations: &mut Observations) {
-    let bundles = std::mem::take(&mut observations.unknown_bundles);
+    let mut bundles = std::mem::take(&mut observations.unknown_bundles);
+    // An expired id cannot be cancelled. The replay then holds the cluster to its promise that a refused bundle has no effect.
+    bundles.retain(|bundle| {
+        let retention_ms = context.plan.get_tenant(bundle.database).settings.retention_ms;
+        let may_expire = retention_ms.is_some_and(|retention_ms| {
+            bundle.send_time.elapsed() > Duration::from_millis(retention_ms.get() / 2)
+        });
+        !(bundle.is_refused && may_expire)
+    });
     let progress = start_step_progress("resolving unknowns", bundles.len() as u64);
     let circuit_breaker = CircuitBreaker::default();
     let cancellations = stream::iter(bundles).map(async |bundle| {
