@@ -63,3 +63,56 @@ model had never needed it. Our first guess, a preemption between two clock readi
 
 The question is the same, after hedging and the reductions of packets. A second one precedes it: does a longer tick lower the p99 where the network costs more CPU time than the node?
 On one host it only trades latency for CPU time.
+
+The build was `8a1fb87e` with the apply priority of `92e3a575`, without link-time optimization, on new VMs. It lacks the SDKs' hedging, and has a socket bug that could stall
+input until more arrived (`c76362dd`).
+
+### The tick
+
+One run of 40 s each, without faults. A tick of 6 ms gains about 7% at p99 and 9% of the CPU time, but its run also had less steal. That does not justify another default.
+
+| `tuning.tick_us` | Commit p50 of the classes | p99 of their median second | CPU, µs | Median steal, cores | Unanswered |
+|---|---|---|---|---|---|
+| Default | 45 to 60 | 111 to 137 | 178 | 0.18 | 1,737 |
+| 6,000 | 48 to 58 | 106 to 125 | 162 | 0.12 | 4,518 |
+
+An ICMP echo from a client VM to the servers of its region took 2 to 5 ms at the median, and 13 to 19 ms at p99 under this load (7 to 15 while the nodes started). A remote commit makes
+up to four round trips through the tunnel, and one sync. So by estimate these VMs alone cost 25 ms at the median and about 50 at p99, of the target's 60.
+
+### Twenty minutes
+
+**It missed: 1,645,356 of 266 million transactions were unanswered, 94% of them in `season_counter`.** The figures cover eight of the nine workers. That of singapore ran out of
+memory while it received the history, so its clients' latencies are missing and its databases, with the season counter, are not verified. Of the other 493 million
+answers none was wrong, but 1,497 databases were not verified to the end. Two subscribers lagged. The nodes used 48.7 cores, or 195 µs per offered transaction.
+
+| Tenant | Unanswered | Commit p50 | p99 | p99.9 | p99 of the median second |
+|---|---|---|---|---|---|
+| `inventory` | 39,524 | 54 | 181 | 842 | 148 |
+| `leaderboard` | 4,345 | 57 | 182 | 540 | 147 |
+| `matchmaking` | 19,245 | 53 | 254 | Unanswered | 141 |
+| `rate_limiter` | 28,617 | 67 | 218 | 1,251 | 172 |
+| `season_counter` | 1,553,625 | 71 | Unanswered | Unanswered | 148 |
+
+| Second | Fault | Per-second p99 of `inventory`, ms |
+|---|---|---|
+| 200 | A node is killed for 10 s | 189, then normal |
+| 280 | A node runs in alternate 100 ms for 20 s | 206, and once 381 |
+| 380 | A node is cut off for 20 s | About 550 for 2 s, and 220 to 300 for 3 more |
+| 460 | A node sends 60 ms late for 20 s | Up to 324 |
+| 540 | us-east and singapore are cut from each other for 10 s | Up to 299 |
+| 656 | A node loses its power for 10 s | 289, then normal |
+| 796 | A zone of singapore is cut off for 60 s | 160 to 500 for 40 s. **Then seconds, and over 1% unanswered in every class, until the cut ends** |
+
+What remains, by its share of the miss:
+
+1. **A hot leader stays on a starved machine.** In seconds 638 to 660 the season counter's leader lost 0.9 of its 2 cores to steal. It committed 25,600 of 30,000 bundles/s, and was still
+   the ingress of 2,600 requests/s, while five nodes of its region lost under 0.2 cores. We did not check why it stayed; the rule that a hot shard keeps its leader is the first suspect.
+2. **The loss of a zone is survivable until about the time of its repair.** The refusals began 12 s after `repair_delay_ms`. We suspect that the snapshots take the CPU time that the six remaining nodes lack.
+3. **The median second is over twice the target.** No single node is saturated; each event loop waits for a core behind the tunnel. The p99 also rose from 115 ms in the first minutes to 150.
+4. Seconds 229, 504, 1,080 and 1,117 had a p99 above 1 s without an injected fault. Their cause is unknown. One VM was lost by the end of the verification.
+
+### What the run changed in the benchmark
+
+- Each worker sent the owner its own copy of the season counter's 37 million feed events. That nearly filled three nodes' disks, took 8 minutes, and exceeded the owner's 24 GiB.
+  The workers now compare digests of blocks, and send each block once. That is tested, and not yet measured at this size.
+- A bundle that was refused early in the run could not be cancelled after it, so its database's verification ended at the next gap. The replay now requires that it had no effect.
