@@ -6,7 +6,7 @@ CPU per transaction [had risen](read-scaling-and-cost.md) by 17% since `08ba9a9b
 
 Model-run on 16 cores of a busy 32-core AMD EPYC VM with Linux 7.3, without link-time optimization, and with the data in memory (tmpfs). In a *pair*, two clusters ran at once on
 alternate cores, which they swapped between runs. Each had 2 regions of 3 one-core nodes, 1% loss and an 8 ms fsync, and ran `arcade.toml` with 6,000 databases and 33 subscribers
-at 7,500/s, for 5 to 8 s. One binary varied by 15% between runs, and by up to about 4% within a pair, so small gains are uncertain. No run had a violation.
+at 7,500/s, for 5 to 8 s. One binary varied by 15% between runs, and by up to about 8% within a pair, so each single gain below is uncertain. [Release builds](cost-against-the-release.md) show the sum. No run had a violation.
 
 ## Causes of the increase
 
@@ -27,7 +27,7 @@ Wrong guesses: path probes are 0.002 messages per transaction, `arcade.toml` req
 | Code on private huge pages was 4 to 8% *slower* than on shared small pages, and 4 to 8% faster than on private small ones | The program's file is aligned and collapsed into huge pages, which stay shared. All of it is then resident | 345, 335; 353, 337 |
 | Nine of ten bare TCP acknowledgments came from reads, just before the tick's write to that socket | A read peeks, and the input is discarded after the writes (`kuroshio-socket`) | 333, 320; 344, 327. Nodes sent 0.21 acknowledgments in place of 0.46 |
 | Encoding measured each message first, and jemalloc's reallocation has no fast path: 1.7 and 1.6% of the profile | One pass into a scratch buffer; allocate and copy up to 4 KiB. Measured together | 309, 294; 336, 330; 336, 324 |
-| Work that a tick's phases had already covered started them a second time | They run again only if work remains | Not measured by itself |
+| Work that a tick's phases had already covered started them a second time | They run again only if work remains | 284, 307; 308, 291; 330, 337. No measurable gain |
 | An idle TCP connection had a keep-alive probe per second in each direction | A node sends at most 8 per second | 2 regions of 30 at 10 transactions/s per node, in turn and with other changes: 5,551, 5,367. Packets fell from 37.7 to 30.2 |
 
 The [earlier trial](message-cost.md#rejected) of huge pages found no gain. Nodes on one host probably share their code in the processor's cache, which a private copy prevents.
