@@ -134,7 +134,6 @@ pub async fn list_heads(
         cluster_id: cluster_id.to_string(),
         ..v1::HeadPage::default()
     });
-    service.authorize_result(&session, Ok(())).await?;
 
     let concurrency =
         (GROUPS_PER_SHARD * service.catalog.get_topology().shards.len()).clamp(1, MAX_CONCURRENT_GROUP_COUNT);
@@ -153,11 +152,15 @@ pub async fn list_heads(
         .buffer_unordered(concurrency)
         .then(|page| tokio::time::sleep(PAGE_INTERVAL).map(|()| page))
         .chain(stream::iter(last_pages));
-    Ok(pages.map(move |page| {
+    Ok(pages.then(move |page| {
         // The stream owns the reservation of its pending pages.
-        let (_pending, mut reservation) = (&reservation, service.create_reservation(&session));
-        reservation.resize_to(page.encoded_len()).map_err(convert_to_status)?;
-        Ok(encode_message(&page, reservation))
+        let (_pending, service, session) = (&reservation, service.clone(), session.clone());
+        async move {
+            service.authorize_result(&session, Ok(())).await.map_err(convert_to_status)?;
+            let mut reservation = service.create_reservation(&session);
+            reservation.resize_to(page.encoded_len()).map_err(convert_to_status)?;
+            Ok(encode_message(&page, reservation))
+        }
     }))
 }
 

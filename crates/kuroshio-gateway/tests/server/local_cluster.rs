@@ -208,7 +208,7 @@ impl ClusterClient for LocalCluster {
                     tag,
                     sink: sink.clone(),
                     failure,
-                    is_tenant: !database.is_system(),
+                    is_tenant: !database.is_system() || matches!(operation, Operation::ListHeads(_)),
                 },
             );
             if state.drops_long_polls && !database.is_system() && request.wait_ms > 0 {

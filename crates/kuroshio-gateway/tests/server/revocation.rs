@@ -7,6 +7,7 @@ use kuroshio_catalog::{
 };
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_gateway::service::{PageStream, Service};
+use kuroshio_grpc::v1::ListHeadsRequest;
 use kuroshio_proto::{NodeId, RegionId, UnknownReason, build_invalid_token_error, codec};
 use kuroshio_routing::ClusterClient;
 use reqwest::header::AUTHORIZATION;
@@ -16,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::grpc::{Fixture, authorize_request};
 use crate::harness::*;
 use crate::kv_connect::encode_sum;
 use crate::late_retries::has_lease;
@@ -110,6 +112,19 @@ async fn result_that_arrives_after_the_revocation_is_withheld() {
     assert_eq!(gateway.revoke_token(&token).await, 200);
     gateway.cluster.set_paused(false);
     assert_eq!(read.await.unwrap().0, 401);
+}
+
+#[tokio::test]
+async fn listed_head_that_arrives_after_the_revocation_is_withheld() {
+    let Fixture { gateway, mut stub, .. } = Fixture::start(GatewayLimits::default()).await;
+    let token = gateway.create_token("game", "read").await;
+    gateway.cluster.set_paused(true);
+    let request = ListHeadsRequest { partition_number: 1, partition_count: 1, ..Default::default() };
+    let mut pages = stub.list_heads(authorize_request(&token, request)).await.unwrap().into_inner();
+    wait_until("the listing is routed", async || gateway.cluster.count_held_results() > 0).await;
+    assert_eq!(gateway.revoke_token(&token).await, 200);
+    gateway.cluster.set_paused(false);
+    assert_eq!(pages.message().await.unwrap_err().code(), tonic::Code::Unauthenticated);
 }
 
 #[tokio::test]
