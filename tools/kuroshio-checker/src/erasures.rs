@@ -80,6 +80,22 @@ pub(crate) fn lacks_value(answer: &Outcome, index: usize, key: &Key) -> bool {
     }
 }
 
+/// Returns whether two answers to `bundle` differ only in values that an erasure in `sent_bundles` covers.
+pub fn are_equal_except_for_erasures<'a>(
+    first: &Outcome,
+    second: &Outcome,
+    bundle: &Bundle,
+    sent_bundles: impl Iterator<Item = &'a Bundle>,
+) -> bool {
+    let ranges: Vec<_> = sent_bundles.flat_map(iter_erased_ranges).collect();
+    let copy_erasures = |source, target| {
+        erase_values(target, bundle, |index, key| {
+            lacks_value(source, index, key) && ranges.iter().any(|range| covers_key(range, key))
+        })
+    };
+    copy_erasures(first, second) == copy_erasures(second, first)
+}
+
 /// An erasure that has committed, or may have.
 struct SentErasure<'a> {
     range: &'a KeyRange,

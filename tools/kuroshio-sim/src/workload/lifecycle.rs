@@ -10,10 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use kuroshio_checker::{Generator, GeneratorOptions};
+use kuroshio_checker::{Generator, GeneratorOptions, are_equal_except_for_erasures};
 use kuroshio_proto::{
-    Consistency, DatabaseSettings, MutationResult, Operation, OperationResult, Outcome, RequestId, Response,
-    Route,
+    Bundle, Consistency, DatabaseSettings, Operation, OperationResult, Outcome, RequestId, Response, Route,
 };
 use rand::Rng;
 
@@ -40,37 +39,7 @@ struct Lifecycle {
     /// The last of `deletion_sequences` at the last acknowledged creation.
     creation_sequence: Cell<u64>,
     outcomes: RefCell<BTreeMap<RequestId, Outcome>>,
-}
-
-/// Returns whether the outcomes are equal without the values that either marks as erased.
-fn are_equal_except_for_erasures(first: &Outcome, second: &Outcome) -> bool {
-    copy_erasures(first, second.clone()) == copy_erasures(second, first.clone())
-}
-
-fn copy_erasures(source: &Outcome, mut target: Outcome) -> Outcome {
-    use MutationResult::{Entries, Erased, RemainingEntries, Score, Value};
-    match (source, &mut target) {
-        (Outcome::Committed(source), Outcome::Committed(target)) => {
-            for (source, target) in source.results.iter().zip(&mut target.results) {
-                *target = match (source, &*target) {
-                    (Erased, Value(_) | Score(_)) => Erased,
-                    (RemainingEntries(remaining), Entries(entries) | RemainingEntries(entries)) => {
-                        RemainingEntries(
-                            entries.iter().filter(|entry| remaining.contains(entry)).cloned().collect(),
-                        )
-                    }
-                    _ => continue,
-                };
-            }
-        }
-        (Outcome::NotCommitted(source), Outcome::NotCommitted(target)) => {
-            for (source, target) in source.failed_checks.iter().zip(&mut target.failed_checks) {
-                target.is_erased |= target.entry.take_if(|_| source.is_erased).is_some();
-            }
-        }
-        _ => {}
-    }
-    target
+    sent_commits: RefCell<Vec<(RequestId, Bundle)>>,
 }
 
 impl LifecycleWorkload {
@@ -86,6 +55,7 @@ impl LifecycleWorkload {
             deletion_sequences: RefCell::default(),
             creation_sequence: Cell::new(0),
             outcomes: RefCell::default(),
+            sent_commits: RefCell::default(),
         };
         Self { task: simulation.spawn_task(None, lifecycle.run_cycles(is_stopped.clone())), is_stopped }
     }
@@ -139,6 +109,9 @@ impl Lifecycle {
         let operation = self.generator.borrow_mut().generate_operation(self.handle.get_wall_ms());
         let (min_sequence, deletion_sequence) = (self.last_sequence.get(), self.get_deletion_sequence());
         let creation_sequence = self.creation_sequence.get();
+        if let Operation::Commit { request_id, bundle, .. } = &operation {
+            self.sent_commits.borrow_mut().push((request_id.clone(), bundle.clone()));
+        }
         let result = self.client.clone().attempt_operation(operation.clone(), ATTEMPT_TIMEOUT).await;
         match (&operation, &result) {
             (Operation::Read(request), Ok(Response::Read(read)))
@@ -171,10 +144,18 @@ impl Lifecycle {
         let count_earlier_deletions = |outcome: &Outcome| {
             self.deletion_sequences.borrow().partition_point(|sequence| *sequence < outcome.get_sequence())
         };
+        let commits = self.sent_commits.borrow();
+        let differs_by_erasures = |previous| {
+            let sent_bundles = commits.iter().map(|(_, bundle)| bundle);
+            (commits.iter().filter(|(id, _)| id == request_id)).any(|(_, bundle)| {
+                are_equal_except_for_erasures(previous, outcome, bundle, sent_bundles.clone())
+            })
+        };
         let previous = self.outcomes.borrow_mut().insert(request_id.clone(), outcome.clone());
         assert!(
             previous.as_ref().is_none_or(|previous| {
-                are_equal_except_for_erasures(previous, outcome)
+                previous == outcome
+                    || differs_by_erasures(previous)
                     || (request_id.get_time_ms().is_none()
                         && count_earlier_deletions(previous) != count_earlier_deletions(outcome))
             }),

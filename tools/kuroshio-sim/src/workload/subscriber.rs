@@ -54,7 +54,7 @@ impl Subscriber {
     fn record_page(&self, start_us: u64, EventPage { events, position }: EventPage) {
         let (after, handle) = (self.position.replace(position), self.client.get_handle());
         // Unlike the empty page of a poll, a silent window does not state that no event exists. It may add a history id.
-        if after.sequence == position.sequence {
+        if events.is_empty() && after.matches_position(position) {
             return;
         }
         let events: Vec<_> = events.iter().map(|shared| shared.event.clone()).collect();
