@@ -99,3 +99,30 @@ The restored process pauses showed a regression: 60 of 900 ms raised the term by
 Each of the five removed known issues has a regression test: the second and third of the weaker ones, `elections_and_membership_changes_do_not_fill_a_disk`,
 `silent_leader_is_replaced_within_a_second_after_saturation` and `rank_read_sees_committed_scores_without_an_apply_and_no_uncommitted_ones`.
 The slow failover after a saturation remains a known issue, without a test, for region-survivable databases.
+
+## Review of the tests that changed after `230ec7ec`
+
+This model-run review read the changed and removed tests, and the simulator, checker and verify rules. No existing planted bug changed.
+The reviewer wrote none of them.
+
+| Test | What it had lost | Restored form |
+|---|---|---|
+| Repeated outcomes in `workload/lifecycle.rs` | Any value could be marked as erased | A sent erasure must cover its key |
+| The simulated subscriber | It dropped every page at an unchanged sequence number, also one with events or another history | It drops only an empty page whose position matches |
+| The fixed seeds | About 1,450 instead of 1,480 ran the full fault schedule | 1,900 seeds. All pass, with both restored checks |
+
+| Still weaker | Reason |
+|---|---|
+| The lifecycle workload | It does not notice that an erased value reappears. The history checker does, in the other workloads |
+| `page_whose_position_is_not_in_the_feed_is_refused` | A backup compares a page with the range of its epoch, not with one event. A lost page passes only if the next random 16-bit epoch id is the same |
+| Restored retries in `kuroshio verify` | They may lack values that an erasure after the restored point covers. A value that no answer of the source showed is not compared |
+| `start_of_an_outage_leaves_a_quarter_of_the_memory_of_the_caller` | This expected failure became `requests_to_silent_shards_leave_memory_for_large_requests`, which emulates the router's admission |
+
+| Verdict | Tests |
+|---|---|
+| Changed with the behavior | `bytes_in_flight_are_bounded_and_released`, `large_upload_is_reserved_…` and `one_token_leaves_bytes_…`: a body counts 2.5 times, and waits before it is refused. `retry_without_memory_…` has no poll timer. A read replica's page no longer avoids slow followers |
+| As strict | `shard_with_further_large_bundles_…`, the backup's manifest tests, and the lease inference in `lifetimes.rs`, which only orders the candidates. The benchmark's `--max-clock-skew-ms` is 0 by default, and permits only a later deadline. The check of listed heads is new, and tolerates only the injected clock error |
+| Stricter | A request passes a silent ingress in 360 ms, not 400. Bit flips also cover the new feed objects |
+
+The review of the code found that `ListHeads` checked its token only before the first page, so a revocation did not end the stream. It now checks each page.
+`scripts/check-upgrade.py` passed from `08ba9a9b` with the new record format.
