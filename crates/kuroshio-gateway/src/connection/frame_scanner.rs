@@ -3,6 +3,8 @@
 /// A frame starts with its payload length (3 bytes), type, flags and stream id (4 bytes): RFC 9113, 4.1.
 pub const FRAME_HEADER_BYTES: usize = 9;
 const INCREMENT_BYTES: usize = 4;
+/// A receiver ignores this bit of a stream id or a window increment.
+const RESERVED_BIT: u32 = 1 << 31;
 const DATA_FRAME_TYPE: u8 = 0x0;
 pub const HEADERS_FRAME_TYPE: u8 = 0x1;
 const WINDOW_UPDATE_FRAME_TYPE: u8 = 0x8;
@@ -65,11 +67,11 @@ impl FrameScanner {
             (bytes, self.scanned_bytes) = (following_bytes, 0);
             let [_, _, _, frame_type, flags, stream_id @ ..] = self.header;
             on_frame_end(ScannedFrame {
-                stream_id: u32::from_be_bytes(stream_id),
+                stream_id: u32::from_be_bytes(stream_id) & !RESERVED_BIT,
                 is_header_fragment,
                 ends_header_block: is_header_fragment && flags & END_HEADERS_FLAG != 0,
                 window_increment: (frame_type == WINDOW_UPDATE_FRAME_TYPE)
-                    .then(|| (u32::from_be_bytes(self.payload_start) & (u32::MAX >> 1)) as usize),
+                    .then(|| (u32::from_be_bytes(self.payload_start) & !RESERVED_BIT) as usize),
                 data_bytes: (frame_type == DATA_FRAME_TYPE).then_some(payload_bytes),
             });
         }

@@ -7,6 +7,8 @@ mod admission;
 mod client_settings;
 mod frame_limiter;
 mod frame_scanner;
+#[cfg(test)]
+mod fuzz_tests;
 mod head_rewriter;
 mod header_receipt;
 mod http1;
