@@ -3,7 +3,7 @@
 //! If the client's own link is slow, a copy only delays the original. A gateway therefore gets copies of unfinished transfers
 //! only for as many bytes as a recent call has shown that it carries within the attempt timeout.
 
-/// A call counts only if it took at most one part in this many of the attempt timeout.
+/// A call counts only if it took at most 1/4 of the attempt timeout.
 const MIN_SPEED_FACTOR: u64 = 4;
 /// Buffers can hide the duration of a transfer, so it proves at most this multiple of its size.
 const MAX_SPEED_FACTOR: u64 = 16;

@@ -19,7 +19,7 @@ use crate::window::Wakeups;
 use crate::{FeedReader, PAGE_EVENT_COUNT, SharedEvent, list_parents};
 
 pub(crate) const RENEWAL_INTERVAL_US: u64 = 200_000;
-/// A child also acknowledges whenever it has received one part in this many of its limit.
+/// A child also acknowledges whenever it has received 1/16 of its limit.
 const ACKNOWLEDGMENT_DIVISOR: usize = 16;
 /// The time after a pushed page at which polls resume.
 const PUSH_TIMEOUT_US: u64 = 250_000;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kuroshio_proto::{Flow, RequestClass};
-use kuroshio_scheduler::{FairQueue, Terms};
+use kuroshio_scheduler::{FairQueue, ItemLimits};
 use kuroshio_storage::{Prefetch, ReadLimiter, ReadWindow, SyncTotals};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -32,7 +32,8 @@ const ROUND_THREAD_COUNTS: (usize, usize) = (4, 8);
 const PERIOD: Duration = Duration::from_millis(100);
 const MAX_PERIOD_CPU_TIME: Duration = Duration::from_millis(25);
 /// The pipelines bound the number of jobs, and each must run.
-const TERMS: Terms = Terms { cost_us: 20, size_bytes: 0, deadline_us: u64::MAX, is_refusable: false };
+const ITEM_LIMITS: ItemLimits =
+    ItemLimits { cost_us: 20, size_bytes: 0, deadline_us: u64::MAX, is_refusable: false };
 const LOOKUP_COST_US: u32 = 20;
 /// The lookups of one round, which take about 1 ms to start.
 const MAX_ROUND_LOOKUP_COUNT: u32 = 64;
@@ -178,7 +179,7 @@ impl JobPool {
         state.advance_period(now);
         let id = TierId { is_demoted: state.is_demoted(flow), has_rounds: job.prefetch.is_some() };
         let tier = state.get_tier(id);
-        tier.queue.push_item(0, flow, job, TERMS);
+        tier.queue.push_item(0, flow, job, ITEM_LIMITS);
         let first_job = if id.has_rounds { None } else { tier.reserve_job_thread() };
         if first_job.is_none() && !(id.has_rounds && tier.reserve_round_thread()) {
             return;
@@ -293,7 +294,7 @@ fn run_rounds(shared_state: &SharedState, id: TierId) {
             state.record_cpu_time(flow, cpu_time * lookup_count / round.lookup_count.max(1));
         }
         let tier = state.get_tier(id);
-        round.waiting_jobs.into_iter().for_each(|job| tier.queue.push_item(0, job.flow, job, TERMS));
+        round.waiting_jobs.into_iter().for_each(|job| tier.queue.push_item(0, job.flow, job, ITEM_LIMITS));
         if tier.queue.is_empty() {
             return tier.free_thread_count += 1;
         }

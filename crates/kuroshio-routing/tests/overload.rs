@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use kuroshio_proto::*;
 use kuroshio_routing::*;
-use kuroshio_scheduler::{FairQueue, Terms, Verdict};
+use kuroshio_scheduler::{DequeueDecision, FairQueue, ItemLimits};
 
 const NODE: NodeId = NodeId::new(RegionId(0), 0);
 const CAPACITY_PER_MS: u64 = 10;
 const TIMEOUT_US: u64 = 10_000_000;
-const HEAVY_DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
-const LIGHT_DATABASE: DatabaseId = DatabaseId(HEAVY_DATABASE.0 + 1);
+const HIGH_LOAD_DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
+const LOW_LOAD_DATABASE: DatabaseId = DatabaseId(HIGH_LOAD_DATABASE.0 + 1);
 
 #[derive(Clone, Copy)]
 struct Call {
@@ -31,7 +31,7 @@ struct Model {
     time_ms: u64,
     shard_count: u64,
     /// The databases over which the commits are spread.
-    heavy_database_count: u64,
+    high_load_database_count: u64,
     request_count: u64,
     /// The requests that the server takes from its queue in each millisecond.
     service_per_ms: u64,
@@ -44,7 +44,7 @@ struct Model {
     queue: VecDeque<ReplyAddress>,
     /// The length of `queue` from which requests get this error.
     queue_limit: Option<(usize, Unknown)>,
-    replies: VecDeque<(u64, ReplyAddress, Verdict)>,
+    replies: VecDeque<(u64, ReplyAddress, DequeueDecision)>,
     completions: Vec<Completion>,
 }
 
@@ -64,7 +64,7 @@ impl Model {
             router,
             time_ms: 0,
             shard_count,
-            heavy_database_count: 1,
+            high_load_database_count: 1,
             request_count: 0,
             service_per_ms: CAPACITY_PER_MS,
             latency_ms,
@@ -98,11 +98,11 @@ impl Model {
         let interval_ms = self.time_ms..self.time_ms + duration_ms;
         while self.time_ms < interval_ms.end {
             for _ in 0..rate_per_ms {
-                let index = self.request_count % self.heavy_database_count;
-                self.submit_operation(DatabaseId(HEAVY_DATABASE.0 + 2 * index), &commit);
+                let index = self.request_count % self.high_load_database_count;
+                self.submit_operation(DatabaseId(HIGH_LOAD_DATABASE.0 + 2 * index), &commit);
             }
             if self.time_ms.is_multiple_of(10) {
-                self.submit_operation(LIGHT_DATABASE, &Operation::Read(ReadRequest::default()));
+                self.submit_operation(LOW_LOAD_DATABASE, &Operation::Read(ReadRequest::default()));
             }
             self.advance_server();
         }
@@ -119,20 +119,20 @@ impl Model {
     fn advance_server(&mut self) {
         let mut served_count = 0;
         while served_count < self.service_per_ms
-            && let Some((address, verdict)) = match &mut self.fair_queue {
+            && let Some((address, decision)) = match &mut self.fair_queue {
                 Some(queue) => queue.pop_item(self.time_ms * 1000, |_| true),
-                None => self.queue.pop_front().map(|address| (address, Verdict::Serve)),
+                None => self.queue.pop_front().map(|address| (address, DequeueDecision::Serve)),
             }
         {
-            served_count += u64::from(verdict == Verdict::Serve);
-            self.leader_refusal_count += u64::from(verdict != Verdict::Serve);
-            self.replies.push_back((self.time_ms + self.latency_ms, address, verdict));
+            served_count += u64::from(decision == DequeueDecision::Serve);
+            self.leader_refusal_count += u64::from(decision != DequeueDecision::Serve);
+            self.replies.push_back((self.time_ms + self.latency_ms, address, decision));
         }
-        while let Some((_, address, verdict)) =
+        while let Some((_, address, decision)) =
             self.replies.pop_front_if(|(due_ms, ..)| *due_ms <= self.time_ms)
         {
-            let result = match verdict {
-                Verdict::Serve => Ok(()),
+            let result = match decision {
+                DequeueDecision::Serve => Ok(()),
                 _ => Err(RequestError::from(Unknown::new(UnknownReason::Overloaded, "from the model"))),
             };
             let reply = ShardReply::Done(codec::encode(&result));
@@ -143,9 +143,13 @@ impl Model {
             match output {
                 RouterOutput::Request(address, request) => match &mut self.fair_queue {
                     Some(queue) => {
-                        let terms =
-                            Terms { cost_us: 100, size_bytes: 0, deadline_us: u64::MAX, is_refusable: true };
-                        queue.push_item(self.time_ms * 1000, request.get_flow(), address, terms);
+                        let limits = ItemLimits {
+                            cost_us: 100,
+                            size_bytes: 0,
+                            deadline_us: u64::MAX,
+                            is_refusable: true,
+                        };
+                        queue.push_item(self.time_ms * 1000, request.get_flow(), address, limits);
                     }
                     None => match &self.queue_limit {
                         Some((max_length, refusal)) if self.queue.len() >= *max_length => {
@@ -232,7 +236,7 @@ fn overload_keeps_the_goodput_and_a_short_queue_and_ends_without_a_backlog() {
 #[test]
 fn region_window_bounds_the_sum_of_many_light_databases() {
     for latency_ms in [10, 300] {
-        let mut model = Model { heavy_database_count: 10_000, ..Model::new(1, latency_ms) };
+        let mut model = Model { high_load_database_count: 10_000, ..Model::new(1, latency_ms) };
         model.run_load(4000, 2 * CAPACITY_PER_MS);
         let overload_ms = model.run_load(4000, 2 * CAPACITY_PER_MS);
         let (delay_ms, goodput_percent) =
@@ -264,19 +268,19 @@ fn credits_shorten_a_queue_in_a_socket_without_a_refusal() {
 }
 
 #[test]
-fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
+fn low_load_database_and_other_operations_pass_the_window_of_a_high_load_database() {
     let mut model = Model::new(1, 10);
     model.run_load(2000, 2 * CAPACITY_PER_MS);
     let start_ms = model.time_ms;
     for _ in 0..100 {
         model.run_load(50, 2 * CAPACITY_PER_MS);
-        (0..100).for_each(|_| model.submit_operation(LIGHT_DATABASE, &Operation::Describe));
+        (0..100).for_each(|_| model.submit_operation(LOW_LOAD_DATABASE, &Operation::Describe));
     }
     let interval_ms = start_ms..model.time_ms;
     let mut refusals =
         model.iter_completions(&interval_ms).filter(|completion| completion.is_refused).peekable();
     assert!(refusals.peek().is_some());
-    assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
+    assert!(refusals.all(|completion| completion.call.database == HIGH_LOAD_DATABASE));
 }
 
 #[test]
@@ -285,7 +289,7 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
         let mut model = Model::new(1, latency_ms);
         model.advance_server();
         model.fair_queue = Some(FairQueue::default());
-        let onset_ms = model.run_load(2000, 3 * CAPACITY_PER_MS);
+        let overload_start_ms = model.run_load(2000, 3 * CAPACITY_PER_MS);
         model.leader_refusal_count = 0;
         let overload_ms = model.run_load(5000, 3 * CAPACITY_PER_MS);
         let (delay_ms, goodput_percent) =
@@ -295,14 +299,14 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
             delay_ms < 40 && goodput_percent >= 95 && refusal_percent <= 5,
             "delay_ms {delay_ms}, goodput_percent {goodput_percent}, refusal_percent {refusal_percent} with latency_ms {latency_ms}"
         );
-        let delay_ms = model.find_max_delay_ms(&onset_ms);
-        assert!(delay_ms < 500, "delay_ms {delay_ms} at the onset, with latency_ms {latency_ms}");
+        let delay_ms = model.find_max_delay_ms(&overload_start_ms);
+        assert!(delay_ms < 500, "delay_ms {delay_ms} at the start, with latency_ms {latency_ms}");
         model.run_load(500, CAPACITY_PER_MS / 2);
         let recovered_ms = model.run_load(2000, CAPACITY_PER_MS * 9 / 10);
         assert_eq!(model.count_refusals(&recovered_ms), 0);
         model.assert_unlimited(&(overload_ms.end + 2000 + latency_ms..recovered_ms.end));
         let mut refusals = model.completions.iter().filter(|completion| completion.is_refused);
-        assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
+        assert!(refusals.all(|completion| completion.call.database == HIGH_LOAD_DATABASE));
     }
 }
 
@@ -393,7 +397,7 @@ fn refusal_during_a_stall_starts_no_overload() {
     model.service_per_ms = 0;
     model.run_load(400, 5);
     let address = model.queue.pop_back().unwrap();
-    model.replies.push_back((model.time_ms, address, Verdict::Refuse));
+    model.replies.push_back((model.time_ms, address, DequeueDecision::Refuse));
     model.run_load(400, 5);
     model.service_per_ms = CAPACITY_PER_MS;
     let end_ms = model.run_load(5000, 5).end;
@@ -401,7 +405,7 @@ fn refusal_during_a_stall_starts_no_overload() {
 }
 
 #[test]
-fn onset_of_an_overload_is_short_and_later_refusals_are_immediate() {
+fn start_of_an_overload_is_short_and_later_refusals_are_immediate() {
     for latency_ms in [10, 150, 300] {
         let mut model = Model::new(1, latency_ms);
         model.advance_server();
@@ -433,10 +437,10 @@ fn build_queue_limit(max_length: usize, reason: UnknownReason) -> Option<(usize,
 fn backlog_beyond_the_memory_of_the_leader_waits_at_the_gateway() {
     // A new leader answers `Unavailable`. With a `max_length` of 0, other gateways have filled its queue.
     for reason in [UnknownReason::Unavailable, UnknownReason::Overloaded] {
-        for (heavy_database_count, max_length) in [(1, 1000), (1, 0), (1000, 1000)] {
+        for (high_load_database_count, max_length) in [(1, 1000), (1, 0), (1000, 1000)] {
             let queue_limit = build_queue_limit(max_length, reason);
             let mut model =
-                Model { heavy_database_count, queue_limit, service_per_ms: 0, ..Model::new(1, 10) };
+                Model { high_load_database_count, queue_limit, service_per_ms: 0, ..Model::new(1, 10) };
             model.run_load(3000, 3);
             (model.service_per_ms, model.queue_limit) =
                 (CAPACITY_PER_MS, build_queue_limit(1000, UnknownReason::Overloaded));
@@ -447,7 +451,7 @@ fn backlog_beyond_the_memory_of_the_leader_waits_at_the_gateway() {
             let counts = (model.count_refusals(&(0..end_ms)), model.router.get_metrics().pending_count);
             assert!(
                 counts == (0, 0) && (1..100_000).contains(&model.leader_refusal_count),
-                "counts {counts:?}, leader_refusal_count {} with {reason:?}, heavy_database_count {heavy_database_count}, max_length {max_length}",
+                "counts {counts:?}, leader_refusal_count {} with {reason:?}, high_load_database_count {high_load_database_count}, max_length {max_length}",
                 model.leader_refusal_count
             );
         }
@@ -456,17 +460,17 @@ fn backlog_beyond_the_memory_of_the_leader_waits_at_the_gateway() {
 
 #[test]
 fn overload_that_fills_the_memory_of_the_leader_is_refused() {
-    for heavy_database_count in [1, 1000] {
+    for high_load_database_count in [1, 1000] {
         let queue_limit = build_queue_limit(200, UnknownReason::Overloaded);
-        let mut model = Model { heavy_database_count, queue_limit, ..Model::new(1, 10) };
-        let onset_ms = model.run_load(1000, 3 * CAPACITY_PER_MS);
+        let mut model = Model { high_load_database_count, queue_limit, ..Model::new(1, 10) };
+        let overload_start_ms = model.run_load(1000, 3 * CAPACITY_PER_MS);
         let overload_ms = model.run_load(2000, 3 * CAPACITY_PER_MS);
-        model.completions.retain(|completion| completion.call.database != LIGHT_DATABASE);
+        model.completions.retain(|completion| completion.call.database != LOW_LOAD_DATABASE);
         let (delay_ms, goodput_percent) =
             (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
         assert!(
-            model.count_refusals(&onset_ms) > 0 && goodput_percent >= 95 && delay_ms < 500,
-            "goodput_percent {goodput_percent}, delay_ms {delay_ms} with heavy_database_count {heavy_database_count}"
+            model.count_refusals(&overload_start_ms) > 0 && goodput_percent >= 95 && delay_ms < 500,
+            "goodput_percent {goodput_percent}, delay_ms {delay_ms} with high_load_database_count {high_load_database_count}"
         );
     }
 }
@@ -499,7 +503,7 @@ fn refusal_of_a_retransmitted_commit_becomes_unavailable() {
         let mut model = Model::new(1, 10);
         (0..100).for_each(|_| model.advance_server());
         model.service_per_ms = 0;
-        model.submit_operation(HEAVY_DATABASE, operation);
+        model.submit_operation(HIGH_LOAD_DATABASE, operation);
         while model.queue.len() < send_count {
             model.advance_server();
         }
@@ -576,7 +580,7 @@ fn limit_ends_soon_if_a_stall_leaves_a_longer_path() {
     model.service_per_ms = 0;
     model.run_callers(8000, 2000);
     let address = model.queue.pop_front().unwrap();
-    model.replies.push_back((model.time_ms, address, Verdict::Refuse));
+    model.replies.push_back((model.time_ms, address, DequeueDecision::Refuse));
     (model.service_per_ms, model.latency_ms) = (CAPACITY_PER_MS, 60);
     model.run_callers(4000, 2000);
     let start_ms = model.time_ms;

@@ -11,10 +11,10 @@ pub const TARGET_DELAY_US: u64 = 30_000;
 const GROWTH_INTERVAL_COUNT: u32 = 3;
 const GROWTH_INTERVAL_US: u64 = 150_000;
 /// Such a wait replaces the last of those intervals, because the gateways' windows may have taken over the growth.
-const MAX_ONSET_DELAY_US: u64 = 500_000;
+const MAX_START_DELAY_US: u64 = 500_000;
 /// A queue that sees the whole backlog starts no overload at a shorter wait. Callers with a bounded concurrency that start
 /// gradually cause growth too.
-pub const MIN_ONSET_DELAY_US: u64 = 250_000;
+pub const MIN_START_DELAY_US: u64 = 250_000;
 /// The time without a result, beyond twice the recent intervals between results, that is a stall.
 const STALL_MARGIN_US: u64 = 300_000;
 /// A stall that begins within this time after the previous one shows a slow server, whose results come in batches.
@@ -37,7 +37,7 @@ struct Episode {
 pub struct OverloadDetector {
     episode: Option<Episode>,
     /// Growth alone starts no overload while the delay is lower.
-    pub(crate) min_onset_delay_us: u64,
+    pub(crate) min_start_delay_us: u64,
 }
 
 impl OverloadDetector {
@@ -58,22 +58,22 @@ impl OverloadDetector {
         episode.peak_count = episode.peak_count.max(backlog_count);
         if now_us >= episode.interval_start_us + GROWTH_INTERVAL_US {
             episode.interval_start_us = now_us;
-            let is_onset_early =
-                episode.growth_count == GROWTH_INTERVAL_COUNT - 1 && delay_us < self.min_onset_delay_us;
+            let is_start_early =
+                episode.growth_count == GROWTH_INTERVAL_COUNT - 1 && delay_us < self.min_start_delay_us;
             let has_grown = has_grown(episode.peak_count, episode.reference_count);
             let has_overflowed = std::mem::take(&mut episode.has_overflowed);
             if has_overflowed || has_grown {
                 episode.reference_count = episode.peak_count;
                 episode.growth_count =
-                    episode.growth_count.saturating_add(u32::from(has_overflowed || !is_onset_early));
+                    episode.growth_count.saturating_add(u32::from(has_overflowed || !is_start_early));
             }
         }
     }
 
     /// Follows [`Self::record_delay`] in a queue that sees only a part of the backlog.
-    pub(crate) fn limit_onset_delay(&mut self, delay_us: u64) {
+    pub(crate) fn limit_start_delay(&mut self, delay_us: u64) {
         if let Some(episode) = &mut self.episode
-            && delay_us > MAX_ONSET_DELAY_US
+            && delay_us > MAX_START_DELAY_US
             && episode.growth_count == GROWTH_INTERVAL_COUNT - 1
         {
             episode.growth_count = GROWTH_INTERVAL_COUNT;

@@ -14,8 +14,8 @@ mod turn_budget;
 mod window;
 
 pub use bulk_rate::BulkRate;
-pub use detector::{GrowthTracker, MIN_ONSET_DELAY_US, OverloadDetector, StallDetector, TARGET_DELAY_US};
-pub use queue::{FairQueue, Terms, Verdict};
+pub use detector::{GrowthTracker, MIN_START_DELAY_US, OverloadDetector, StallDetector, TARGET_DELAY_US};
+pub use queue::{DequeueDecision, FairQueue, ItemLimits};
 pub use refusal_queue::RefusalQueue;
 pub use turn_budget::TurnBudget;
 pub use window::{Permit, RequestWindow, ResultKind, WindowPolicy};

@@ -9,7 +9,7 @@ use std::hash::Hash;
 
 use kuroshio_budget::compute_free_bytes;
 
-use crate::{DeterministicMap, MIN_ONSET_DELAY_US, OverloadDetector, TARGET_DELAY_US};
+use crate::{DeterministicMap, MIN_START_DELAY_US, OverloadDetector, TARGET_DELAY_US};
 
 /// The cost that a flow spends in one turn.
 const QUANTUM_US: i64 = 20;
@@ -18,7 +18,7 @@ const SWEEP_INTERVAL_US: u64 = 10_000;
 
 /// The conditions under which an item waits.
 #[derive(Debug, Clone, Copy)]
-pub struct Terms {
+pub struct ItemLimits {
     /// The expected time to serve it.
     pub cost_us: u32,
     /// Its memory.
@@ -31,7 +31,7 @@ pub struct Terms {
 
 /// What the caller does with an item that leaves the queue.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
+pub enum DequeueDecision {
     /// It performs the work.
     Serve,
     /// It answers `Overloaded`.
@@ -42,7 +42,7 @@ pub enum Verdict {
 
 struct Entry<T> {
     item: T,
-    terms: Terms,
+    limits: ItemLimits,
     arrival_us: u64,
 }
 
@@ -135,19 +135,23 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// Appends `item` to the flow of `key`.
-    pub fn push_item(&mut self, now_us: u64, key: K, item: T, terms: Terms) {
+    pub fn push_item(&mut self, now_us: u64, key: K, item: T, limits: ItemLimits) {
         let flow = self.flows.entry(key).or_insert_with(|| {
             self.turns.push_back(key);
             Flow { entries: VecDeque::new(), size_bytes: 0, balance_us: QUANTUM_US }
         });
-        flow.entries.push_back(Entry { item, terms, arrival_us: now_us });
-        flow.size_bytes += terms.size_bytes;
-        self.size_bytes += terms.size_bytes;
+        flow.entries.push_back(Entry { item, limits, arrival_us: now_us });
+        flow.size_bytes += limits.size_bytes;
+        self.size_bytes += limits.size_bytes;
         self.item_count += 1;
     }
 
     /// Removes the next item of the flows that satisfy `is_ready`.
-    pub fn pop_item(&mut self, now_us: u64, mut is_ready: impl FnMut(K) -> bool) -> Option<(T, Verdict)> {
+    pub fn pop_item(
+        &mut self,
+        now_us: u64,
+        mut is_ready: impl FnMut(K) -> bool,
+    ) -> Option<(T, DequeueDecision)> {
         loop {
             // The highest balance of a ready flow, if none is positive.
             let mut max_balance_us = None;
@@ -175,7 +179,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// grow when the same items merely wait here instead.
     pub fn set_external_count(&mut self, external_count: usize) {
         self.external_count = Some(external_count);
-        self.detector.min_onset_delay_us = MIN_ONSET_DELAY_US;
+        self.detector.min_start_delay_us = MIN_START_DELAY_US;
     }
 
     /// Adds a measured cost to the flow of `key`, if it still has items.
@@ -191,7 +195,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// Removes the refused and the expired items at the heads of all flows, so that they do not wait for a turn.
-    pub fn sweep_items(&mut self, now_us: u64) -> Vec<(T, Verdict)> {
+    pub fn sweep_items(&mut self, now_us: u64) -> Vec<(T, DequeueDecision)> {
         let mut items = Vec::new();
         if now_us < self.next_sweep_us {
             return items;
@@ -200,7 +204,8 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         for _ in 0..self.turns.len() {
             let key = self.turns[0];
             while let Some(flow) = self.flows.get(&key) {
-                if choose_verdict(&self.detector, now_us, self.resume_us, &flow.entries[0]) == Verdict::Serve
+                if choose_decision(&self.detector, now_us, self.resume_us, &flow.entries[0])
+                    == DequeueDecision::Serve
                 {
                     self.turns.rotate_left(1);
                     break;
@@ -229,42 +234,42 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// Removes the oldest item of the flow whose turn it is.
-    fn remove_head(&mut self, now_us: u64) -> (T, Verdict) {
+    fn remove_head(&mut self, now_us: u64) -> (T, DequeueDecision) {
         let key = self.turns[0];
         let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
         let entry = flow.entries.pop_front().expect("no flow is empty");
-        let verdict = choose_verdict(&self.detector, now_us, self.resume_us, &entry);
-        flow.size_bytes -= entry.terms.size_bytes;
-        self.size_bytes -= entry.terms.size_bytes;
+        let decision = choose_decision(&self.detector, now_us, self.resume_us, &entry);
+        flow.size_bytes -= entry.limits.size_bytes;
+        self.size_bytes -= entry.limits.size_bytes;
         self.item_count -= 1;
-        if verdict == Verdict::Serve {
-            flow.balance_us -= i64::from(entry.terms.cost_us);
+        if decision == DequeueDecision::Serve {
+            flow.balance_us -= i64::from(entry.limits.cost_us);
         }
         if flow.entries.is_empty() {
             self.flows.remove(&key);
             self.turns.pop_front();
-        } else if flow.balance_us <= 0 && verdict == Verdict::Serve {
+        } else if flow.balance_us <= 0 && decision == DequeueDecision::Serve {
             self.turns.rotate_left(1);
         }
         let delay_us = entry.get_delay_us(now_us, self.resume_us);
-        match verdict {
-            _ if !entry.terms.is_refusable || delay_us <= TARGET_DELAY_US => {}
-            Verdict::Expire => self.detector.record_overflow(),
-            Verdict::Serve | Verdict::Refuse => {
+        match decision {
+            _ if !entry.limits.is_refusable || delay_us <= TARGET_DELAY_US => {}
+            DequeueDecision::Expire => self.detector.record_overflow(),
+            DequeueDecision::Serve | DequeueDecision::Refuse => {
                 self.detector.record_delay(
                     now_us,
                     delay_us,
                     self.item_count + self.external_count.unwrap_or(0),
                 );
                 if self.external_count.is_none() {
-                    self.detector.limit_onset_delay(delay_us);
+                    self.detector.limit_start_delay(delay_us);
                 }
             }
         }
         if self.is_empty() {
             self.detector.record_empty_queue();
         }
-        (entry.item, verdict)
+        (entry.item, decision)
     }
 }
 
@@ -274,13 +279,18 @@ impl<T> Entry<T> {
     }
 }
 
-fn choose_verdict<T>(detector: &OverloadDetector, now_us: u64, resume_us: u64, entry: &Entry<T>) -> Verdict {
+fn choose_decision<T>(
+    detector: &OverloadDetector,
+    now_us: u64,
+    resume_us: u64,
+    entry: &Entry<T>,
+) -> DequeueDecision {
     let is_late = entry.get_delay_us(now_us, resume_us) > TARGET_DELAY_US;
-    if now_us >= entry.terms.deadline_us {
-        Verdict::Expire
-    } else if entry.terms.is_refusable && is_late && detector.is_overloaded(now_us) {
-        Verdict::Refuse
+    if now_us >= entry.limits.deadline_us {
+        DequeueDecision::Expire
+    } else if entry.limits.is_refusable && is_late && detector.is_overloaded(now_us) {
+        DequeueDecision::Refuse
     } else {
-        Verdict::Serve
+        DequeueDecision::Serve
     }
 }

@@ -3,20 +3,21 @@
 use std::ops::Range;
 
 use kuroshio_scheduler::{
-    FairQueue, RequestWindow, ResultKind, StallDetector, TARGET_DELAY_US, Terms, TurnBudget, Verdict,
-    WindowPolicy,
+    DequeueDecision, FairQueue, ItemLimits, RequestWindow, ResultKind, StallDetector, TARGET_DELAY_US,
+    TurnBudget, WindowPolicy,
 };
 
-const HEAVY: u32 = 0;
-const LIGHT: u32 = 1;
+const HIGH_LOAD_KEY: u32 = 0;
+const LOW_LOAD_KEY: u32 = 1;
 const CAPACITY_PER_MS: u64 = 20;
-const TERMS: Terms = Terms { cost_us: 50, size_bytes: 100, deadline_us: u64::MAX, is_refusable: true };
+const ITEM_LIMITS: ItemLimits =
+    ItemLimits { cost_us: 50, size_bytes: 100, deadline_us: u64::MAX, is_refusable: true };
 
 struct Completion {
     key: u32,
     start_ms: u64,
     delay_ms: u64,
-    verdict: Verdict,
+    decision: DequeueDecision,
 }
 
 #[derive(Default)]
@@ -28,36 +29,36 @@ struct Server {
 }
 
 impl Server {
-    fn submit_requests(&mut self, key: u32, request_count: u64, terms: Terms) {
+    fn submit_requests(&mut self, key: u32, request_count: u64, limits: ItemLimits) {
         (0..request_count)
-            .for_each(|_| self.queue.push_item(self.time_ms * 1000, key, (key, self.time_ms), terms));
+            .for_each(|_| self.queue.push_item(self.time_ms * 1000, key, (key, self.time_ms), limits));
     }
 
     /// Offers `rate_per_ms` requests of the heavy flow and one of the light flow, and returns the interval of the run.
     fn run_load(&mut self, duration_ms: u64, rate_per_ms: u64) -> Range<u64> {
         let interval_ms = self.time_ms..self.time_ms + duration_ms;
         for time_ms in interval_ms.clone() {
-            self.submit_requests(HEAVY, rate_per_ms, TERMS);
-            self.submit_requests(LIGHT, 1, TERMS);
+            self.submit_requests(HIGH_LOAD_KEY, rate_per_ms, ITEM_LIMITS);
+            self.submit_requests(LOW_LOAD_KEY, 1, ITEM_LIMITS);
             let (mut items, mut served_count) = (self.queue.sweep_items(time_ms * 1000), 0);
             while served_count < CAPACITY_PER_MS
                 && let Some(item) = self.queue.pop_item(time_ms * 1000, |_| !self.is_stalled)
             {
-                served_count += u64::from(item.1 == Verdict::Serve);
+                served_count += u64::from(item.1 == DequeueDecision::Serve);
                 items.push(item);
             }
-            for ((key, start_ms), verdict) in items {
-                self.completions.push(Completion { key, start_ms, delay_ms: time_ms - start_ms, verdict });
+            for ((key, start_ms), decision) in items {
+                self.completions.push(Completion { key, start_ms, delay_ms: time_ms - start_ms, decision });
             }
             self.time_ms += 1;
         }
         interval_ms
     }
 
-    fn count_verdicts(&self, interval_ms: &Range<u64>, verdict: Verdict) -> u64 {
+    fn count_decisions(&self, interval_ms: &Range<u64>, decision: DequeueDecision) -> u64 {
         let completions =
             self.completions.iter().filter(|completion| interval_ms.contains(&completion.start_ms));
-        completions.filter(|completion| completion.verdict == verdict).count() as u64
+        completions.filter(|completion| completion.decision == decision).count() as u64
     }
 
     fn find_max_delay_ms(&self, interval_ms: &Range<u64>, key: u32) -> u64 {
@@ -75,19 +76,20 @@ impl Server {
 fn overload_refuses_only_the_excess_of_the_flow_that_causes_it() {
     for rate_per_ms in [CAPACITY_PER_MS + 1, 3 * CAPACITY_PER_MS, 10 * CAPACITY_PER_MS] {
         let mut server = Server::default();
-        let onset_ms = server.run_load(1000, rate_per_ms);
+        let overload_start_ms = server.run_load(1000, rate_per_ms);
         let overload_ms = server.run_load(1000, rate_per_ms);
         server.run_load(100, rate_per_ms);
         server.run_load(100, CAPACITY_PER_MS / 2);
         let recovered_ms = server.run_load(1000, CAPACITY_PER_MS / 2);
-        assert!(server.find_max_delay_ms(&onset_ms, HEAVY) < 500);
-        assert!(server.find_max_delay_ms(&overload_ms, HEAVY) <= TARGET_DELAY_US / 1000 + 1);
-        assert!(server.count_verdicts(&overload_ms, Verdict::Serve) >= 999 * CAPACITY_PER_MS);
-        assert_eq!(server.count_verdicts(&recovered_ms, Verdict::Refuse), 0);
-        let mut light_completions = server.completions.iter().filter(|completion| completion.key == LIGHT);
+        assert!(server.find_max_delay_ms(&overload_start_ms, HIGH_LOAD_KEY) < 500);
+        assert!(server.find_max_delay_ms(&overload_ms, HIGH_LOAD_KEY) <= TARGET_DELAY_US / 1000 + 1);
+        assert!(server.count_decisions(&overload_ms, DequeueDecision::Serve) >= 999 * CAPACITY_PER_MS);
+        assert_eq!(server.count_decisions(&recovered_ms, DequeueDecision::Refuse), 0);
+        let mut light_completions =
+            server.completions.iter().filter(|completion| completion.key == LOW_LOAD_KEY);
         assert!(
             light_completions
-                .all(|completion| (completion.verdict, completion.delay_ms) == (Verdict::Serve, 0))
+                .all(|completion| (completion.decision, completion.delay_ms) == (DequeueDecision::Serve, 0))
         );
     }
 }
@@ -100,20 +102,20 @@ fn stalls_and_bursts_below_the_capacity_cause_no_refusal() {
         server.run_load(stall_ms, 15);
         server.is_stalled = false;
         server.run_load(5 * stall_ms, 15);
-        server.submit_requests(HEAVY, stall_ms * CAPACITY_PER_MS, TERMS);
+        server.submit_requests(HIGH_LOAD_KEY, stall_ms * CAPACITY_PER_MS, ITEM_LIMITS);
         server.run_load(3 * stall_ms, 10);
     }
     assert!(server.queue.is_empty());
-    assert_eq!(server.count_verdicts(&(0..u64::MAX), Verdict::Refuse), 0);
+    assert_eq!(server.count_decisions(&(0..u64::MAX), DequeueDecision::Refuse), 0);
 }
 
 #[test]
 fn constant_backlog_causes_no_refusal() {
     let mut server = Server::default();
-    server.submit_requests(HEAVY, 300 * CAPACITY_PER_MS, TERMS);
+    server.submit_requests(HIGH_LOAD_KEY, 300 * CAPACITY_PER_MS, ITEM_LIMITS);
     let interval_ms = server.run_load(5000, CAPACITY_PER_MS - 1);
-    assert!(server.find_max_delay_ms(&(4000..5000), HEAVY) >= 300);
-    assert_eq!(server.count_verdicts(&interval_ms, Verdict::Refuse), 0);
+    assert!(server.find_max_delay_ms(&(4000..5000), HIGH_LOAD_KEY) >= 300);
+    assert_eq!(server.count_decisions(&interval_ms, DequeueDecision::Refuse), 0);
 }
 
 #[test]
@@ -125,9 +127,9 @@ fn burst_is_served_after_the_end_of_an_overload_or_after_an_interruption() {
         if is_interrupted {
             server.queue.record_interruption(server.time_ms * 1000);
         }
-        server.submit_requests(HEAVY, 500 * CAPACITY_PER_MS, TERMS);
+        server.submit_requests(HIGH_LOAD_KEY, 500 * CAPACITY_PER_MS, ITEM_LIMITS);
         let interval_ms = server.run_load(1000, 0);
-        assert_eq!(server.count_verdicts(&interval_ms, Verdict::Refuse), 0);
+        assert_eq!(server.count_decisions(&interval_ms, DequeueDecision::Refuse), 0);
     }
 }
 
@@ -135,9 +137,10 @@ fn burst_is_served_after_the_end_of_an_overload_or_after_an_interruption() {
 fn overload_serves_items_that_are_not_refusable() {
     let mut server = Server::default();
     server.run_load(1000, 3 * CAPACITY_PER_MS);
-    server.submit_requests(2, 2000, Terms { is_refusable: false, ..TERMS });
+    server.submit_requests(2, 2000, ItemLimits { is_refusable: false, ..ITEM_LIMITS });
     server.run_load(1000, 3 * CAPACITY_PER_MS);
-    let is_served = |completion: &&Completion| (completion.key, completion.verdict) == (2, Verdict::Serve);
+    let is_served =
+        |completion: &&Completion| (completion.key, completion.decision) == (2, DequeueDecision::Serve);
     assert_eq!(server.completions.iter().filter(is_served).count(), 2000);
 }
 
@@ -145,9 +148,9 @@ fn overload_serves_items_that_are_not_refusable() {
 fn items_expire_whether_or_not_their_flow_is_served() {
     for (is_stalled, expected_count) in [(false, 1000 - 10 * (CAPACITY_PER_MS - 1)), (true, 1000)] {
         let mut server = Server { is_stalled, ..Server::default() };
-        server.submit_requests(HEAVY, 1000, Terms { deadline_us: 10_000, ..TERMS });
+        server.submit_requests(HIGH_LOAD_KEY, 1000, ItemLimits { deadline_us: 10_000, ..ITEM_LIMITS });
         let interval_ms = server.run_load(11, 0);
-        assert_eq!(server.count_verdicts(&interval_ms, Verdict::Expire), expected_count);
+        assert_eq!(server.count_decisions(&interval_ms, DequeueDecision::Expire), expected_count);
     }
 }
 
@@ -155,7 +158,7 @@ fn items_expire_whether_or_not_their_flow_is_served() {
 fn flows_get_equal_shares_of_expected_and_of_measured_cost() {
     let mut queue = FairQueue::default();
     for (key, cost_us) in [(0, 10), (1, 1000), (2, 10)] {
-        (0..10_000).for_each(|_| queue.push_item(0, key, key, Terms { cost_us, ..TERMS }));
+        (0..10_000).for_each(|_| queue.push_item(0, key, key, ItemLimits { cost_us, ..ITEM_LIMITS }));
     }
     let mut served_counts = [0u32; 3];
     while served_counts[0] < 5000 {
@@ -168,16 +171,16 @@ fn flows_get_equal_shares_of_expected_and_of_measured_cost() {
 
 #[test]
 fn full_flow_leaves_memory_to_others_and_counts_as_growing() {
-    const MAX_BYTES: usize = 300 * CAPACITY_PER_MS as usize * TERMS.size_bytes;
+    const MAX_BYTES: usize = 300 * CAPACITY_PER_MS as usize * ITEM_LIMITS.size_bytes;
     let mut server = Server::default();
     for _ in 0..600 {
-        while server.queue.check_capacity(HEAVY, MAX_BYTES) {
-            server.submit_requests(HEAVY, 1, TERMS);
+        while server.queue.check_capacity(HIGH_LOAD_KEY, MAX_BYTES) {
+            server.submit_requests(HIGH_LOAD_KEY, 1, ITEM_LIMITS);
         }
-        assert!(server.queue.check_capacity(LIGHT, MAX_BYTES));
+        assert!(server.queue.check_capacity(LOW_LOAD_KEY, MAX_BYTES));
         server.run_load(1, 0);
     }
-    assert!(server.count_verdicts(&(0..600), Verdict::Refuse) > 0);
+    assert!(server.count_decisions(&(0..600), DequeueDecision::Refuse) > 0);
 }
 
 #[test]
@@ -210,13 +213,13 @@ fn backlog_that_only_deadlines_bound_counts_as_growing() {
     let mut server = Server::default();
     for time_ms in 0..1000 {
         server.submit_requests(
-            HEAVY,
+            HIGH_LOAD_KEY,
             3 * CAPACITY_PER_MS,
-            Terms { deadline_us: (time_ms + 100) * 1000, ..TERMS },
+            ItemLimits { deadline_us: (time_ms + 100) * 1000, ..ITEM_LIMITS },
         );
         server.run_load(1, 0);
     }
-    assert!(server.find_max_delay_ms(&(600..1000), HEAVY) <= TARGET_DELAY_US / 1000 + 1);
+    assert!(server.find_max_delay_ms(&(600..1000), HIGH_LOAD_KEY) <= TARGET_DELAY_US / 1000 + 1);
 }
 
 #[test]

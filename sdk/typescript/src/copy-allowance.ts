@@ -5,7 +5,7 @@
  * transfers only for the length that a recent request has shown that it carries within the attempt timeout.
  */
 
-/** A request counts only if it took at most one part in this many of the attempt timeout. */
+/** A request counts only if it took at most 1/4 of the attempt timeout. */
 const MIN_SPEED_FACTOR = 4;
 /** Buffers can hide the duration of a transfer, so it proves at most this multiple of its length. */
 const MAX_SPEED_FACTOR = 16;

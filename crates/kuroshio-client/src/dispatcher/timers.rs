@@ -12,7 +12,7 @@ use crate::copy_allowance::CopyAllowance;
 
 /// The interval of the test for silent gateways, and the shortest backoff.
 const MAX_TIMER_DELAY_MS: u64 = 10;
-/// A stream is busy if transfers take more than one part in this many of the attempt timeout.
+/// A stream is busy if transfers take more than 1/4 of the attempt timeout.
 const BUSY_LINK_DIVISOR: u64 = 4;
 
 impl Dispatcher {

@@ -29,7 +29,7 @@ use cache::canonicalize_value;
 pub(crate) use cache::{CacheUpdate, ValueCache};
 use footprint::Footprint;
 pub(crate) use queue::TransactionQueues;
-use queue::{Ticket, Turn, Verdict, request_turn, submit_run};
+use queue::{RunDecision, Ticket, Turn, request_turn, submit_run};
 use read_set::ReadSet;
 use write_set::WriteSet;
 
@@ -323,8 +323,8 @@ impl Database {
                 let is_outdated = transaction.reads.is_outdated();
                 let (outcome, indexes) =
                     match submit_run(self, &mut ticket, turn.take(), run, is_outdated).await {
-                        Verdict::Finished(outcome, indexes) => (outcome, indexes),
-                        Verdict::Repeat { rejection, is_conflict, turn } => {
+                        RunDecision::Finished(outcome, indexes) => (outcome, indexes),
+                        RunDecision::Repeat { rejection, is_conflict, turn } => {
                             rejection.inspect(|rejection| transaction.reads.apply_rejection(rejection));
                             (has_conflicted, next_turn) = (is_conflict, Some(turn));
                             continue;

@@ -54,7 +54,7 @@ pub(super) struct Turn {
 }
 
 enum TurnResult {
-    Run(Run, oneshot::Sender<Verdict>),
+    Run(Run, oneshot::Sender<RunDecision>),
     Reads(Vec<CheckedRead>),
 }
 
@@ -68,7 +68,7 @@ impl Turn {
     }
 }
 
-pub(super) enum Verdict {
+pub(super) enum RunDecision {
     /// The outcome of the bundle that contained the run. It is a rejection only if the bundle had no other run.
     Finished(Arc<CommitOutcome>, RunIndexes),
     /// The run cannot commit, and its call waits for another turn.
@@ -81,17 +81,18 @@ pub(super) enum Verdict {
     },
 }
 
-/// A call that awaits the verdict on its run.
+/// A call that awaits the decision on its run.
 struct Member {
     ticket: Ticket,
     footprint: Footprint,
-    sender: oneshot::Sender<Verdict>,
+    sender: oneshot::Sender<RunDecision>,
 }
 
 impl Member {
     fn request_repetition(self, rejection: Option<Rejection>, is_conflict: bool) -> Waiter {
-        let (Self { ticket, footprint, sender: verdict_sender }, (sender, turn)) = (self, oneshot::channel());
-        let _ = verdict_sender.send(Verdict::Repeat { rejection, is_conflict, turn });
+        let (Self { ticket, footprint, sender: decision_sender }, (sender, turn)) =
+            (self, oneshot::channel());
+        let _ = decision_sender.send(RunDecision::Repeat { rejection, is_conflict, turn });
         Waiter { ticket, footprint, is_separate: false, stale_ranges: Vec::new(), sender }
     }
 }
@@ -215,8 +216,8 @@ pub(super) async fn submit_run(
     turn: Option<Turn>,
     run: Run,
     is_outdated: bool,
-) -> Verdict {
-    let (sender, verdict) = oneshot::channel();
+) -> RunDecision {
+    let (sender, decision) = oneshot::channel();
     let has_turn = turn.is_some();
     let must_repeat = is_outdated || turn.as_ref().is_some_and(|turn| !turn.view.writes.is_empty());
     let result = match turn {
@@ -241,7 +242,7 @@ pub(super) async fn submit_run(
             }
         });
     }
-    verdict.await.expect("the runtime of the client has ended during a call")
+    decision.await.expect("the runtime of the client has ended during a call")
 }
 
 struct Group {
@@ -341,7 +342,7 @@ impl Group {
             let waiter_count = queue.waiters.len();
             for (member, indexes) in self.members.into_iter().zip(indexes) {
                 let Some(outcome) = &outcome else { break };
-                if let Some(waiter) = send_verdict(member, outcome, indexes, self.is_separate) {
+                if let Some(waiter) = send_decision(member, outcome, indexes, self.is_separate) {
                     queue.append_waiter(waiter);
                 }
             }
@@ -368,7 +369,7 @@ fn build_counter_read(bundle: &Bundle) -> ReadRequest {
 }
 
 /// Returns the call of `member` if it needs another turn.
-fn send_verdict(
+fn send_decision(
     member: Member,
     outcome: &Arc<CommitOutcome>,
     indexes: RunIndexes,
@@ -393,7 +394,7 @@ fn send_verdict(
             Some(Waiter { is_separate, ..member.request_repetition(None, false) })
         }
         _ => {
-            let _ = member.sender.send(Verdict::Finished(outcome.clone(), indexes));
+            let _ = member.sender.send(RunDecision::Finished(outcome.clone(), indexes));
             None
         }
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::UnknownReason;
-use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
+use kuroshio_scheduler::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -98,12 +98,13 @@ impl Database {
             return Some(query);
         }
         let deadline_us = context.gate.get_deadline_us(&query.waiter);
-        let terms = Terms { cost_us: 0, size_bytes: 0, deadline_us, is_refusable: !self.id.is_system() };
+        let limits =
+            ItemLimits { cost_us: 0, size_bytes: 0, deadline_us, is_refusable: !self.id.is_system() };
         self.waiting_reads.queued.get_or_insert_default().push_item(
             context.now.monotonic_us,
             (),
             query,
-            terms,
+            limits,
         );
         None
     }
@@ -112,17 +113,18 @@ impl Database {
     pub(super) fn pop_queued_read(&mut self, context: &mut Context) -> Option<Query> {
         let (now_us, has_capacity) = (context.now.monotonic_us, self.has_read_capacity(context));
         loop {
-            let (query, verdict) = self.waiting_reads.queued.as_mut()?.pop_item(now_us, |()| has_capacity)?;
-            let reply = match verdict {
-                Verdict::Serve => return Some(query),
-                Verdict::Refuse => encode_unknown(
+            let (query, decision) =
+                self.waiting_reads.queued.as_mut()?.pop_item(now_us, |()| has_capacity)?;
+            let reply = match decision {
+                DequeueDecision::Serve => return Some(query),
+                DequeueDecision::Refuse => encode_unknown(
                     UnknownReason::Overloaded,
                     format!(
                         "the read waited more than {} ms behind others of its database",
                         TARGET_DELAY_US / 1000
                     ),
                 ),
-                Verdict::Expire => encode_unknown(
+                DequeueDecision::Expire => encode_unknown(
                     UnknownReason::Timeout,
                     "the read did not start before its deadline".to_owned(),
                 ),

@@ -6,7 +6,7 @@ use kuroshio_proto::{
     Flow, IncomingRequest, MoveStep, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply,
     ShardRequest, Shortage, Unknown, UnknownReason,
 };
-use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, TurnBudget, Verdict};
+use kuroshio_scheduler::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US, TurnBudget};
 
 use crate::Replica;
 use crate::leader::Leader;
@@ -147,13 +147,13 @@ impl Replica {
                 .replies
                 .push((address, ShardReply::from_result(&Err(refusal.into()))));
         }
-        let terms = Terms {
+        let limits = ItemLimits {
             cost_us: estimate_cost_us(&request),
             size_bytes: measure_request_bytes(&request) + request.measure_decoded_bytes(),
             deadline_us: self.context.clock.time_us + u64::from(request.timeout_ms) * 1000,
             is_refusable: flow.class != RequestClass::Control,
         };
-        self.requests.held.push_item(self.context.clock.time_us, flow, (address, request), terms);
+        self.requests.held.push_item(self.context.clock.time_us, flow, (address, request), limits);
     }
 
     pub(super) fn serve_held_requests(&mut self) {
@@ -161,12 +161,12 @@ impl Replica {
             return;
         }
 
-        for ((address, request), verdict) in self.requests.held.sweep_items(self.context.clock.time_us) {
-            self.apply_verdict(address, request, verdict);
+        for ((address, request), decision) in self.requests.held.sweep_items(self.context.clock.time_us) {
+            self.apply_decision(address, request, decision);
         }
         while self.is_serving()
             && !self.requests.turn_budget.is_spent()
-            && let Some(((address, request), verdict)) = self
+            && let Some(((address, request), decision)) = self
                 .requests
                 .held
                 .pop_item(self.context.clock.time_us, |flow| is_flow_ready(self.role.as_leader(), flow))
@@ -174,15 +174,15 @@ impl Replica {
             if let Some((_, later)) = self.requests.held.peek_item(IncomingRequest::PREFETCH_DISTANCE) {
                 later.prefetch_operation();
             }
-            self.apply_verdict(address, request, verdict);
+            self.apply_decision(address, request, decision);
         }
     }
 
-    fn apply_verdict(&mut self, address: ReplyAddress, request: IncomingRequest, verdict: Verdict) {
-        let reply = match verdict {
-            Verdict::Serve => return self.serve_request(address, request),
-            Verdict::Refuse => REFUSAL.clone(),
-            Verdict::Expire => {
+    fn apply_decision(&mut self, address: ReplyAddress, request: IncomingRequest, decision: DequeueDecision) {
+        let reply = match decision {
+            DequeueDecision::Serve => return self.serve_request(address, request),
+            DequeueDecision::Refuse => REFUSAL.clone(),
+            DequeueDecision::Expire => {
                 let message =
                     format!("the request waited for the leader beyond its timeout_ms {}", request.timeout_ms);
                 build_unknown_reply(UnknownReason::Timeout, message)

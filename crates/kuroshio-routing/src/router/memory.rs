@@ -24,7 +24,7 @@ const SILENCE_FREE_FACTOR: usize = 32;
 /// In an outage those of all regions together hold this fraction of it, which
 /// leaves memory for large requests and for the failover of another shard.
 const OUTAGE_FREE_DIVISOR: usize = 2;
-/// A system database may always hold one part in this many of the limit.
+/// A system database may always hold 1/64 of the limit.
 const SYSTEM_SHARE_DIVISOR: usize = 64;
 
 fn get_share_index(request: &ShardRequest) -> usize {

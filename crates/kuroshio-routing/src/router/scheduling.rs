@@ -11,8 +11,8 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, Shortage, UnknownReason};
 use kuroshio_scheduler::{
-    FairQueue, GrowthTracker, MIN_ONSET_DELAY_US, Permit, RequestWindow, ResultKind, StallDetector, Terms,
-    Verdict, WindowPolicy,
+    DequeueDecision, FairQueue, GrowthTracker, ItemLimits, MIN_START_DELAY_US, Permit, RequestWindow,
+    ResultKind, StallDetector, WindowPolicy,
 };
 
 use super::late_answers::ExpiredRequests;
@@ -36,8 +36,8 @@ const REGION_POLICY: WindowPolicy = WindowPolicy {
 };
 /// A flow gets a stage at a refusal, or when its database has about this many pending requests and this share of all. The delay
 /// of a lighter flow is probably the queue of another.
-const HEAVY_REQUEST_COUNT: usize = 32;
-const HEAVY_SHARE_DIVISOR: usize = 4;
+const HIGH_LOAD_REQUEST_COUNT: usize = 32;
+const HIGH_LOAD_SHARE_DIVISOR: usize = 4;
 /// The transmissions after which the refusal of a later stage is final.
 const MAX_REFUSED_SEND_COUNT: u32 = 8;
 /// The time after an answer to an expired request for which the timeouts of its flow count as refusals.
@@ -80,7 +80,7 @@ impl Stage {
         self.queue.is_overloaded(now_us)
             || (self.growth.is_growing(now_us)
                 && self.window.has_recent_answer(now_us)
-                && now_us >= arrival_us + MIN_ONSET_DELAY_US)
+                && now_us >= arrival_us + MIN_START_DELAY_US)
     }
 
     fn add_request(&mut self, now_us: u64) -> Permit {
@@ -234,7 +234,7 @@ impl<C> Router<C> {
         let target = self.choose_target(now_us, token);
         let request = &self.pending[&token].request;
         let (flow, region) = (request.get_flow(), request.route.shard.get_region());
-        if self.memory.get_database_bytes(request) > HEAVY_REQUEST_COUNT * request.get_memory_bytes()
+        if self.memory.get_database_bytes(request) > HIGH_LOAD_REQUEST_COUNT * request.get_memory_bytes()
             && self.has_large_share(request)
         {
             self.open_flow_stage(flow, region);
@@ -245,7 +245,7 @@ impl<C> Router<C> {
     }
 
     fn has_large_share(&self, request: &ShardRequest) -> bool {
-        self.memory.get_database_bytes(request) > self.memory.total_bytes / HEAVY_SHARE_DIVISOR
+        self.memory.get_database_bytes(request) > self.memory.total_bytes / HIGH_LOAD_SHARE_DIVISOR
     }
 
     /// The requests of `flow` that are in flight enter a new window, because their successors would otherwise look like growth.
@@ -278,8 +278,9 @@ impl<C> Router<C> {
         (pending.target, pending.resend_at_us) = (Target::Queued, u64::MAX);
         // The router itself bounds the memory.
         let cost_us = pending.request.estimate_cost_us();
-        let terms = Terms { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable: true };
-        stage.queue.push_item(now_us, pending.request.get_flow(), token, terms);
+        let limits =
+            ItemLimits { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable: true };
+        stage.queue.push_item(now_us, pending.request.get_flow(), token, limits);
         let sweep_us = stage.queue.get_sweep_deadline_us();
         self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);
         self.stages.backlogged_keys.insert(key);
@@ -321,13 +322,13 @@ impl<C> Router<C> {
                 .choose_first_target(now_us, next_token)
                 .is_some_and(|target| self.is_link_full(key, target))
         {
-            let (token, verdict) = self
+            let (token, decision) = self
                 .stages
                 .get_stage(key)
                 .prepare_queue()
                 .pop_item(now_us, |_| true)
                 .expect("an item was peeked");
-            self.apply_verdict(now_us, key, token, verdict);
+            self.apply_decision(now_us, key, token, decision);
         }
     }
 
@@ -343,8 +344,8 @@ impl<C> Router<C> {
         }
         for key in Vec::from_iter(self.stages.backlogged_keys.iter().copied()) {
             self.stages.get_stage(key).end_stalled_overload(now_us);
-            for (token, verdict) in self.stages.get_stage(key).prepare_queue().sweep_items(now_us) {
-                self.apply_verdict(now_us, key, token, verdict);
+            for (token, decision) in self.stages.get_stage(key).prepare_queue().sweep_items(now_us) {
+                self.apply_decision(now_us, key, token, decision);
             }
             self.serve_queue(now_us, key);
         }
@@ -355,14 +356,14 @@ impl<C> Router<C> {
             backlogged_keys.iter().filter_map(|key| stages[key].queue.get_sweep_deadline_us()).max();
     }
 
-    fn apply_verdict(&mut self, now_us: u64, key: StageKey, token: u64, verdict: Verdict) {
+    fn apply_decision(&mut self, now_us: u64, key: StageKey, token: u64, decision: DequeueDecision) {
         if let Some(upstream_count) = self.stages.find_upstream_count(key) {
             *upstream_count -= 1;
         }
         let Some(target) = self.choose_first_target(now_us, token) else { return };
-        if verdict == Verdict::Expire {
+        if decision == DequeueDecision::Expire {
             self.expire_request(now_us, token);
-        } else if verdict == Verdict::Serve {
+        } else if decision == DequeueDecision::Serve {
             let permit = self.stages.get_stage(key).add_request(now_us);
             self.leave_stage(now_us, key, token, target, permit);
         } else {

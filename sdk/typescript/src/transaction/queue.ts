@@ -29,19 +29,19 @@ export class Ticket {
   turnTimeoutMs = TURN_TIMEOUT_MS;
 }
 
-export type Verdict =
+export type RunDecision =
   /** The outcome of the bundle that contained the run. It is a rejection only if the bundle had no other run. */
   | { outcome: CommitOutcome; indexes: RunIndexes }
   /** The run cannot commit. `isConflict` tells whether it counts toward `maxTransactionRunCount`. */
   | { turn: Promise<Turn> | undefined; isConflict: boolean; rejection?: Rejected };
 
-/** A call that awaits the verdict on its run. */
+/** A call that awaits the decision on its run. */
 interface Member {
   ticket: Ticket;
   footprint: Footprint;
   /** Whether it waits for a turn after a conflict, instead of backing off or failing. */
   repeatsAtOnce: boolean;
-  sendVerdict: (verdict: Verdict | Promise<Verdict>) => void;
+  sendDecision: (decision: RunDecision | Promise<RunDecision>) => void;
 }
 
 /** A run, or else only what the call has read, which saves the next call the same requests. */
@@ -79,15 +79,15 @@ interface Group {
 
 /** Returns the call of the member if it waits for another turn. */
 function requestRepetition(
-  { ticket, footprint, repeatsAtOnce, sendVerdict }: Member,
+  { ticket, footprint, repeatsAtOnce, sendDecision }: Member,
   { isSeparate = false, isConflict = false, rejection = undefined as Rejected | undefined } = {},
 ): Waiter[] {
   if (isConflict && !repeatsAtOnce) {
-    sendVerdict({ turn: undefined, isConflict, rejection });
+    sendDecision({ turn: undefined, isConflict, rejection });
     return [];
   }
   let grantTurn!: Waiter["grantTurn"];
-  sendVerdict({ turn: new Promise((resolve) => (grantTurn = resolve)), isConflict, rejection });
+  sendDecision({ turn: new Promise((resolve) => (grantTurn = resolve)), isConflict, rejection });
   return [{ ticket, footprint, isSeparate, staleRanges: new KeySet(), grantTurn }];
 }
 
@@ -207,7 +207,7 @@ class Queue {
     const { bundle, indexes } = group.batch.buildBundle();
     const request = members.length > 0 ? commitBundle(group, bundle) : undefined;
     const outcome = await request?.catch((error: Error) => {
-      for (const { sendVerdict } of members) sendVerdict(Promise.reject(error));
+      for (const { sendDecision } of members) sendDecision(Promise.reject(error));
       return undefined;
     });
     const waiters = outcome
@@ -240,7 +240,7 @@ export function getFailedMutationIndex(outcome: CommitOutcome): number | undefin
   return "mutationIndex" in outcome ? outcome.mutationIndex : undefined;
 }
 
-/** Sends the verdict to `member`. Returns its call if that waits for another turn. */
+/** Sends the decision to `member`. Returns its call if that waits for another turn. */
 function judgeRun(group: Group, member: Member, outcome: CommitOutcome, indexes: RunIndexes): Waiter[] {
   if (outcome.status === "not_committed" && outcome.reason === "check_failed") {
     const failedChecks = outcome.failedChecks
@@ -254,7 +254,7 @@ function judgeRun(group: Group, member: Member, outcome: CommitOutcome, indexes:
     const index = getFailedMutationIndex(outcome);
     return requestRepetition(member, { isSeparate: index === undefined || indexes.mutationIndexes.includes(index) });
   }
-  member.sendVerdict({ outcome, indexes });
+  member.sendDecision({ outcome, indexes });
   return [];
 }
 
@@ -273,12 +273,12 @@ export class TransactionQueues {
    * read from, or else in a turn of its own.
    * `databaseKey` tells the name of `database` and the incarnation to which it is bound.
    */
-  submitRun(database: Database, databaseKey: string, submission: Submission): Promise<Verdict> {
+  submitRun(database: Database, databaseKey: string, submission: Submission): Promise<RunDecision> {
     const { ticket, repeatsAtOnce, run, turn, isOutdated } = submission;
     // In an edge runtime, the commit of another call ends with the incoming request that started it.
     const queueKey = HAS_SHARED_IO ? databaseKey : String(ticket.index);
-    return new Promise((sendVerdict) => {
-      const member = { ticket, repeatsAtOnce, footprint: run.footprint, sendVerdict };
+    return new Promise((sendDecision) => {
+      const member = { ticket, repeatsAtOnce, footprint: run.footprint, sendDecision };
       if (turn?.endTurn({ run, member })) return;
       if (turn) ticket.turnTimeoutMs *= 2;
       const queue = this.#queues.get(queueKey) ?? new Queue(() => this.#queues.delete(queueKey));

@@ -14,7 +14,7 @@ import { CommitError, type CommitOutcome, type Committed, type Unknown } from ".
 import { drawBackoffMs, sleepFor } from "../retry.js";
 import { MAX_CHECK_COUNT, type Run } from "./batch.js";
 import type { ValueCache } from "./cache.js";
-import { getFailedMutationIndex, Ticket, type Submission, type Turn, type Verdict } from "./queue.js";
+import { getFailedMutationIndex, Ticket, type Submission, type Turn, type RunDecision } from "./queue.js";
 import { ReadSet } from "./read-set.js";
 import { TransactionRun, type Transaction } from "./transaction.js";
 
@@ -62,7 +62,7 @@ async function resolveUnknownOutcome(
 export async function runTransaction<T>(
   database: Database,
   cache: ValueCache,
-  submitRun: (submission: Submission) => Promise<Verdict>,
+  submitRun: (submission: Submission) => Promise<RunDecision>,
   maxRunCount: number,
   transactionFunction: TransactionFunction<T>,
 ): Promise<TransactionOutput<T>> {
@@ -78,14 +78,14 @@ export async function runTransaction<T>(
     }
     if (invalidatedRun) {
       // The turn keeps the client's other calls from writing what this one reads.
-      const verdict = await submitRun({
+      const decision = await submitRun({
         ticket,
         repeatsAtOnce: true,
         run: invalidatedRun,
         turn: undefined,
         isOutdated: true,
       });
-      [nextTurn, invalidatedRun] = ["turn" in verdict ? verdict.turn : undefined, undefined];
+      [nextTurn, invalidatedRun] = ["turn" in decision ? decision.turn : undefined, undefined];
     }
     const turn = nextTurn && (await nextTurn);
     nextTurn = undefined;
@@ -114,24 +114,24 @@ export async function runTransaction<T>(
     if (shouldSubmit) {
       const repeatsAtOnce = conflictCount + 1 < Math.min(maxRunCount, UNDELAYED_RUN_COUNT);
       const isOutdated = reads.isOutdated();
-      const verdict = await submitRun({ ticket, repeatsAtOnce, run: run.buildRun(shouldCommit), turn, isOutdated });
-      if ("turn" in verdict) {
-        if (verdict.rejection) reads.applyRejection(verdict.rejection);
-        if (!verdict.isConflict) conflictCount--;
-        nextTurn = verdict.turn;
+      const decision = await submitRun({ ticket, repeatsAtOnce, run: run.buildRun(shouldCommit), turn, isOutdated });
+      if ("turn" in decision) {
+        if (decision.rejection) reads.applyRejection(decision.rejection);
+        if (!decision.isConflict) conflictCount--;
+        nextTurn = decision.turn;
         continue;
       }
-      const reply = verdict.outcome;
+      const reply = decision.outcome;
       const outcome = reply.status === "unknown" ? await resolveUnknownOutcome(database, reads, reply) : reply;
       if (!outcome) continue;
       if (outcome.status === "committed") {
-        const results = verdict.indexes.mutationIndexes.map((index) => outcome.results[index ?? -1] ?? {});
+        const results = decision.indexes.mutationIndexes.map((index) => outcome.results[index ?? -1] ?? {});
         return { value: (result as { value: T }).value, commit: { ...outcome, results } };
       }
       // A mutation is evaluated only after all checks have held.
       const hadCurrentReads = getFailedMutationIndex(outcome) !== undefined;
       if (outcome.status === "unknown" || hadCurrentReads) throw new CommitError(outcome);
-      const readCount = verdict.indexes.checkIndexes.length;
+      const readCount = decision.indexes.checkIndexes.length;
       if (outcome.reason === "invalid_request" && readCount > MAX_CHECK_COUNT) {
         // The server's message names the checks, which the caller did not write.
         outcome.message =
