@@ -20,6 +20,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Cold reads](decisions/cold-reads.md)
 - [Cold writes](decisions/cold-writes.md)
 - [Compaction, tombstones and sustained load](decisions/compaction.md)
+- [Concurrent CI, and property tests of HTTP/2](decisions/concurrent-ci.md)
 - [The reach of tokens and certificates](decisions/credentials.md)
 - [Removing dead members early](decisions/dead-members.md)
 - [Credits that follow the queue delay](decisions/delay-based-credits.md)

@@ -17,4 +17,4 @@ The exclusive tests run last and alone. No test is retried.
 `connection/fuzz_tests.rs` of the gateway uses proptest, which runs on stable Rust but has no coverage guidance. It found two differences from `h2`:
 
 - `FrameScanner` kept the reserved bit of a stream id, so it did not count a connection's WINDOW_UPDATE that had this bit. This is fixed.
-- A header block that repeats a long pseudo-header beyond `MAX_GROWTH_BYTES` ends the connection, whereas `h2` resets only the stream. This is intended, and the test permits it.
+- A header block that repeats a long pseudo-header beyond `MAX_GROWTH_BYTES` ends the connection, whereas `h2` resets only the stream. This is intended, and the comparison stops before such a block.

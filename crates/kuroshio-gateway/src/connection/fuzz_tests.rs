@@ -20,6 +20,7 @@ use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::frame_scanner::{FRAME_HEADER_BYTES, FrameScanner};
 use super::head_rewriter::HeadRewriter;
 use super::http2::MAX_FRAME_BYTES;
+use super::pseudo_table::{MAX_GROWTH_BYTES, PseudoTable};
 use super::{ClientSettings, SendWindow};
 
 type RequestHead = (Method, Uri, HeaderMap);
@@ -211,12 +212,18 @@ proptest! {
         for (index, bit) in bit_flips {
             input[*index.get(&offsets)] ^= 1u8 << bit;
         }
+        // Only a repeated pseudo-header grows a block this much. `h2` resets its stream; the rewriter ends the connection.
+        let mut table = PseudoTable::default();
+        if let Some(range) = find_header_payloads(&input).into_iter().find(|range| {
+            let mut output = Vec::new();
+            table.rewrite_fields(&input[range.clone()], &mut output);
+            output.len() >= range.len() + MAX_GROWTH_BYTES
+        }) {
+            input.truncate(range.start - FRAME_HEADER_BYTES);
+        }
         let (expected, is_valid) = decode_requests(&input, &[usize::MAX], false);
         let (actual, is_open) = decode_requests(&input, &chunk_sizes, true);
-        if is_valid && !is_open && expected.len() < heads.len() {
-            // `h2` resets a stream that repeats a pseudo-header. Above `MAX_GROWTH_BYTES`, the whole connection ends.
-            prop_assert_eq!(Some(&actual[..]), expected.get(..actual.len()));
-        } else if is_valid {
+        if is_valid {
             prop_assert_eq!((actual, is_open), (expected, true));
         } else {
             // `PseudoTable` evicts later than the client, so it can accept an index that `h2` refuses.

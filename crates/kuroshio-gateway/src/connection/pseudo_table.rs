@@ -12,7 +12,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 32;
 /// The longest Huffman code has 30 bits.
 const MAX_CODE_BYTES: usize = 4;
 /// A valid header block has each pseudo-header at most once, so it grows by less than this.
-const MAX_GROWTH_BYTES: usize = 64 << 10;
+pub(super) const MAX_GROWTH_BYTES: usize = 64 << 10;
 const LAST_STATIC_PSEUDO_INDEX: usize = 14;
 const FIRST_DYNAMIC_INDEX: usize = 62;
 /// The longest continuation of an integer that `h2` accepts.
