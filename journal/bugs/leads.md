@@ -86,3 +86,10 @@ the task that generates the load, so `wait_for_commits` then times out whether o
 
 At `b75f352b` the node once logged `No space left on device`. Six later model-run trials passed. The log of the failure was not examined. The foreign file may have taken
 the space of a flush that had begun before the next measurement, which is a [limit of the budget](../decisions/disk-budget.md#limits).
+
+## Failing seeds at `3ef14deb`
+
+Of the simulator's seeds 3,000 to 12,999, two fail. Neither is a wrong answer, and neither cause is known.
+
+- 7159: a node still leads after 3 s of `SlowLeader(Pauses)`.
+- 12148: a node fills its disk, with 723 free bytes for a flush of 3,449.

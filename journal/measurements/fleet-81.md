@@ -106,7 +106,8 @@ answers none was wrong, but 1,497 databases were not verified to the end. Two su
 What remains, by its share of the miss:
 
 1. **A hot leader stays on a starved machine.** In seconds 638 to 660 the season counter's leader lost 0.9 of its 2 cores to steal. It committed 25,600 of 30,000 bundles/s, and was still
-   the ingress of 2,600 requests/s, while five nodes of its region lost under 0.2 cores. We did not check why it stayed; the rule that a hot shard keeps its leader is the first suspect.
+   the ingress of 2,600 requests/s, while five nodes of its region lost under 0.2 cores. The node knew that it was slow from second 618, and gave the shard up only in second 655. `leave_slow_node` needs a successor that has not been slow recently, and
+   on these VMs most nodes have been. That is the first suspect.
 2. **The loss of a zone is survivable until about the time of its repair.** The refusals began 12 s after `repair_delay_ms`. We suspect that the snapshots take the CPU time that the six remaining nodes lack.
 3. **The median second is over twice the target.** No single node is saturated; each event loop waits for a core behind the tunnel. The p99 also rose from 115 ms in the first minutes to 150.
 4. Seconds 229, 504, 1,080 and 1,117 had a p99 above 1 s without an injected fault. Their cause is unknown. One VM was lost by the end of the verification.
