@@ -23,6 +23,8 @@ The alternatives were rejected by reasoning.
 - The first test of an invalid value ended with `TooManyConflicts`: its validation met the next batch. A run that gets its own bundle now reads its keys first.
 - **The wrong guess was that calls without writes need no turn.** Beside 8 writers, one that read a hot key and then a dependent one failed after 12 s.
   Such a call now claims its reads after two failed validations.
+- **That was not enough with a limit of one or two runs.** A validation could arrive after the client's own commit, and end the call with `TooManyConflicts`:
+  4 of 75 runs of a test on a busy machine. A call now always has a turn of its own before a validation fails it (0 of 60).
 
 ## The cache
 

@@ -109,6 +109,17 @@ test("exceptions, rejections and invalid values fail no other call", async () =>
   });
 });
 
+test("a call without writes does not fail on a commit of its own client", async () => {
+  const { database } = await createRemoteDatabase();
+  const writer = database.transact((transaction) => incrementKey(transaction));
+  const { value } = await database.transact(async (transaction) => {
+    const counter = await transaction.getValue(KEY);
+    await writer;
+    return counter;
+  });
+  assert.equal(value, 1n);
+});
+
 test("an exception never follows from writes that did not commit", async () => {
   const { runCalls, otherDatabase, network, readCounter } = await createRemoteDatabase({ maxTransactionRunCount: 2 });
   network.afterNextReply("/commit", () => otherDatabase.commit(new BundleBuilder().setValue(KEY, -1000n)));

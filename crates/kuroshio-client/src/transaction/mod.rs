@@ -273,6 +273,7 @@ impl Database {
         };
         let (mut ticket, mut next_turn) = (Ticket::new(), None::<oneshot::Receiver<Turn>>);
         let (mut conflict_count, mut has_conflicted, mut invalidated_checks) = (0, false, None);
+        let mut had_separate_turn = false;
         loop {
             if has_conflicted {
                 conflict_count += 1;
@@ -296,6 +297,7 @@ impl Database {
                 transaction.reads.start_turn(turn);
                 // A later validation of a rejected run would conflict with the next batch.
                 if turn.is_separate {
+                    had_separate_turn = true;
                     let _ = transaction.reads.refresh_reads().await;
                 }
             }
@@ -347,8 +349,11 @@ impl Database {
             } else if let Some(turn) = turn.take_if(|turn| !turn.is_separate) {
                 turn.share_reads(&mut ticket, transaction.reads.list_checked_reads());
             }
+            // Only a separate turn excludes the client's own commits, so a call gets one before a validation can fail it.
+            has_conflicted = had_separate_turn || conflict_count + 1 < max_run_count;
             // A stale cache explains the first failed validation, whose result the next run uses.
-            invalidated_checks = (conflict_count > 0).then(|| transaction.reads.build_checks());
+            invalidated_checks =
+                (conflict_count > 0 || !has_conflicted).then(|| transaction.reads.build_checks());
             let is_valid = transaction.reads.validate_reads().await.map_err(TransactionError::Read)?;
             turn.into_iter().for_each(|turn| turn.share_reads(&mut ticket, Vec::new()));
             if is_valid {

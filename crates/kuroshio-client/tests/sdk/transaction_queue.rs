@@ -170,6 +170,23 @@ async fn errors_and_rejections_fail_no_other_call() {
 }
 
 #[tokio::test]
+async fn call_without_writes_does_not_fail_on_a_commit_of_its_own_client() {
+    let fixture = Fixture::start(1, |_, _| {}).await;
+    let mut has_written = false;
+    let output = fixture.database.transact(async |transaction| {
+        let counter = get_counter(transaction.get_value(key!["counter", 0]).await?);
+        if !std::mem::replace(&mut has_written, true) {
+            let increment =
+                async |transaction: &mut Transaction| Ok::<_, ()>(increment_counter(transaction).await);
+            fixture.database.transact(increment).await.unwrap();
+        }
+        // A second read request makes a validation necessary.
+        transaction.get_value(key!["other"]).await.map(|_| counter)
+    });
+    assert_eq!(output.await.unwrap().value, 1);
+}
+
+#[tokio::test]
 async fn error_never_follows_from_writes_that_did_not_commit() {
     let fixture = Fixture::start(2, |commit_index, model| {
         if commit_index == 1 {

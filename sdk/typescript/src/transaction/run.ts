@@ -70,6 +70,7 @@ export async function runTransaction<T>(
   const ticket = new Ticket();
   let nextTurn: Promise<Turn> | undefined;
   let invalidatedRun: Run | undefined;
+  let hadSeparateTurn = false;
   for (let conflictCount = 0; conflictCount < maxRunCount; conflictCount++) {
     if (!nextTurn && conflictCount >= UNDELAYED_RUN_COUNT) {
       await sleepFor(drawBackoffMs(conflictCount - UNDELAYED_RUN_COUNT));
@@ -90,6 +91,7 @@ export async function runTransaction<T>(
     const turn = nextTurn && (await nextTurn);
     nextTurn = undefined;
     if (turn) reads.startTurn(turn);
+    hadSeparateTurn ||= turn?.isSeparate ?? false;
     // A later validation of a rejected run would conflict with the next batch.
     if (turn?.isSeparate) await reads.refreshReads().catch(() => undefined);
     const run = new TransactionRun(reads, conflictCount, turn?.writes);
@@ -142,6 +144,11 @@ export async function runTransaction<T>(
     }
     // A stale cache explains the first failed validation, whose result the next run uses.
     if (!shouldSubmit && conflictCount > 0) invalidatedRun = run.buildRun(false);
+    // Only a separate turn excludes the client's own commits, so a call gets one before a validation can fail it.
+    if (conflictCount + 1 === maxRunCount && !hadSeparateTurn) {
+      invalidatedRun ??= run.buildRun(false);
+      conflictCount--;
+    }
     const endHeldTurn = () => {
       if (holdsTurn && !turn.endTurn({ reads: [] })) ticket.turnTimeoutMs *= 2;
     };
