@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Kills a cluster of an earlier version, kills the current version repeatedly while it starts, and compares the data."""
+"""Kills a cluster of an earlier version, kills the current version repeatedly while it starts, and compares the data.
+
+The current version then restores a backup of the earlier one, extends it, and restores it again.
+"""
 
 import argparse
 import hashlib
@@ -7,6 +10,7 @@ import json
 import os
 import random
 import signal
+import subprocess
 import time
 import uuid
 from pathlib import Path
@@ -36,6 +40,52 @@ def generate_bundles() -> list[Json]:
     return [{"request_id": prefix + text, "mutations": mutations} for text in request_ids for prefix in ("", "order/")]
 
 
+def read_entries(cluster: DevCluster, name: str) -> list[Json]:
+    body = {"ranges": [{"prefix": [], "limit": 1000}]}
+    return cluster.send_request("POST", f"/v1/databases/{name}/read", body)["ranges"][0]["entries"]
+
+
+def read_rows(cluster: DevCluster, name: str) -> list[tuple[Json, Json]]:
+    """Omits the versionstamps, which a restore replaces."""
+    return [(entry["key"], entry["value"]) for entry in read_entries(cluster, name)]
+
+
+def run_command(program: str, cluster: DevCluster, *arguments: object) -> None:
+    subprocess.check_output([program, *map(str, arguments), "--cluster", cluster.cluster_path])
+
+
+def back_up_database(program: str, cluster: DevCluster, name: str) -> list[tuple[Json, Json]]:
+    """Creates or extends the backup of the idle database `name`, and returns its rows."""
+    run_command(program, cluster, "backup", name, "--to", cluster.directory / "backups" / name)
+    return read_rows(cluster, name)
+
+
+def check_restore(program: str, cluster: DevCluster, name: str, expected_rows: list[tuple[Json, Json]]) -> str:
+    """Restores the backup of `name`, and returns the name of the copy."""
+    copy_name = f"copy-{uuid.uuid4()}"
+    run_command(program, cluster, "restore", copy_name, "--from", cluster.directory / "backups" / name)
+    assert expected_rows and read_rows(cluster, copy_name) == expected_rows, f"the copy of {name} has other rows"
+    return copy_name
+
+
+def check_backups(
+    program: str, cluster: DevCluster, backup_rows: dict[str, list[tuple[Json, Json]]], bundles: list[Json]
+) -> None:
+    """Restores each backup before and after `program` extends it. No copy of `game` may repeat one of `bundles`."""
+    for name, old_rows in backup_rows.items():
+        copies = {check_restore(program, cluster, name, old_rows): old_rows}
+        cluster.send_request("POST", f"/v1/databases/{name}/commit", generate_bundles()[0])
+        new_rows = back_up_database(program, cluster, name)
+        copies[check_restore(program, cluster, name, new_rows)] = new_rows
+        for copy_name, rows in copies.items():
+            for bundle in bundles if name == "game" else []:
+                try:
+                    cluster.send_request("POST", f"/v1/databases/{copy_name}/commit", bundle)
+                except OSError as error:
+                    assert "request_id_expired" in str(error), error
+            assert read_rows(cluster, copy_name) == rows, f"a retry took effect in a copy of {name}"
+
+
 def hash_databases(cluster: DevCluster) -> dict[str, tuple[int, str]]:
     """Returns the number of feed events of each database, and a hash of them and of its rows."""
     digests = {}
@@ -44,8 +94,7 @@ def hash_databases(cluster: DevCluster) -> dict[str, tuple[int, str]]:
         while events := cluster.send_request("GET", f"{path}/changes?after={after}&wait_ms=0")["events"]:
             digest.update("".join(map(json.dumps, events)).encode())
             after = events[-1]["sequence"]
-        rows = cluster.send_request("POST", f"{path}/read", {"ranges": [{"prefix": [], "limit": 1000}]})
-        digest.update(json.dumps(rows["ranges"][0]["entries"]).encode())
+        digest.update(json.dumps(read_entries(cluster, database["name"])).encode())
         digests[database["name"]] = (after, digest.hexdigest())
     return digests
 
@@ -65,6 +114,8 @@ def main() -> None:
         (workload_path := cluster.directory / "workload.toml").write_text(WORKLOAD)
         with cluster.run_bench("bench", "--workload", workload_path) as bench:
             bench.wait_for_report()
+        names = [database["name"] for database in cluster.send_request("GET", "/v1/databases")["databases"]]
+        backup_rows = {name: back_up_database(arguments.old_program, cluster, name) for name in (min(names), "game")}
         logged_bundles = generate_bundles()
         outcomes += commit_bundles(cluster, token, logged_bundles)
         digests = hash_databases(cluster)
@@ -99,8 +150,10 @@ def main() -> None:
             assert commit_bundles(cluster, token, stored_bundles + logged_bundles) == outcomes
             assert hash_databases(cluster) == digests
             assert not list(data_directory.rglob("corrupt-*"))
+            check_backups(arguments.new_program, cluster, backup_rows, stored_bundles)
         event_count = sum(count for count, _ in digests.values())
         print(f"{event_count} events and {len(outcomes)} outcomes are equal after {interrupted_count} killed starts")
+        print(f"{len(backup_rows)} backups were restored, extended and restored again")
 
 
 if __name__ == "__main__":

@@ -70,3 +70,27 @@ async fn unread_replies_of_writes_keep_their_connection() {
         );
     }
 }
+
+/// A known issue: see `journal/bugs/open/unread-grpc-replies-close-connection.md`.
+#[tokio::test]
+#[should_panic(expected = "the client closed its connection")]
+async fn unread_grpc_replies_keep_their_connection() {
+    let gateway = TestGateway::start().await;
+    let client = Http2Client::connect_with_windows(&gateway, WINDOW_BYTES, WINDOW_BYTES).await;
+    let (path, empty_message) = ("/kuroshio.v1.Kuroshio/GetClusterTime", [0; 5].as_slice());
+    let mut bodies = Vec::new();
+    while bodies.len() < STREAM_COUNT && client.can_send_request().await {
+        let response = client.send_post(path, ADMIN_TOKEN, empty_message.into(), true).await.0.await;
+        let Ok(mut body) = response.map(|response| response.into_body()) else { break };
+        let flow_control = body.flow_control().clone();
+        let has_arrived = async || flow_control.used_capacity() > 0 || !client.can_send_request().await;
+        wait_until("the reply has arrived", has_arrived).await;
+        bodies.push(body);
+    }
+    let unread_count = bodies.len();
+    assert!(unread_count > 100, "unread_count is {unread_count}, expected over 100");
+    assert!(
+        client.can_send_request().await,
+        "the client closed its connection at unread_count {unread_count}"
+    );
+}
