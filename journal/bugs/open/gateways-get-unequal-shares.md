@@ -3,6 +3,10 @@
 Found by model-run seeds of `callers_with_a_fixed_concurrency_on_several_gateways_are_not_refused`. With 750 callers on three gateways, it failed in 3 of the
 seeds 0 to 23 at `562d3b98`, and in 1 at `726ea995`. The suite runs seed 0, so an unrelated change can make it fail. No seed fails at every commit.
 
+**Test.** `gateways_with_equal_callers_get_similar_shares` is expected to fail. It checks the shares instead of the rarer errors, and stops at the first seed in which
+one gateway completes over 1.5 times the reads of another. At `5f0a32d9`, 7 of the seeds 0 to 7 did, with ratios of 1.7 to 3.2. With 1,200 callers, 5 of 8 seeds had errors.
+The total is also unstable, for a cause that was not traced: about 11,000 to 30,000 reads in most of those runs, and over 160,000 in 7 of 8 if one gateway's callers start 2 s later.
+
 **Cause**, from traces of two seeds at `562d3b98`.
 
 1. The windows of the gateways share one queue, and each sees only its delay, so their shares drift apart.

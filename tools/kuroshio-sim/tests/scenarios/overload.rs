@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kuroshio_proto::{
-    DatabaseId, DatabaseSettings, KeyRange, Mutation, Operation, RangeRead, ReadRequest, Route, Value, key,
+    DatabaseId, DatabaseSettings, KeyRange, Mutation, Operation, RangeRead, ReadRequest, RequestError, Route,
+    Value, key,
 };
 use kuroshio_sim::{DatabaseClient, FixedRateLoad, FixedRateOptions, LoadStatistics, OperationKind};
 
@@ -13,8 +14,12 @@ use crate::scenario::*;
 const CPU_SLOWDOWN: u64 = 10;
 
 fn start_scenario() -> Scenario {
-    Scenario::start(|Setup { config, .. }| {
-        config.cpu_slowdown = CPU_SLOWDOWN;
+    start_seeded_scenario(0)
+}
+
+fn start_seeded_scenario(scenario_seed: u64) -> Scenario {
+    Scenario::start(|Setup { config, seed, .. }| {
+        (*seed, config.cpu_slowdown) = (scenario_seed, CPU_SLOWDOWN);
         (config.core_count, config.not_cached_probability, config.log.segment_bytes) = (1, 0.0, 1 << 20);
     })
 }
@@ -105,31 +110,61 @@ fn overloaded_database_keeps_its_goodput_and_short_queues() {
     }
 }
 
+/// Runs `caller_count` callers on three gateways for 15 s, each until its first error. Returns the reads of each gateway, and the errors.
+fn run_bounded_callers(caller_count: usize, seed: u64) -> ([u64; 3], Vec<RequestError>) {
+    let mut scenario = start_seeded_scenario(seed);
+    scenario.commit_mutations((0..100).map(|index| build_add(key!["row", index], 1)).collect());
+    let range = KeyRange::from_prefix(&key!["row"]);
+    let ranges = vec![RangeRead { range, limit: 100, reverse: false, count_only: true }];
+    let count = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
+    let gateways = [A, GATEWAY, SPARE];
+    for gateway in gateways.repeat(100) {
+        expect_read(scenario.call_operation(gateway, &count));
+    }
+    let end_us = scenario.simulation.get_time_us() + 15_000_000;
+    let callers = gateways.repeat(caller_count / gateways.len()).into_iter().map(|gateway| {
+        let (client, handle, count) =
+            (scenario.client.clone(), scenario.simulation.get_handle(), count.clone());
+        async move {
+            let mut read_count = 0;
+            while handle.get_time_us() < end_us {
+                match client.clone().call_operation(gateway, count.clone(), 10 * SECOND).await {
+                    Err(error) => return (read_count, Some(error)),
+                    result => _ = expect_read(result),
+                }
+                read_count += 1;
+            }
+            (read_count, None)
+        }
+    });
+    let callers = futures::future::join_all(callers);
+    let (mut read_counts, mut errors) = ([0; 3], Vec::new());
+    for (index, (read_count, error)) in scenario.simulation.block_on(callers).into_iter().enumerate() {
+        read_counts[index % gateways.len()] += read_count;
+        errors.extend(error);
+    }
+    scenario.finish();
+    (read_counts, errors)
+}
+
 #[test]
 fn callers_with_a_fixed_concurrency_on_several_gateways_are_not_refused() {
     for caller_count in [60, 240, 750] {
-        let mut scenario = start_scenario();
-        scenario.commit_mutations((0..100).map(|index| build_add(key!["row", index], 1)).collect());
-        let range = KeyRange::from_prefix(&key!["row"]);
-        let ranges = vec![RangeRead { range, limit: 100, reverse: false, count_only: true }];
-        let count = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
-        let gateways = [A, GATEWAY, SPARE];
-        for gateway in gateways.repeat(100) {
-            expect_read(scenario.call_operation(gateway, &count));
-        }
-        let end_us = scenario.simulation.get_time_us() + 15_000_000;
-        let callers = gateways.repeat(caller_count / gateways.len()).into_iter().map(|gateway| {
-            let (client, handle, count) =
-                (scenario.client.clone(), scenario.simulation.get_handle(), count.clone());
-            async move {
-                while handle.get_time_us() < end_us {
-                    expect_read(client.clone().call_operation(gateway, count.clone(), 10 * SECOND).await);
-                }
-            }
-        });
-        let callers = futures::future::join_all(callers);
-        scenario.simulation.block_on(callers);
-        scenario.finish();
+        assert_eq!(run_bounded_callers(caller_count, 0).1.first(), None, "caller_count is {caller_count}");
+    }
+}
+
+/// A known issue: see `journal/bugs/open/gateways-get-unequal-shares.md`. Most seeds show it, but none at every commit.
+#[test]
+#[should_panic(expected = "the shares are unequal")]
+fn gateways_with_equal_callers_get_similar_shares() {
+    for seed in 0..8 {
+        let (mut read_counts, _) = run_bounded_callers(750, seed);
+        read_counts.sort_unstable();
+        assert!(
+            2 * read_counts[2] <= 3 * read_counts[0],
+            "the shares are unequal: {read_counts:?}, seed {seed}"
+        );
     }
 }
 
