@@ -21,7 +21,7 @@ The earlier history checker found no violation in 48,092 calls, and rejected 12 
 
 - **A revoked token was restored.** A read token could extend a location that the admin token had begun. The backup then had later commits without the later
   revocations, and `--keep-tokens` gave no warning. A backup's scope now states whether it has tokens, and a token of the other kind is refused.
-- [`restore --all --time` can include a later database](../bugs/open/restore-includes-later-database.md).
+- [`restore --all --time` included a later database](../bugs/fixed/restore-includes-later-database.md), which was fixed afterwards.
 - Of two runs that create one location at once, one fails with an error.
 - An interrupted restore can leave its database with a higher incarnation, so a plain HTTP retry of a string id gets `incarnation_required`.
 

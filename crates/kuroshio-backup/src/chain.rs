@@ -97,7 +97,7 @@ pub struct Chain {
     pub(crate) state: ChainState,
     /// The name of the source database.
     pub database: String,
-    /// The source database did not exist at this time.
+    /// The source database did not exist at this time: that before its creation, or of the last listing without it.
     #[serde(default)]
     pub(crate) absent_at_ms: u64,
     /// The settings before the first of `settings_changes`.

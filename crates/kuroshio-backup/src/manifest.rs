@@ -69,6 +69,9 @@ pub struct Manifest {
     /// The log.
     pub feed: ObjectSeries,
     pub(crate) progress: Progress,
+    /// The first [`Progress::catalog_time_ms`], or 0. The backup lacks the databases that were deleted before it.
+    #[serde(default)]
+    pub(crate) first_listing_time_ms: u64,
     pub(crate) chains: BTreeMap<ChainId, Chain>,
     pub(crate) tokens: BTreeMap<String, StoredToken>,
     /// That of the file that was loaded or stored last, or 0.
@@ -133,6 +136,7 @@ impl Manifest {
             scope,
             feed: ObjectSeries::default(),
             progress: Progress::default(),
+            first_listing_time_ms: 0,
             chains: BTreeMap::new(),
             tokens: BTreeMap::new(),
             format_version: 0,
@@ -282,6 +286,9 @@ impl Manifest {
     }
 
     fn apply_progress(&mut self, progress: Progress) {
+        if self.first_listing_time_ms == 0 {
+            self.first_listing_time_ms = progress.catalog_time_ms;
+        }
         let time_ms = progress.min_next_time_ms;
         for chain in self.chains.values_mut().filter(|chain| chain.state == ChainState::Open && time_ms > 0) {
             // A bound decreases only after a correction of the clocks. A concurrent process may report a slightly earlier one.

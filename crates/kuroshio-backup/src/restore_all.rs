@@ -79,6 +79,15 @@ impl Restorer {
         manifest: &Manifest,
         override_placement: impl Fn(DatabaseDefinition) -> DatabaseDefinition,
     ) -> Result<RestoreSummary> {
+        if let Some(RestorePoint::TimeMs(time_ms)) = self.target
+            && time_ms < manifest.first_listing_time_ms
+        {
+            print_notice!(
+                "warning: the time {time_ms} ms precedes the backup's first pass at {} ms, so the databases that were \
+                 deleted in between are missing",
+                manifest.first_listing_time_ms
+            );
+        }
         let (revocations, valid_tokens): (Vec<_>, Vec<_>) = self
             .tokens
             .iter()

@@ -66,6 +66,7 @@ impl Catalog {
         Some(DatabaseHead {
             revision: status.revision,
             position: page.position,
+            creation_time_ms: status.creation_time_ms,
             min_next_time_ms: status.min_next_time_ms,
         })
     }

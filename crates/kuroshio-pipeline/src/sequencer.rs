@@ -372,6 +372,7 @@ impl Sequencer {
         self.header.sequence += 1;
         self.header.skipped_sequence_count = 0;
         (self.header.time_ms, self.header.epoch_id) = (time_ms, epoch_id);
+        self.header.creation_time_ms = self.header.creation_time_ms.min(time_ms);
         Versionstamp { sequence: self.header.sequence, term: epoch_id }
     }
 }

@@ -1,6 +1,6 @@
 //! What placement learns about a database: its size, and the work of its requests.
 
-use kuroshio_proto::{DatabaseId, FeedPosition, Operation};
+use kuroshio_proto::{DatabaseHead, DatabaseId, Operation};
 
 /// A request counts one unit, and another for about two keys or for a value of this size.
 const BYTES_PER_WORK_UNIT: usize = 320;
@@ -46,6 +46,6 @@ pub struct DatabaseLoad {
     pub feed_bytes: u64,
     /// Its latest commit time.
     pub time_ms: u64,
-    /// Its revision and latest position, if the shard serves it.
-    pub head: Option<(u64, FeedPosition)>,
+    /// Its head, if the shard serves it. `min_next_time_ms` is 0.
+    pub head: Option<DatabaseHead>,
 }

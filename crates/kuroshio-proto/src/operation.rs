@@ -197,6 +197,9 @@ pub struct DatabaseStatus {
     pub revision: u64,
     /// The number of moves begun.
     pub move_count: u64,
+    /// The time of the latest creation, lowered to any earlier commit time since. It is 0 if an earlier release created
+    /// the database.
+    pub creation_time_ms: u64,
     /// This leader gives no bundle after `sequence` an earlier commit time. It is 0 except in the reply to a query.
     pub min_next_time_ms: u64,
     /// The commit time of the latest trimmed event, if it is known.
@@ -214,6 +217,8 @@ pub struct DatabaseHead {
     pub revision: u64,
     /// The position of the latest durable event.
     pub position: crate::FeedPosition,
+    /// See [`DatabaseStatus::creation_time_ms`].
+    pub creation_time_ms: u64,
     /// See [`DatabaseStatus::min_next_time_ms`].
     pub min_next_time_ms: u64,
 }

@@ -133,6 +133,8 @@ impl Reader {
             min_next_time_ms: database.min_next_time_ms,
             listed_at,
         });
+        // The creation time is ahead if the shard's clocks have been set back since.
+        let creation_time_ms = database.creation_time_ms.min(database.min_next_time_ms);
         let (record, settings) = SourceSettings::from_head(database);
         let (name, is_sole) = (Arc::<str>::from(record.name), self.is_sole());
         let known_settings = self.cursors.get(&name).and_then(|cursor| cursor.settings.as_ref());
@@ -163,6 +165,9 @@ impl Reader {
             cursor.failing_since.get_or_insert(listed_at);
             return Ok(());
         };
+        if cursor.chain.is_none() {
+            cursor.absent_at_ms = cursor.absent_at_ms.max(creation_time_ms.saturating_sub(1));
+        }
         if !had_head
             || cursor.chain.as_ref().is_some_and(|chain| chain.position.matches_position(head.position))
         {

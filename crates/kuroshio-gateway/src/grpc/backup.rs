@@ -71,6 +71,7 @@ fn convert_head(
         is_moving: record.move_target.is_some(),
         position: head.map(|head| head.position.to_string()),
         min_next_time_ms: head.map_or(0, |head| head.min_next_time_ms),
+        creation_time_ms: head.map_or(0, |head| head.creation_time_ms),
     }
 }
 

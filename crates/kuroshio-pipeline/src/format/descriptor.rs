@@ -1,7 +1,7 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
 use kuroshio_proto::{
-    DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId, MoveStatus,
+    DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId, MoveStatus,
     REVISIONS_PER_INCARNATION, RequestId, Residence, ShardId, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
@@ -60,6 +60,8 @@ pub(crate) struct Header {
     pub arrival_sequence: Option<u64>,
     /// See [`MoveStatus::conflicting_shard`].
     pub conflicting_shard: Option<ShardId>,
+    /// See [`DatabaseStatus::creation_time_ms`].
+    pub creation_time_ms: u64,
 }
 
 impl Header {
@@ -278,7 +280,12 @@ impl Descriptor {
                 size_bytes,
                 feed_bytes,
                 time_ms: self.header.time_ms,
-                head: Some((self.header.revision, self.header.get_position())),
+                head: Some(DatabaseHead {
+                    revision: self.header.revision,
+                    position: self.header.get_position(),
+                    creation_time_ms: self.header.creation_time_ms,
+                    min_next_time_ms: 0,
+                }),
             },
             false => DatabaseLoad {
                 database,
@@ -305,6 +312,7 @@ impl Descriptor {
             erasure_count: self.contents.erasure_queue.erasures.len() as u64,
             revision: self.header.revision,
             move_count: self.header.move_generation,
+            creation_time_ms: self.header.creation_time_ms,
             min_next_time_ms: 0,
             feed_trimmed_time_ms: Some(self.contents.feed_trimmed_history_id.time_ms)
                 .filter(|&time_ms| time_ms > 0),

@@ -35,10 +35,10 @@ impl Pipeline {
             let database = self.databases.get(id);
             let load =
                 database.and_then(|database| database.get_load()).or_else(|| self.loads.get(id).copied());
-            let (revision, position) = load?.head?;
+            let head = load?.head?;
             let uncommitted_time_ms = database.and_then(|database| database.find_uncommitted_time_ms());
             let min_next_time_ms = uncommitted_time_ms.unwrap_or(u64::MAX).min(time_ms);
-            Some(DatabaseHead { revision, position, min_next_time_ms })
+            Some(DatabaseHead { min_next_time_ms, ..head })
         };
         encode_result(&Ok(Response::Heads(query.databases.iter().map(find_head).collect())))
     }

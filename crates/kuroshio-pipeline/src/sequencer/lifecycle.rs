@@ -121,6 +121,7 @@ impl Sequencer {
             }
             Some(settings) => {
                 self.header.sequence = self.header.sequence.max(settings.initial_sequence);
+                self.header.creation_time_ms = time.clock_ms;
                 self.header.settings =
                     DatabaseSettings { initial_sequence: self.header.sequence, ..settings };
                 FinalEffect::Creation

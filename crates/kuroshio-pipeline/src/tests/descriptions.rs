@@ -3,6 +3,7 @@
 use kuroshio_proto::{DatabaseSettings, Operation, Response};
 
 use super::host::Host;
+use super::purges::fetch_status;
 use super::scenarios::{DATABASE, build_add, start_host};
 use crate::PipelineConfig;
 
@@ -30,4 +31,25 @@ fn next_commit_time_is_bounded_by_the_first_uncommitted_bundle_and_the_start_of_
     assert_eq!(describe_database(&mut host), (0, start_ms + 50));
     host.run_until_idle();
     assert_eq!(describe_database(&mut host), (2, start_ms + 300));
+}
+
+#[test]
+fn creation_time_is_that_of_the_latest_creation_and_follows_no_commit_time() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    let start_ms = host.now.wall_ms;
+    let configure_later = |host: &mut Host, revision| {
+        host.advance_time(100);
+        host.execute_operation(Operation::Configure { revision, settings: Default::default() }).unwrap();
+        fetch_status(host).creation_time_ms
+    };
+    assert_eq!(configure_later(&mut host, 2), start_ms);
+    host.execute_operation(Operation::Delete { revision: 3 }).unwrap();
+    let creation_time_ms = configure_later(&mut host, 4);
+    assert_eq!(creation_time_ms, start_ms + 200);
+
+    host.now.wall_ms -= 50;
+    host.advance_time(0);
+    host.send_mutations(DATABASE, vec![build_add()]);
+    host.run_until_idle();
+    assert_eq!(fetch_status(&mut host).creation_time_ms, creation_time_ms - 50);
 }

@@ -195,22 +195,36 @@ async fn restore_to_a_time_has_the_databases_of_that_time_and_idle_passes_store_
     );
 }
 
-/// A known issue: the backup has no creation time, only that of the last listing without the name.
 #[tokio::test]
-#[should_panic(expected = "a database was restored to a time before its creation")]
 async fn restore_to_a_time_between_two_passes_omits_a_later_database() {
-    let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
-    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
-    let backup = format!("backup --all --to {location}");
-    run_json_command(&cluster, &backup).await;
-    let time_ms = client.get_cluster_time_ms().await.unwrap() + 100;
-    wait_until("time_ms has passed", async || client.get_cluster_time_ms().await.unwrap() > time_ms + 100)
+    let flags = ["--regions=2", "--rtt-ms=2"];
+    let (cluster, new_cluster) = tokio::join!(TestCluster::start(&flags), TestCluster::start(&flags));
+    let client = cluster.connect_client(REGION).await;
+    let [location, later_location] = ["backup", "later"].map(|name| build_path(&cluster, name));
+    cluster.create_database("recreated", REGION).await;
+    client.delete_database("recreated").await.unwrap();
+    run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    push_value(&create_databases(&client, 2).await[0]).await;
+    let expected = read_cluster(&cluster).await;
+    let time_ms = client.get_cluster_time_ms().await.unwrap() + 500;
+    wait_until("time_ms has passed", async || client.get_cluster_time_ms().await.unwrap() > time_ms + 500)
         .await;
-    create_databases(&client, 1).await;
-    run_json_command(&cluster, &backup).await;
-    let summary =
-        run_json_command(&new_cluster, &format!("restore --all --from {location} --time {time_ms}")).await;
-    assert_eq!(summary["restored_count"], 0, "a database was restored to a time before its creation");
+
+    for name in ["empty", "moved", "recreated"] {
+        cluster.create_database(name, REGION).await;
+    }
+    push_value(&cluster.create_database("written", REGION).await).await;
+    client.move_database("moved", &cluster.file.regions[1], None).await.unwrap();
+    client.wait_for_move("moved").await.unwrap();
+    for (location, is_warning_expected) in [(&location, false), (&later_location, true)] {
+        run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+        let output =
+            run_command(&new_cluster, &format!("restore --all --from {location} --time {time_ms}")).await;
+        expect_exit_code(&output, 0);
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(stderr.contains("precedes the backup's first pass"), is_warning_expected, "{stderr}");
+        assert_cluster_equals(&new_cluster, &expected).await;
+    }
 }
 
 #[tokio::test]
