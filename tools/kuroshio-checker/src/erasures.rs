@@ -3,6 +3,8 @@
 //! An answer must lack a value if a later erasure of its key was durable before the call started. It may lack one if such
 //! an erasure was sent before the call ended.
 
+use std::collections::BTreeMap;
+
 use kuroshio_proto::{Bundle, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, key};
 
 use crate::model::claim::find_queue_key;
@@ -102,25 +104,36 @@ struct SentErasure<'a> {
     start_us: u64,
     /// `u64::MAX` if the request is unresolved.
     sequence: u64,
+    /// False if another bundle with the same request id may have taken `sequence`.
+    is_certain: bool,
 }
 
 /// In the order of their sequence numbers.
 pub(crate) struct ErasureIndex<'a>(Vec<SentErasure<'a>>);
 
 impl<'a> ErasureIndex<'a> {
-    pub fn new(requests: &RequestIndex<'a>) -> Self {
+    /// `explanations` has, for some sequence numbers, the only bundles that reproduce their outcome and event.
+    pub fn new(requests: &RequestIndex<'a>, explanations: &BTreeMap<u64, Vec<&Bundle>>) -> Self {
         let mut erasures = Vec::new();
         for request in requests.resolved.values().chain(&requests.unresolved) {
             if let Some(Outcome::NotCommitted(_)) = request.outcome {
                 continue;
             }
             let sequence = request.outcome.map_or(u64::MAX, Outcome::get_sequence);
-            for (bundle, call) in request.list_candidates() {
+            let mut candidates = request.list_candidates();
+            if let Some(bundles) = explanations.get(&sequence) {
+                candidates.retain(|(bundle, _)| bundles.contains(bundle));
+            }
+            let is_certain = |range| {
+                candidates.iter().all(|(bundle, _)| iter_erased_ranges(bundle).any(|other| other == range))
+            };
+            for (bundle, call) in &candidates {
                 let start_us = call.start_us;
                 erasures.extend(iter_erased_ranges(bundle).map(|range| SentErasure {
                     range,
                     start_us,
                     sequence,
+                    is_certain: is_certain(range),
                 }));
             }
         }
@@ -140,8 +153,9 @@ impl<'a> ErasureIndex<'a> {
         let erasures =
             &self.0[self.0.partition_point(|erasure| erasure.sequence <= original.get_sequence())..];
         erase_values(original, bundle, |index, key| {
-            let max_sequence = if lacks_value(answer, index, key) { u64::MAX } else { durable_sequence };
-            (erasures.iter().take_while(|erasure| erasure.sequence <= max_sequence))
+            let is_lacking = lacks_value(answer, index, key);
+            (erasures.iter().take_while(|erasure| is_lacking || erasure.sequence <= durable_sequence))
+                .filter(|erasure| is_lacking || erasure.is_certain)
                 .any(|erasure| erasure.start_us <= end_us && covers_key(erasure.range, key))
         })
     }

@@ -62,7 +62,8 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         .count();
     let mut replay = Replay {
         model: Model::default(),
-        erasures: ErasureIndex::new(&requests),
+        explanations: BTreeMap::new(),
+        original_outcomes: Vec::new(),
         observations: Observations::new(history, &writes, &timeline),
         timeline,
         latest_start_us: 0,
@@ -138,6 +139,11 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
             replay.summary.read_count += 1;
         }
     }
+    let erasures = ErasureIndex::new(&requests, &replay.explanations);
+    for (bundle, original) in &replay.original_outcomes {
+        let request = &requests.resolved[&original.get_sequence()];
+        erasures.check_answers(request, bundle, original, &replay.timeline, &mut replay.summary)?;
+    }
     require!(history.has_final_read(), IncompleteHistory, "no read of all keys follows the last commit");
     if let Some(write) = commits.values().next() {
         return Err(build_violation!(SequenceGap, "the feed has no event for {:?}", write.call));
@@ -187,7 +193,10 @@ fn check_read_freshness(
 
 struct Replay<'a> {
     model: Model,
-    erasures: ErasureIndex<'a>,
+    /// The bundles that reproduce each sequence number of a request id with several.
+    explanations: BTreeMap<u64, Vec<&'a Bundle>>,
+    /// The bundle and the model's outcome of each resolved request. Later requests decide what was erased from it.
+    original_outcomes: Vec<(&'a Bundle, Outcome)>,
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
     lifetimes: Lifetimes,
@@ -202,7 +211,7 @@ struct Replay<'a> {
     summary: Summary,
 }
 
-impl Replay<'_> {
+impl<'a> Replay<'a> {
     fn get_visible_us(&self, sequence: u64) -> u64 {
         self.timeline.find_first_observer(sequence).expect("a call observed the last sequence").end_us
     }
@@ -262,7 +271,7 @@ impl Replay<'_> {
         Ok(())
     }
 
-    fn replay_request(&mut self, request: &Request, event: Option<&FeedEvent>) -> Result<(), Violation> {
+    fn replay_request(&mut self, request: &Request<'a>, event: Option<&FeedEvent>) -> Result<(), Violation> {
         let outcome = request.outcome.expect("the request is resolved");
         let sequence = outcome.get_sequence();
         let terms = match (event, outcome) {
@@ -278,7 +287,12 @@ impl Replay<'_> {
             self.check_explanation(call, outcome, &expected.outcome, &expected.writes, event)
                 .map(|()| (call, expected))
         });
-        let result = results.reduce(Result::or).unwrap_or_else(|| {
+        let results = Vec::from_iter(results);
+        if results.len() > 1 {
+            let bundles = results.iter().flatten().map(|(call, _)| get_bundle(call));
+            self.explanations.insert(sequence, bundles.collect());
+        }
+        let result = results.into_iter().reduce(Result::or).unwrap_or_else(|| {
             let (id, calls) = (request.id, request.describe_calls());
             Err(build_violation!(
                 UnstableOutcome,
@@ -287,13 +301,7 @@ impl Replay<'_> {
         });
         let (call, evaluation) = result?;
         self.lifetimes.check_evaluation(&evaluation, call.start_us, self.get_visible_us(sequence))?;
-        self.erasures.check_answers(
-            request,
-            get_bundle(call),
-            &evaluation.outcome,
-            &self.timeline,
-            &mut self.summary,
-        )?;
+        self.original_outcomes.push((get_bundle(call), evaluation.outcome));
         self.order_request(request.find_start_us())?;
         if let (Operation::Commit { bundle, .. }, Outcome::Committed(_)) = (&call.operation, outcome) {
             self.purge_ranges(bundle);
@@ -312,7 +320,7 @@ impl Replay<'_> {
     }
 
     /// Returns the calls of `request` that can have taken `versionstamp`, with what each would have produced.
-    fn list_explanations<'a>(
+    fn list_explanations(
         &self,
         request: &Request<'a>,
         versionstamp: Versionstamp,

@@ -57,7 +57,7 @@ pub fn check_restored_outcomes(
     retries: &[(&Call, Outcome)],
 ) -> Result<(), Violation> {
     let requests = RequestIndex::build_checked(history, &Timeline::new(history), &mut Summary::default())?;
-    let erasures = ErasureIndex::new(&requests);
+    let erasures = ErasureIndex::new(&requests, &Default::default());
     for (call, answer) in retries {
         let (Operation::Commit { bundle, .. }, Some(commit_sequence)) =
             (&call.operation, call.get_observed_sequence())

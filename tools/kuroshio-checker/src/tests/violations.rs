@@ -107,6 +107,31 @@ fn value_must_be_erased_exactly_if_an_erasure_covers_it() {
 }
 
 #[test]
+fn erasure_with_a_reused_request_id_counts_only_if_it_has_executed() {
+    let range = KeyRange::from_prefix(&key!["k"]);
+    for (has_executed, is_erased) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut server = SerialServer::new();
+        commit_add(&mut server, "a", key!["k", 1]);
+        let records = server.records.clone();
+        let addition = Bundle { checks: vec![], mutations: vec![build_add(key!["other"], 1)] };
+        let mut bundles = [addition, Bundle::from_erased_range(range.clone())];
+        bundles.rotate_left(has_executed.into());
+        for bundle in bundles {
+            _ = server.run_operation(Operation::new_commit("b".parse().unwrap(), bundle));
+            lose_last_reply(&mut server);
+        }
+        server.run_operation(Operation::Cancel("b".parse().unwrap())).unwrap();
+        server.records.extend(records);
+        if is_erased {
+            server.erase_range(&range);
+        }
+        commit_add(&mut server, "a", key!["k", 1]);
+        let kind = check_history(&server.close_history(true)).err().map(|violation| violation.kind);
+        assert_eq!(kind, (is_erased != has_executed).then_some(WrongErasure));
+    }
+}
+
+#[test]
 fn corrupt_answers_are_reported() {
     type Corruption = fn(&mut History);
     let cases: [(ViolationKind, Corruption); 24] = [
