@@ -3,6 +3,9 @@
 //! A bundle cannot be refused once it is stamped. So it counts against the credit of every replica from its stamp until its
 //! entry is proposed, when the replicas take over. A pop, a failed check or a range deletion can write thousands of times its
 //! own size, and counts with an upper bound until it is evaluated. Such a bound makes other bundles wait, and refuses none.
+//!
+//! Trims, deletions and changes of settings are never refused, and a foreign file can take the space of a stamped bundle.
+//! So an entry is proposed only once it fits on the leader's disk.
 
 use std::sync::Arc;
 
@@ -36,6 +39,8 @@ pub(crate) struct DiskShare {
     /// The least credit among all replicas at the start of this iteration, and the same less the space of `unproposed_bytes`.
     total_credit: DiskCredit,
     credit: DiskCredit,
+    /// The space on this node's disk that the entries of this iteration may still take.
+    proposal_credit_bytes: u64,
     /// The size of the stamped inputs of unevaluated batches, and of the evaluated batches that are not proposed.
     unproposed_bytes: u64,
     /// The part of `unproposed_bytes` that can grow a database.
@@ -54,6 +59,7 @@ impl DiskShare {
             follower_credit: DiskCredit::UNLIMITED,
             total_credit: budget.get_credit(),
             credit: budget.get_credit(),
+            proposal_credit_bytes: budget.get_credit().get_bytes(DiskPriority::Log),
             unproposed_bytes: 0,
             growth_bytes: 0,
             max_expansion_bytes: 0,
@@ -70,7 +76,9 @@ impl DiskShare {
     /// Begins an iteration of the event loop.
     pub fn update_credit(&mut self) {
         self.reservation.set_size(self.reservation.get_size_bytes().min(self.get_space_bytes()));
-        self.total_credit = self.reservation.get_total_credit().intersect_credit(self.follower_credit);
+        let own_credit = self.reservation.get_total_credit();
+        self.proposal_credit_bytes = own_credit.get_bytes(DiskPriority::Log);
+        self.total_credit = own_credit.intersect_credit(self.follower_credit);
         self.add_unproposed_bytes(0);
     }
 
@@ -163,7 +171,13 @@ impl DiskShare {
         self.credit = self.total_credit.subtract_bytes(ENTRY_SPACE_FACTOR * self.unproposed_bytes);
     }
 
+    /// Returns the size of the largest entry that may be proposed now.
+    pub fn get_max_entry_bytes(&self) -> u64 {
+        self.proposal_credit_bytes / ENTRY_SPACE_FACTOR
+    }
+
     pub fn record_proposal(&mut self, size_bytes: u64) {
+        self.proposal_credit_bytes = self.proposal_credit_bytes.saturating_sub(ENTRY_SPACE_FACTOR * size_bytes);
         self.unproposed_bytes -= size_bytes;
         self.growth_bytes = self.growth_bytes.saturating_sub(size_bytes).min(self.unproposed_bytes);
     }

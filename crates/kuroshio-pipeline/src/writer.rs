@@ -180,11 +180,14 @@ impl Writer {
         *state = UnpolledEntry::Encoded(entry);
     }
 
-    pub fn poll_entry(&mut self) -> Option<EncodedEntry> {
+    /// Returns the oldest entry, unless it is being encoded or exceeds `max_bytes`.
+    pub fn poll_entry(&mut self, max_bytes: u64) -> Option<EncodedEntry> {
         let entry = match self.unpolled_entries.front_mut()? {
-            UnpolledEntry::Draft(draft) => std::mem::take(draft).encode_entry(),
-            UnpolledEntry::Encoding => return None,
-            UnpolledEntry::Encoded(entry) => std::mem::take(entry),
+            UnpolledEntry::Draft(draft) if draft.size_bytes as u64 <= max_bytes => {
+                std::mem::take(draft).encode_entry()
+            }
+            UnpolledEntry::Encoded(entry) if entry.payload.len() as u64 <= max_bytes => std::mem::take(entry),
+            _ => return None,
         };
         self.unpolled_entries.pop_front();
         self.first_unpolled_number += 1;

@@ -19,7 +19,7 @@ mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
+use kuroshio_budget::{DiskCredit, ENTRY_SPACE_FACTOR};
 use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_proto::ReplyAddress;
 use kuroshio_storage::{LogReader, StorageError};
@@ -290,9 +290,7 @@ impl Leader {
             .then(|| self.last_growth_index.unwrap_or(context.get_last_position().index));
         let mut entries = Vec::new();
         let stall_timeout_us = context.config.timing.stall_timeout_us;
-        // The pipeline refuses no trim, deletion or change of settings, so those wait here for the last of the space.
         if !self.is_writer_paused
-            && context.config.disk_budget.get_credit().has_space(DiskPriority::Log)
             && !self.peers.values().any(|peer| peer.is_limiting_proposals(time_us, stall_timeout_us))
             && self.transfer.as_ref().is_none_or(|transfer| transfer.is_draining)
         {
