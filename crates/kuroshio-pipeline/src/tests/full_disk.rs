@@ -204,3 +204,22 @@ fn strong_read_writes_only_while_the_free_space_permits_a_deletion() {
         );
     }
 }
+
+#[test]
+fn stamped_bundle_waits_while_a_foreign_file_has_taken_its_space() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    let build_large_set = |index| Mutation::Set {
+        key: key!["large", index],
+        value: Value::Bytes(vec![1; 100_000].into()),
+        expiry: None,
+    };
+    let token = host.send_mutations(DATABASE, (0..5).map(build_large_set).collect());
+    host.pipeline.advance_stages(host.now).unwrap();
+    host.set_free_disk_bytes(1 << 20, false);
+    host.run_until_idle();
+    assert_eq!((host.replies.get(&token), host.replica.list_records(Table::Data).len()), (None, 0));
+
+    host.set_free_disk_bytes(NO_POP_BYTES, false);
+    host.run_until_idle();
+    assert!(matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_)))));
+}
