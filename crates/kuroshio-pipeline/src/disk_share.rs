@@ -177,7 +177,8 @@ impl DiskShare {
     }
 
     pub fn record_proposal(&mut self, size_bytes: u64) {
-        self.proposal_credit_bytes = self.proposal_credit_bytes.saturating_sub(ENTRY_SPACE_FACTOR * size_bytes);
+        self.proposal_credit_bytes =
+            self.proposal_credit_bytes.saturating_sub(ENTRY_SPACE_FACTOR * size_bytes);
         self.unproposed_bytes -= size_bytes;
         self.growth_bytes = self.growth_bytes.saturating_sub(size_bytes).min(self.unproposed_bytes);
     }

@@ -282,7 +282,8 @@ impl Pipeline {
 
     /// Returns the next Raft entry, once it fits on the disk. The host proposes every entry, in order, or ends the epoch.
     pub fn poll_entry(&mut self) -> Option<Bytes> {
-        let EncodedEntry { payload, batches } = self.context.writer.poll_entry(self.context.disk.get_max_entry_bytes())?;
+        let EncodedEntry { payload, batches } =
+            self.context.writer.poll_entry(self.context.disk.get_max_entry_bytes())?;
         for batch in batches {
             self.databases[&batch.database].handle_batch_encoded(batch, &mut self.context);
         }

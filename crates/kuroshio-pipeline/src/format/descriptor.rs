@@ -1,8 +1,8 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
 use kuroshio_proto::{
-    DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId, MoveStatus,
-    REVISIONS_PER_INCARNATION, RequestId, Residence, ShardId, codec,
+    DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId,
+    MoveStatus, REVISIONS_PER_INCARNATION, RequestId, Residence, ShardId, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};

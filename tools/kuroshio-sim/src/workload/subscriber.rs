@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{AbortHandle, Abortable};
 use kuroshio_checker::Call;
 use kuroshio_feed::{EventPage, FeedHub, FeedId, PAGE_EVENT_COUNT};
 use kuroshio_proto::{
@@ -28,6 +29,14 @@ pub struct Subscriber {
     pub failure: Cell<Option<UnknownReason>>,
     /// The time from the commit time of each event to its arrival.
     pub delays_ms: RefCell<Vec<u64>>,
+    abort_handle: AbortHandle,
+}
+
+impl Drop for Subscriber {
+    /// A wait for the next event has no timeout, and would keep the node polling an idle database.
+    fn drop(&mut self) {
+        self.abort_handle.abort();
+    }
 }
 
 impl Subscriber {
@@ -40,14 +49,19 @@ impl Subscriber {
         filter: FeedFilter,
     ) -> Option<Rc<Self>> {
         let hub = simulation.get_feed_hub(node)?;
+        let (abort_handle, registration) = AbortHandle::new_pair();
         let subscriber = Rc::new(Self {
             client,
             filter,
             position: Cell::new(after),
             failure: Cell::new(None),
             delays_ms: RefCell::default(),
+            abort_handle,
         });
-        simulation.spawn_task(Some(node), follow_feed(Rc::downgrade(&subscriber), hub));
+        simulation.spawn_task(
+            Some(node),
+            Abortable::new(follow_feed(Rc::downgrade(&subscriber), hub), registration),
+        );
         Some(subscriber)
     }
 
