@@ -21,6 +21,7 @@ pub enum RarePath {
     StalledLeaderSteppedDown,
     SlowLeaderTransferred,
     LivenessProbed,
+    MemoryClaimQueued,
     SpeculatedBundleDiscarded,
     UncommittedEntryReplaced,
     RecoveryCompleted,

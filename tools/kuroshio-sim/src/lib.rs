@@ -25,6 +25,7 @@ mod event;
 mod executor;
 mod fault;
 mod handle;
+mod large_outcomes;
 mod lasting_cut;
 mod lasting_fault;
 mod late_relay;

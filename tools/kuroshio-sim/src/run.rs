@@ -7,6 +7,7 @@ use kuroshio_checker::{GeneratorOptions, Summary};
 use kuroshio_proto::{DatabaseId, DatabaseSettings, Route, ShardId};
 use rand::{Rng, SeedableRng};
 
+use crate::large_outcomes::simulate_large_outcomes;
 use crate::lasting_cut::simulate_lasting_cut;
 use crate::lasting_fault::simulate_lasting_fault;
 use crate::late_relay::simulate_late_relays;
@@ -43,6 +44,8 @@ const LATE_RELAY_SEED_INTERVAL: u64 = 64;
 const SLOW_LEADER_SEED_INTERVAL: u64 = 32;
 /// One seed in this many upgrades the nodes.
 const ROLLING_UPGRADE_SEED_INTERVAL: u64 = 64;
+/// One seed in this many retries more outcomes than fit in memory.
+const LARGE_OUTCOME_SEED_INTERVAL: u64 = 128;
 /// One seed in this many overloads a database.
 const OVERLOAD_SEED_INTERVAL: u64 = 16;
 /// With it, a node of one core commits about 500 bundles per second.
@@ -96,6 +99,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     if seed % ROLLING_UPGRADE_SEED_INTERVAL == 40 {
         let (simulation, history) = simulate_rolling_upgrade(&mut random);
+        return build_report(simulation, history);
+    }
+    if seed % LARGE_OUTCOME_SEED_INTERVAL == 14 {
+        let (simulation, history) = simulate_large_outcomes(&mut random);
         return build_report(simulation, history);
     }
     if seed % SMALL_DISK_SEED_INTERVAL == 5 {

@@ -286,6 +286,9 @@ impl Process {
         while let Some(task) = self.cpu.start_slice(environment.time_us) {
             self.run_slice(now, task, cpu_slowdown, environment)?;
         }
+        for host in self.replicas.values_mut().filter(|host| host.handle.take_wakeup()) {
+            host.set_timer(0, environment);
+        }
         if environment.config.has_ticks
             && let Some(pause_us) =
                 self.cpu.finish_tick(environment.time_us, environment.config.max_sync_us / 2)

@@ -1,7 +1,8 @@
 //! Revokes tokens whose earlier authentications stay in use, as on a gateway whose copy of the catalog has stopped.
 //!
 //! Each token increments its own counter in databases that move between shards. After the confirmation of its
-//! revocation, no request of the token may succeed, and no earlier one may change a counter.
+//! revocation, no request of the token may succeed, and no earlier one may change a counter. Some revocations are imported, as by a
+//! restore, and the import of an older backup must undo none.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -72,10 +73,23 @@ impl RevocationWorkload {
         });
         self.tokens.borrow_mut().push(token.clone());
         handle.sleep_for(lifetime).await;
-        let unconfirmed_nodes = catalog.revoke_token(&issued.record.id).await?;
-        token
-            .is_confirmed
-            .set(unconfirmed_nodes.expect("revocation: an issued token is not found").is_empty());
+        let id = &issued.record.id;
+        if handle.fork_random().random() {
+            let unconfirmed_nodes = catalog.revoke_token(id).await?;
+            token
+                .is_confirmed
+                .set(unconfirmed_nodes.expect("revocation: an issued token is not found").is_empty());
+            return Ok(());
+        }
+        let exported = catalog.export_tokens().into_iter().find(|exported| exported.id == *id);
+        let is_invalidated = catalog.import_token(id, None, None).await?;
+        assert!(is_invalidated, "revocation: an imported revocation has not invalidated its token");
+        token.is_confirmed.set(catalog.confirm_fences().await?.is_empty());
+        catalog.import_token(id, exported.and_then(|exported| exported.record).as_deref(), None).await?;
+        assert!(
+            catalog.synchronize_copy().await.is_none() || catalog.authenticate_token(&issued.token).is_err(),
+            "revocation: the import of an older backup has restored a revoked token"
+        );
         Ok(())
     }
 
