@@ -18,7 +18,8 @@ const KEY_COUNT: u32 = 8;
 const VALUE_BYTES: usize = 5_000;
 const COMMIT_COUNT: usize = 12;
 const ROUND_COUNT: usize = 3;
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// It ends before the first retransmission, which would replace a lost wake-up.
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) fn simulate_large_outcomes(random: &mut Random) -> (Simulation, Summary) {
     let (mut config, nodes) = (SimulationConfig::new(&[3], 0.0), [0, 1, 2].map(NodeId));

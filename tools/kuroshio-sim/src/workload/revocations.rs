@@ -81,13 +81,15 @@ impl RevocationWorkload {
                 .set(unconfirmed_nodes.expect("revocation: an issued token is not found").is_empty());
             return Ok(());
         }
-        let exported = catalog.export_tokens().into_iter().find(|exported| exported.id == *id);
+        let export_record =
+            || catalog.export_tokens().into_iter().find(|exported| exported.id == *id)?.record;
+        let record = export_record();
         let is_invalidated = catalog.import_token(id, None, None).await?;
         assert!(is_invalidated, "revocation: an imported revocation has not invalidated its token");
         token.is_confirmed.set(catalog.confirm_fences().await?.is_empty());
-        catalog.import_token(id, exported.and_then(|exported| exported.record).as_deref(), None).await?;
+        catalog.import_token(id, record.as_deref(), None).await?;
         assert!(
-            catalog.synchronize_copy().await.is_none() || catalog.authenticate_token(&issued.token).is_err(),
+            catalog.synchronize_copy().await.is_none() || export_record().is_none(),
             "revocation: the import of an older backup has restored a revoked token"
         );
         Ok(())
