@@ -59,3 +59,10 @@ The fast path has less work: a session hashes its token once, a release clones n
 
 Four callers of reads of 1,000 small keys got 429 from an idle cluster of `08ba9a9b`. That no longer showed at `230ec7ec`, whose reservations grow with the result.
 Now 32 callers on 512 MiB nodes get none either. `read_of_many_keys_reserves_little_more_than_its_result` covers it.
+
+## Simulation
+
+One seed in 128 retries 24 outcomes of up to 40 kB on two shards, with memory for 2 to 5 of the largest. The simulated host now also honors the replica's waker.
+`release-grants-no-claim` and `grant-wakes-no-task` are the planted bugs. With a timeout of 5 s the second passed: the router's retransmission after 1 s polls the
+claim again. The slowest retry of a run takes 7 to 37 ms without a bug, so the timeout is 500 ms. The gateway's claims and races between threads are not simulated;
+`concurrent_threads_lose_no_wakeup_and_stay_within_the_limit` covers the latter.
