@@ -8,12 +8,13 @@ print_usage() {
     cat <<'EOF'
 Usage: compare-peers.sh [OPTION VALUE]...
   --systems LIST            default: etcd,postgresql,valkey,kuroshio
-  --workloads LIST          default: purchase,hot-counter; leaderboard needs --systems valkey,kuroshio
+  --workloads LIST          default: purchase,hot-counter; also title, or leaderboard with --systems valkey,kuroshio
   --duration-s S            measured time of each row; default: 10
   --warmup-s S              default: 2
-  --key-count N             counters and items of the purchase, or members; default: 1000000
+  --key-count N             counters and items, or members; default: that of the workload file
   --purchase-rates LIST     transactions/s offered to Kuroshio, one row each; default: 300000
   --hot-counter-rates LIST  default: 500000
+  --title-rates LIST        default: 80000
   --leaderboard-rates LIST  default: 100000
   --server-cpus LIST        as for taskset; default: 0-11
   --load-cpus LIST          default: 12 to the last CPU
@@ -33,9 +34,9 @@ exit_with_error() {
 packages="$repository/.peers/bin"
 declare -A options=(
     [systems]="etcd,postgresql,valkey,kuroshio" [workloads]="purchase,hot-counter"
-    [duration-s]=10 [warmup-s]=2 [key-count]=1000000 [purchase-rates]=300000 [hot-counter-rates]=500000
+    [duration-s]=10 [warmup-s]=2 [key-count]="" [purchase-rates]=300000 [hot-counter-rates]=500000
     [server-cpus]=0-11 [load-cpus]="12-$(($(nproc --all) - 1))" [data-parent]=/var/tmp [base-port]=23000
-    [kuroshio]="" [etcd]="$packages/etcd" [report]="" [leaderboard-rates]=100000
+    [kuroshio]="" [etcd]="$packages/etcd" [report]="" [title-rates]=80000 [leaderboard-rates]=100000
 )
 while (($#)); do
     [[ "$1" != --help ]] || { print_usage && exit; }
@@ -49,12 +50,13 @@ done
 validate_option() {
     [[ "${options[$1]}" =~ ^($2)$ ]] || exit_with_error "--$1 is '${options[$1]}', expected $3"
 }
-integer='[1-9][0-9]*' system_name='(etcd|postgresql|valkey|kuroshio)' workload_name='(purchase|hot-counter|leaderboard)'
+integer='[1-9][0-9]*' system_name='(etcd|postgresql|valkey|kuroshio)' workload_name='(purchase|hot-counter|title|leaderboard)'
 validate_option systems "$system_name(,$system_name)*" "a list of $system_name"
 validate_option workloads "$workload_name(,$workload_name)*" "a list of $workload_name"
 validate_option warmup-s "0|$integer" "an integer of at least 0"
-for name in duration-s key-count base-port; do validate_option $name "$integer" "a positive integer"; done
-for name in purchase-rates hot-counter-rates leaderboard-rates; do
+validate_option key-count "|$integer" "a positive integer"
+for name in duration-s base-port; do validate_option $name "$integer" "a positive integer"; done
+for name in purchase-rates hot-counter-rates title-rates leaderboard-rates; do
     validate_option $name "$integer(,$integer)*" "a list of positive integers"
 done
 for name in server-cpus load-cpus; do
@@ -124,6 +126,7 @@ wait_until() {
 record_row() {
     jq -c --arg workload "$workload" --arg system "$system" --arg name "$1" --arg note "$2" \
         '{$workload, $system, $name, $note, commit_ms: (.commit_ms // .local_commit_ms),
+          read_ms: .local_read_ms,
           committed_per_s: (.completed_per_s // .committed_per_s),
           server_cpu_us_per_transaction, unknown_count: (.unknown_count // 0)}' >>"$directory/rows.json"
 }
@@ -132,7 +135,7 @@ record_row() {
 measure_peer() {
     echo "[${SECONDS} s] $workload: $1" >&2
     taskset -c "${options[load-cpus]}" "$driver_crate/target/release/kuroshio-peers" --workload "$workload" \
-        --key-count "${options[key-count]}" --warmup-s "${options[warmup-s]}" --duration-s "${options[duration-s]}" \
+        --key-count "$key_count" --warmup-s "${options[warmup-s]}" --duration-s "${options[duration-s]}" \
         --server-pids "$(IFS=, && echo "${server_pids[*]}")" "${@:3}" | record_row "$1" "$2"
 }
 
@@ -161,9 +164,11 @@ run_etcd() {
     done
     wait_until find_etcd_leader
     # On one key, a second session only adds conflicts.
-    [[ $workload == purchase ]] || session_count=1
+    [[ $workload != hot-counter ]] || session_count=1
+    [[ $workload != title ]] || session_count=512
     measure_peer "etcd $version, compare-and-swap" "" \
         --system etcd-cas --address "$leader_address" --session-count $session_count
+    [[ $workload != title ]] || return 0
     measure_peer "etcd $version, version as counter" "weaker: counts by 1 only" \
         --system etcd-version --address "$leader_address" --session-count 2048 --skip-preload
 }
@@ -209,7 +214,7 @@ EOF
     for index in 1 2; do start_server "${as_user[@]}" "$programs/postgres" -D $index -p $((port + index)); done
     wait_until has_postgresql_quorum
     # On one row, a second session only waits for the row lock.
-    [[ $workload == purchase ]] || session_count=1
+    [[ $workload != hot-counter ]] || session_count=1
     measure_peer "PostgreSQL $(postgres --version | cut -d ' ' -f 3)" "" \
         --system postgresql --address "127.0.0.1:$port" --session-count $session_count
 }
@@ -238,9 +243,9 @@ run_valkey() {
 run_kuroshio() {
     local rate
     stop_signal=TERM
-    # One region has only local clients.
+    # One region has only local clients, and the peers have no subscribers.
     sed -e 's/^remote_fraction = .*/remote_fraction = 0.0/' \
-        -e "s/^key_count = 1000000\$/key_count = ${options[key-count]}/" \
+        -e "s/^key_count = .*/key_count = $key_count/" -e '/^\[watch]/,$d' \
         "$repository/workloads/$workload.toml" >"$directory/workload.toml"
     for rate in ${options[$workload-rates]//,/ }; do
         echo "[${SECONDS} s] $workload: Kuroshio at $rate/s" >&2
@@ -255,6 +260,8 @@ run_kuroshio() {
 }
 
 for workload in ${options[workloads]//,/ }; do
+    key_count="${options[key-count]:-$(sed -n 's/^key_count = //p' "$repository/workloads/$workload.toml")}"
+    [[ $workload != hot-counter ]] || key_count=1
     for system in ${options[systems]//,/ }; do
         mkdir "$data"
         : >"$directory/servers.log"
@@ -266,7 +273,7 @@ echo "[${SECONDS} s] every counter was verified" >&2
 
 [[ -z "${options[report]}" ]] || cp "$directory/rows.json" "${options[report]}"
 echo "$(sed -n '/^model name/{s/.*: //p;q}' /proc/cpuinfo); servers on CPUs ${options[server-cpus]}, load on" \
-    "${options[load-cpus]}; ${options[duration-s]} s a row; ${options[key-count]} keys"
+    "${options[load-cpus]}; ${options[duration-s]} s a row"
 echo "Ratios compare Kuroshio's fastest row with each row; above 1, Kuroshio is better."
 echo
 jq -rs '

@@ -15,10 +15,11 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
-from dev_cluster import Json, get_available_cpus, read_steal_s, run_dev_cluster
+from dev_cluster import Json, evict_tables, get_available_cpus, pin_process, read_steal_s, run_dev_cluster
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # `kuroshio dev` takes the first 1,000 ports for clients, and the next 1,000 for peers.
@@ -33,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=22500, help="transactions per second")
     parser.add_argument("--warmup-s", type=int, default=10, help="the time before the measurement")
     parser.add_argument("--duration-s", type=int, default=20, help="the measured time")
+    parser.add_argument("--request-timeout-s", type=int, default=30, help="after it, a request counts as unanswered")
     parser.add_argument("--regions", type=int, default=3, help="the number of regions")
     parser.add_argument("--nodes-per-region", type=int, default=6, help="the number of nodes in each region")
     parser.add_argument("--cores-per-node", type=int, default=1, help="the cores to which each node is pinned")
@@ -40,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rtt-matrix", type=Path, help="round-trip times in place of 150 ms, such as regions.toml")
     parser.add_argument("--set", action="append", default=[], metavar="TOML", help="a line for every node.toml")
     parser.add_argument("--no-pinning", action="store_true", help="let the nodes and the load share all cores")
+    parser.add_argument("--cold", action="store_true", help="pin after the preload, and keep no table in the page cache")
     parser.add_argument("--report", type=Path, help="receives the JSON report of the benchmark")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -103,6 +106,13 @@ def print_summary(report: Json, before: dict[str, float], after: dict[str, float
     print("packets: " + ", ".join(f"{kind} {delta[kind] / transaction_count:.2f}" for kind in PACKET_KINDS))
 
 
+def evict_periodically(directory: Path, duration_s: int) -> None:
+    end_s = time.monotonic() + duration_s
+    while time.monotonic() < end_s:
+        evict_tables(directory)
+        time.sleep(1)
+
+
 def measure_cluster(arguments: argparse.Namespace) -> int:
     """Returns the exit code of the benchmark."""
 
@@ -117,15 +127,25 @@ def measure_cluster(arguments: argparse.Namespace) -> int:
         if not arguments.no_pinning:
             cluster.pin_nodes(cores_per_node=arguments.cores_per_node)
             os.sched_setaffinity(0, cluster.load_cpus)
-        with cluster.run_bench("bench", *forward_flags("workload", "rate", "warmup-s", "duration-s")) as bench:
+        node_cpus = {pid: sorted(os.sched_getaffinity(pid)) for pid in cluster.pids}
+        for pid in cluster.pids if arguments.cold else []:
+            pin_process(pid, sorted({cpu for cpus in node_cpus.values() for cpu in cpus}))
+        bench_flags = forward_flags("workload", "rate", "warmup-s", "duration-s", "request-timeout-s")
+        with cluster.run_bench("bench", *bench_flags) as bench:
+            if arguments.cold:
+                bench.wait_until(lambda: "warming up" in bench.log_path.read_text())
+                for pid, cpus in node_cpus.items():
+                    pin_process(pid, cpus)
+                load_s = arguments.warmup_s + arguments.duration_s
+                threading.Thread(target=evict_periodically, args=(cluster.directory, load_s), daemon=True).start()
             bench.wait_for_warmup()
             before = read_counters(cluster.pids)
             time.sleep(arguments.duration_s - 1)
             after = read_counters(cluster.pids)
             report = bench.wait_for_report(allows_violations=True)
-    print_summary(report, before, after)
     if arguments.report:
         arguments.report.write_text(json.dumps(report, indent=2))
+    print_summary(report, before, after)
     return bench.process.returncode
 
 

@@ -8,7 +8,7 @@ use tonic::transport::{Channel, Endpoint};
 use crate::etcd_messages::*;
 use crate::load::{Peer, Session, join_tasks};
 use crate::workload::{
-    INITIAL_COUNTER, Transaction, Workload, WorkloadKind, format_counter_key, format_item_key, generate_item,
+    INITIAL_COUNTER, SCAN_LENGTH, Transaction, Workload, WorkloadKind, format_counter_key, format_item_key,
 };
 
 /// Large enough that HTTP/2 flow control never limits a connection.
@@ -58,10 +58,11 @@ impl Peer for Etcd {
         for session_index in 0..PRELOAD_SESSION_COUNT {
             let mut session = self.open_session(session_index).await?;
             let chunks = workload.split_keys(PRELOAD_CHUNK_SIZE).skip(session_index);
+            let workload = *workload;
             tasks.spawn(async move {
                 for chunk in chunks.step_by(PRELOAD_SESSION_COUNT) {
                     let puts = chunk.flat_map(|key_index| {
-                        let item_put = build_put(format_item_key(key_index), generate_item());
+                        let item_put = build_put(format_item_key(key_index), workload.generate_item());
                         [build_counter_put(key_index, INITIAL_COUNTER), item_put]
                     });
                     session.send_txn(TxnRequest { success: puts.collect(), ..Default::default() }).await?;
@@ -109,11 +110,29 @@ impl EtcdSession {
         Ok(self.client.unary(tonic::Request::new(request), path, codec).await?.into_inner())
     }
 
+    /// Returns the first entry.
+    async fn read_ranges(&mut self, success: Vec<RequestOp>) -> Result<KeyValue> {
+        let response = self.send_txn(TxnRequest { success, ..Default::default() }).await?;
+        take_entries(response).next().context("a read returned no entry, expected a preloaded item")
+    }
+
+    async fn replace_item(&mut self, key_index: u32, item: &[u8]) -> Result<()> {
+        let key = format_item_key(key_index);
+        let entry = self.read_ranges(vec![build_range(key.clone(), None, true)]).await?;
+        let compare = vec![build_version_compare(key.clone(), RESULT_EQUAL, entry.version)];
+        let success = vec![build_put(key, item.to_vec())];
+        self.send_txn(TxnRequest { compare, success, ..Default::default() }).await.map(drop)
+    }
+
     async fn increment_version(&mut self, transaction: &Transaction) -> Result<()> {
         let (key_index, _) = transaction.get_counter_change();
         let mut request = build_write(transaction, INITIAL_COUNTER);
         if matches!(transaction, Transaction::Purchase { .. }) {
-            request.compare.push(build_version_compare(key_index, RESULT_LESS, INITIAL_COUNTER));
+            request.compare.push(build_version_compare(
+                format_counter_key(key_index),
+                RESULT_LESS,
+                INITIAL_COUNTER,
+            ));
         }
         ensure!(self.send_txn(request).await?.succeeded, "the guard of counter {key_index} failed");
         Ok(())
@@ -135,7 +154,8 @@ impl EtcdSession {
         loop {
             let counter = decode_counter(&entry)? + amount;
             ensure!(counter >= 0, "the guard of counter {key_index} failed");
-            let compare = vec![build_version_compare(key_index, RESULT_EQUAL, entry.version)];
+            let compare =
+                vec![build_version_compare(format_counter_key(key_index), RESULT_EQUAL, entry.version)];
             let request = TxnRequest { compare, failure: read.clone(), ..build_write(transaction, counter) };
             let response = self.send_txn(request).await?;
             if response.succeeded {
@@ -151,9 +171,21 @@ impl EtcdSession {
 impl Session for EtcdSession {
     async fn commit_batch(&mut self, batch: &[Transaction]) -> Result<()> {
         for transaction in batch {
-            match self.encoding {
-                CounterEncoding::Value => self.swap_value(transaction).await?,
-                CounterEncoding::Version => self.increment_version(transaction).await?,
+            match (transaction, self.encoding) {
+                (Transaction::Load { item_indexes, counter_index }, _) => {
+                    let [first, second] =
+                        item_indexes.map(|index| build_range(format_item_key(index), None, false));
+                    self.read_ranges(vec![first, second, build_counter_range(*counter_index, None, false)])
+                        .await?;
+                }
+                (Transaction::Scan { start_index }, _) => {
+                    let end_key = format_item_key(start_index + SCAN_LENGTH);
+                    self.read_ranges(vec![build_range(format_item_key(*start_index), Some(end_key), false)])
+                        .await?;
+                }
+                (Transaction::Replace { key_index, item }, _) => self.replace_item(*key_index, item).await?,
+                (_, CounterEncoding::Value) => self.swap_value(transaction).await?,
+                (_, CounterEncoding::Version) => self.increment_version(transaction).await?,
             }
         }
         Ok(())
@@ -179,13 +211,16 @@ fn build_counter_put(key_index: u32, counter: i64) -> RequestOp {
 
 /// Without `end_index`, the range is one key.
 fn build_counter_range(key_index: u32, end_index: Option<u32>, serializable: bool) -> RequestOp {
-    let range_end = end_index.map(format_counter_key).unwrap_or_default();
-    let range = RangeRequest { key: format_counter_key(key_index), range_end, serializable };
+    build_range(format_counter_key(key_index), end_index.map(format_counter_key), serializable)
+}
+
+fn build_range(key: Vec<u8>, end_key: Option<Vec<u8>>, serializable: bool) -> RequestOp {
+    let range = RangeRequest { key, range_end: end_key.unwrap_or_default(), serializable };
     RequestOp { request_range: Some(range), request_put: None }
 }
 
-fn build_version_compare(key_index: u32, result: i32, version: i64) -> Compare {
-    Compare { result, target: TARGET_VERSION, key: format_counter_key(key_index), version: Some(version) }
+fn build_version_compare(key: Vec<u8>, result: i32, version: i64) -> Compare {
+    Compare { result, target: TARGET_VERSION, key, version: Some(version) }
 }
 
 fn take_entries(response: TxnResponse) -> impl Iterator<Item = KeyValue> {

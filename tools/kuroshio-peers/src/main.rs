@@ -1,5 +1,6 @@
-//! Runs the transactions of `workloads/purchase.toml`, `hot-counter.toml` or `leaderboard.toml` on another database,
-//! and prints one JSON object. `journal/measurements/peer-comparison.md` describes the method.
+//! Runs the transactions of `workloads/purchase.toml`, `hot-counter.toml`, `title.toml` or `leaderboard.toml` on
+//! another database, and prints one JSON object.
+//! `journal/measurements/peer-comparison.md` describes the method.
 //!
 //! Every counter is read before and after the load. The program fails unless each one changed by exactly the
 //! sum of its acknowledged transactions.
@@ -47,7 +48,7 @@ struct Arguments {
     address: String,
     #[arg(long)]
     workload: WorkloadKind,
-    /// The number of counters and of items of `purchase`, or of members of `leaderboard`
+    /// The number of counters and of items of `purchase` and `title`, or of members of `leaderboard`
     #[arg(long, default_value = "1000000")]
     key_count: NonZeroU32,
     /// Use the keys that an earlier run wrote
@@ -80,6 +81,10 @@ async fn main() -> Result<()> {
     ensure!(
         arguments.workload != WorkloadKind::Leaderboard || matches!(arguments.system, System::Valkey),
         "--workload is leaderboard, expected --system valkey"
+    );
+    ensure!(
+        arguments.workload != WorkloadKind::Title || !matches!(arguments.system, System::EtcdVersion),
+        "--workload is title, expected another --system than etcd-version"
     );
     let address = &arguments.address;
     let connect_etcd = |encoding| Etcd::connect(address, arguments.connection_count.get(), encoding);

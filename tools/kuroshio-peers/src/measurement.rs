@@ -88,8 +88,10 @@ mod tests {
     #[test]
     fn warmup_commits_are_verified_but_not_counted() {
         let measurement = Measurement::start(Duration::from_secs(3600), Duration::from_secs(1), vec![10, 20]);
-        let batch =
-            [Transaction::Add { amount: 5 }, Transaction::Purchase { key_index: 1, item: Vec::new() }];
+        let batch = [
+            Transaction::Add { key_index: 0, amount: 5 },
+            Transaction::Purchase { key_index: 1, item: Vec::new() },
+        ];
         measurement.record_commits(&batch, Instant::now());
 
         assert_eq!(measurement.get_commit_count(), 0);

@@ -1,11 +1,11 @@
-//! PostgreSQL. A transaction is one prepared statement, so it takes one round trip. It runs at READ COMMITTED:
+//! PostgreSQL. A transaction is one prepared statement, or two for a replacement. It runs at READ COMMITTED:
 //! the row lock of the counter serializes conflicting transactions without aborts.
 
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::{Client, NoTls, Statement};
 
 use crate::load::{Peer, Session};
-use crate::workload::{INITIAL_COUNTER, Transaction, Workload, generate_item};
+use crate::workload::{INITIAL_COUNTER, SCAN_LENGTH, Transaction, Workload};
 
 /// The free space lets an update stay in its page, without an index write.
 const SCHEMA: &str = "
@@ -14,7 +14,16 @@ const SCHEMA: &str = "
 const PURCHASE: &str = "
     WITH debited AS (UPDATE counters SET value = value - 1 WHERE id = $1 AND value >= 1 RETURNING id)
     UPDATE items SET value = $2 FROM debited WHERE items.id = debited.id";
-const ADD: &str = "UPDATE counters SET value = value + $1 WHERE id = 0";
+const ADD: &str = "UPDATE counters SET value = value + $2 WHERE id = $1";
+const LOAD: &str = "
+    SELECT (SELECT value FROM items WHERE id = $1), (SELECT value FROM items WHERE id = $2), value
+    FROM counters WHERE id = $3";
+const SCAN: &str = "SELECT id, value FROM items WHERE id >= $1 AND id < $2 ORDER BY id";
+const READ_VERSION: &str = "SELECT xmin::text, value FROM items WHERE id = $1";
+const REPLACE: &str = "UPDATE items SET value = $2 WHERE id = $1 AND xmin::text = $3";
+const PRELOAD_ITEMS: &str = "
+    INSERT INTO items SELECT $1::bigint + ordinality - 1, value FROM unnest($2::bytea[]) WITH ORDINALITY AS chunk (value)";
+const CHUNK_SIZE: u32 = 10_000;
 
 pub struct Postgresql {
     url: String,
@@ -40,10 +49,12 @@ impl Peer for Postgresql {
         let client = self.connect_client().await?;
         let last_index = workload.key_count - 1;
         client.batch_execute(SCHEMA).await?;
-        let insert =
-            |table| format!("INSERT INTO {table} SELECT id, $1 FROM generate_series(0, {last_index}) id");
-        client.execute(&insert("counters"), &[&INITIAL_COUNTER]).await?;
-        client.execute(&insert("items"), &[&generate_item()]).await?;
+        let insert = format!("INSERT INTO counters SELECT id, $1 FROM generate_series(0, {last_index}) id");
+        client.execute(&insert, &[&INITIAL_COUNTER]).await?;
+        for chunk in workload.split_keys(CHUNK_SIZE) {
+            let items: Vec<_> = chunk.clone().map(|_| workload.generate_item()).collect();
+            client.execute(PRELOAD_ITEMS, &[&i64::from(chunk.start), &items]).await?;
+        }
         // No CHECKPOINT follows: it would add a full-page WAL write to the first update of each page.
         for statement in [
             "ALTER TABLE counters ADD PRIMARY KEY (id)",
@@ -65,6 +76,10 @@ impl Peer for Postgresql {
         Ok(PostgresqlSession {
             purchase: client.prepare(PURCHASE).await?,
             add: client.prepare(ADD).await?,
+            load: client.prepare(LOAD).await?,
+            scan: client.prepare(SCAN).await?,
+            read_version: client.prepare(READ_VERSION).await?,
+            replace: client.prepare(REPLACE).await?,
             client,
         })
     }
@@ -74,6 +89,10 @@ pub struct PostgresqlSession {
     client: Client,
     purchase: Statement,
     add: Statement,
+    load: Statement,
+    scan: Statement,
+    read_version: Statement,
+    replace: Statement,
 }
 
 impl Session for PostgresqlSession {
@@ -83,10 +102,28 @@ impl Session for PostgresqlSession {
                 Transaction::Purchase { key_index, item } => {
                     self.client.execute(&self.purchase, &[&i64::from(*key_index), item]).await?
                 }
-                Transaction::Add { amount } => self.client.execute(&self.add, &[amount]).await?,
+                Transaction::Add { key_index, amount } => {
+                    self.client.execute(&self.add, &[&i64::from(*key_index), amount]).await?
+                }
+                Transaction::Load { item_indexes, counter_index } => {
+                    let [first, second] = item_indexes.map(i64::from);
+                    self.client.execute(&self.load, &[&first, &second, &i64::from(*counter_index)]).await?
+                }
+                Transaction::Scan { start_index } => {
+                    let start = i64::from(*start_index);
+                    self.client.execute(&self.scan, &[&start, &(start + i64::from(SCAN_LENGTH))]).await?;
+                    continue;
+                }
+                Transaction::Replace { key_index, item } => {
+                    let id = i64::from(*key_index);
+                    let version: String =
+                        self.client.query_one(&self.read_version, &[&id]).await?.try_get(0)?;
+                    self.client.execute(&self.replace, &[&id, item, &version]).await?;
+                    continue;
+                }
                 Transaction::Ranked(_) => unreachable!("only Valkey runs the leaderboard"),
             };
-            ensure!(row_count == 1, "a transaction updated {row_count} rows, expected 1");
+            ensure!(row_count == 1, "a transaction matched {row_count} rows, expected 1");
         }
         Ok(())
     }

@@ -7,8 +7,8 @@ use redis::{AsyncConnectionConfig, Client, Pipeline};
 
 use crate::load::{Peer, Session};
 use crate::workload::{
-    INITIAL_COUNTER, RankedOperation, Transaction, Workload, WorkloadKind, format_counter_key,
-    format_item_key, generate_item, generate_score,
+    INITIAL_COUNTER, RankedOperation, SCAN_LENGTH, Transaction, Workload, WorkloadKind, format_counter_key,
+    format_item_key, generate_score,
 };
 
 const LIBRARY: &str = "#!lua name=shop
@@ -51,7 +51,7 @@ impl Peer for Valkey {
                     continue;
                 }
                 command.arg(format_counter_key(key_index)).arg(INITIAL_COUNTER);
-                command.arg(format_item_key(key_index)).arg(generate_item());
+                command.arg(format_item_key(key_index)).arg(workload.generate_item());
             }
             command.exec_async(&mut session.connection).await?;
         }
@@ -84,6 +84,17 @@ pub struct ValkeySession {
 }
 
 impl ValkeySession {
+    /// Returns the current item of each `Transaction::Replace` in `batch`.
+    async fn read_replaced_items(&mut self, batch: &[Transaction]) -> Result<Vec<Vec<u8>>> {
+        let mut pipeline = redis::pipe();
+        for transaction in batch {
+            if let Transaction::Replace { key_index, .. } = transaction {
+                pipeline.cmd("GET").arg(format_item_key(*key_index));
+            }
+        }
+        Ok(if pipeline.is_empty() { Vec::new() } else { pipeline.query_async(&mut self.connection).await? })
+    }
+
     /// Every reply of `pipeline` must be marked as ignored. An error reply still fails the call.
     async fn write_durably(&mut self, pipeline: &mut Pipeline) -> Result<()> {
         const TIMEOUT_MS: u32 = 30_000;
@@ -115,6 +126,7 @@ fn append_ranked_command<'a>(pipeline: &'a mut Pipeline, operation: &RankedOpera
 
 impl Session for ValkeySession {
     async fn commit_batch(&mut self, batch: &[Transaction]) -> Result<()> {
+        let mut old_items = self.read_replaced_items(batch).await?.into_iter();
         let mut pipeline = Pipeline::with_capacity(batch.len() + 1);
         for transaction in batch {
             match transaction {
@@ -122,7 +134,23 @@ impl Session for ValkeySession {
                     let keys = [format_counter_key(*key_index), format_item_key(*key_index)];
                     pipeline.cmd("FCALL").arg("purchase").arg(keys.len()).arg(&keys).arg(item)
                 }
-                Transaction::Add { amount } => pipeline.cmd("INCRBY").arg(format_counter_key(0)).arg(amount),
+                Transaction::Add { key_index, amount } => {
+                    pipeline.cmd("INCRBY").arg(format_counter_key(*key_index)).arg(amount)
+                }
+                Transaction::Load { item_indexes, counter_index } => pipeline
+                    .cmd("MGET")
+                    .arg(&item_indexes.map(format_item_key))
+                    .arg(format_counter_key(*counter_index)),
+                // Valkey has no ordered scan, so the client names the keys.
+                Transaction::Scan { start_index } => pipeline
+                    .cmd("MGET")
+                    .arg((*start_index..start_index + SCAN_LENGTH).map(format_item_key).collect::<Vec<_>>()),
+                Transaction::Replace { key_index, item } => pipeline
+                    .cmd("SET")
+                    .arg(format_item_key(*key_index))
+                    .arg(item)
+                    .arg("IFEQ")
+                    .arg(old_items.next()),
                 Transaction::Ranked(operation) => append_ranked_command(&mut pipeline, operation),
             }
             .ignore();
