@@ -19,7 +19,7 @@ import threading
 import time
 from pathlib import Path
 
-from dev_cluster import Json, evict_tables, get_available_cpus, pin_process, read_steal_s, run_dev_cluster
+from dev_cluster import DevCluster, Json, evict_tables, get_available_cpus, pin_process, read_steal_s, run_dev_cluster
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # `kuroshio dev` takes the first 1,000 ports for clients, and the next 1,000 for peers.
@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rtt-matrix", type=Path, help="round-trip times in place of 150 ms, such as regions.toml")
     parser.add_argument("--set", action="append", default=[], metavar="TOML", help="a line for every node.toml")
     parser.add_argument("--no-pinning", action="store_true", help="let the nodes and the load share all cores")
-    parser.add_argument("--cold", action="store_true", help="pin after the preload, and keep no table in the page cache")
+    parser.add_argument("--cold", action="store_true", help="pin after the preload; evict tables from the page cache")
     parser.add_argument("--report", type=Path, help="receives the JSON report of the benchmark")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -106,6 +106,14 @@ def print_summary(report: Json, before: dict[str, float], after: dict[str, float
     print("packets: " + ", ".join(f"{kind} {delta[kind] / transaction_count:.2f}" for kind in PACKET_KINDS))
 
 
+def read_longest_sync_ms(cluster: DevCluster) -> float:
+    """Covers the last 1 to 2 minutes of all nodes. Returns 0 without the metric, and NaN if a node fails."""
+    try:
+        return 1000 * max(cluster.read_metrics(node)["log_max_sync_seconds"] for node in cluster.nodes)
+    except OSError:
+        return float("nan")
+
+
 def evict_periodically(directory: Path, duration_s: int) -> None:
     end_s = time.monotonic() + duration_s
     while time.monotonic() < end_s:
@@ -132,20 +140,23 @@ def measure_cluster(arguments: argparse.Namespace) -> int:
             pin_process(pid, sorted({cpu for cpus in node_cpus.values() for cpu in cpus}))
         bench_flags = forward_flags("workload", "rate", "warmup-s", "duration-s", "request-timeout-s")
         with cluster.run_bench("bench", *bench_flags) as bench:
+            bench.wait_until(lambda: "warming up" in bench.log_path.read_text())
             if arguments.cold:
-                bench.wait_until(lambda: "warming up" in bench.log_path.read_text())
                 for pid, cpus in node_cpus.items():
                     pin_process(pid, cpus)
                 load_s = arguments.warmup_s + arguments.duration_s
                 threading.Thread(target=evict_periodically, args=(cluster.directory, load_s), daemon=True).start()
+            initial_sync_ms = read_longest_sync_ms(cluster)
             bench.wait_for_warmup()
             before = read_counters(cluster.pids)
             time.sleep(arguments.duration_s - 1)
             after = read_counters(cluster.pids)
             report = bench.wait_for_report(allows_violations=True)
+            final_sync_ms = read_longest_sync_ms(cluster)
     if arguments.report:
         arguments.report.write_text(json.dumps(report, indent=2))
     print_summary(report, before, after)
+    print(f"longest recent log sync: {initial_sync_ms:.0f} ms after the preload, {final_sync_ms:.0f} ms at the end")
     return bench.process.returncode
 
 
