@@ -153,6 +153,34 @@ fn remote_gateway_spreads_busy_reads_over_its_ingresses_except_the_leader() {
 }
 
 #[test]
+fn remote_gateway_keeps_busy_reads_on_its_first_ingress_until_many_are_unanswered() {
+    let (mut region, gateway) = (Region::new(0), NodeId::new(RegionId(1), 0));
+    let ingresses = [GATEWAY, NodeId(4), NodeId(5)];
+    let mut router = Router::new(gateway, RouterConfig::default(), 0);
+    router.set_region(RegionId(0), &ingresses);
+    region.routers.insert(gateway, router);
+    region.run_reads(gateway, 300, 2000);
+    region.run_reads(gateway, 300, 1000);
+    assert!(region.answer_counts[&LEADER] < 30, "{:?}", region.answer_counts);
+    let counts = ingresses.map(|node| region.routers[&node].get_metrics().relayed_count);
+    assert!(counts[0] > 2950 && counts[1] >= 3 && counts[2] >= 3, "{counts:?}");
+
+    let router = region.routers.get_mut(&gateway).unwrap();
+    for _ in 0..100 {
+        let request = ShardRequest::new(ROUTE, &Operation::Read(ReadRequest::default()));
+        router.submit_request(region.now, 0, request, 2_000_000);
+    }
+    let outputs = router.take_outputs();
+    let count_sends = |ingress| {
+        outputs
+            .iter()
+            .filter(|output| matches!(output, RouterOutput::Send(node, _) if *node == ingress))
+            .count()
+    };
+    assert_eq!(ingresses.map(count_sends), [64, 18, 18]);
+}
+
+#[test]
 fn remote_gateway_prefers_the_ingress_with_a_read_replica_and_followers_answer_no_read() {
     let (mut region, gateway) = (Region::new(1), NodeId::new(RegionId(1), 0));
     region.run_reads(GATEWAY, 550, 3000);

@@ -60,11 +60,12 @@ impl Replica {
         self.advance_truncation();
         self.start_flush();
         let log = self.context.raft.mut_store();
-        let unneeded_index = self
-            .context
-            .store
-            .replicated_index
-            .max(log.find_suffix_start(self.context.config.entry_cache_bytes));
+        let (mut unneeded_index, cache_bytes) =
+            (self.context.store.replicated_index, self.context.config.entry_cache_bytes);
+        // The search misses the processor's cache, and matters only while a member lags.
+        if log.measure_bytes(unneeded_index, u64::MAX) > cache_bytes {
+            unneeded_index = log.find_suffix_start(cache_bytes);
+        }
         log.evict_through(unneeded_index.min(self.context.store.applied.index));
     }
 

@@ -142,7 +142,10 @@ impl PathTable {
     ) -> Candidates {
         let home = request.request.route.shard.get_region();
         let mut candidates = self.list_region_paths(now_us, home, request.scope);
-        if let Some(server) = self.list_read_servers(now_us, shard, request).first()
+        if candidates
+            .first()
+            .is_some_and(|first| !self.is_first_ingress_sufficient(shard, request.request.route, first))
+            && let Some(server) = self.list_read_servers(now_us, shard, request).first()
             && let Some(index) =
                 candidates.iter().position(|relay| relay.hop.get_node() == server.hop.get_node())
         {

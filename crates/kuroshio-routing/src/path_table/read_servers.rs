@@ -4,7 +4,7 @@
 //! of another one passes through it anyway. The others are ranked by their latency and their unanswered reads.
 //!
 //! For a router of another region, its ingresses take that role. The results then leave the home region through many nodes, and
-//! an ingress with a copy needs no further hop.
+//! an ingress with a copy needs no further hop. Few reads stay on the first ingress, where they share packets with the commits.
 
 use std::hash::BuildHasher;
 
@@ -13,6 +13,7 @@ use kuroshio_proto::{NodeId, RequestClass, Route, ShardRequest};
 
 use super::PathTable;
 use super::candidates::PathRequest;
+use super::latency::LATENCY_MARGIN_US;
 use super::ranking::{Candidate, Candidates};
 use crate::READ_REPORT_INTERVAL_US;
 use crate::attempts::Hop;
@@ -30,6 +31,8 @@ const SATURATED_LATENCY_US: u64 = 30_000;
 const SMOOTHING_FACTOR: u64 = 16;
 /// The resolution in which latencies are compared, so that the unanswered reads decide among fast servers.
 const LATENCY_STEP_US: u64 = 2_000;
+/// The unanswered reads that the first ingress may have before others get any. That is about 400 per second between regions.
+const MAX_FIRST_INGRESS_READ_COUNT: u64 = 64;
 
 /// A follower's reads cost more and delay commits. So it gets none while a read replica is not saturated, and otherwise counts this many times.
 /// An ingress that must pass a read to another node counts the same.
@@ -158,6 +161,31 @@ impl PathTable {
                 .busy_databases
                 .get(&request.route)
                 .is_some_and(|database| database.servers.iter().any(is_slow))
+    }
+
+    /// Returns whether a read of `route` would gain nothing from another ingress than `first`. Each of the others still gets
+    /// one read per interval, because only its replies show that it has a read replica.
+    pub(super) fn is_first_ingress_sufficient(
+        &self,
+        shard: &ShardState,
+        route: Route,
+        first: &Candidate,
+    ) -> bool {
+        let Some(BusyDatabase { servers, .. }) = self.busy_databases.get(&route) else { return true };
+        let first_node = first.hop.get_node();
+        let has_capacity = |(node, server): &(NodeId, ReadServer)| {
+            *node == first_node
+                && server.unanswered_count < MAX_FIRST_INGRESS_READ_COUNT
+                && server.latency_us <= LATENCY_MARGIN_US
+        };
+        let needs_read = |(node, server): &(NodeId, ReadServer)| {
+            let is_sampled = server.has_new_sample || server.unanswered_count > 0;
+            shard.leader != Some(*node) && (server.is_read_replica || !is_sampled)
+        };
+        !first.is_silent()
+            && shard.leader != Some(first_node)
+            && servers.iter().any(has_capacity)
+            && !servers.iter().any(needs_read)
     }
 
     pub fn find_read_server(&mut self, route: Route, node: NodeId) -> Option<&mut ReadServer> {
