@@ -8,6 +8,7 @@ use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
+use crate::database::ProgressClock;
 use crate::disk_share::DiskShare;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub epoch_id: u16,
     pub config: PipelineConfig,
     pub now: Now,
+    pub progress_clock: ProgressClock,
     /// It decreases when clocks are corrected.
     pub quorum_time: QuorumTime,
     /// The databases whose sequencer waits for a clock round, and the last round that any of their inputs needs.

@@ -96,6 +96,7 @@ impl Pipeline {
             released_values: Vec::new(),
             released_overlays: Vec::new(),
             schedule: Schedule::default(),
+            progress_clock: Default::default(),
             next_purge_us: 0,
             early_trims: Default::default(),
             poll_timers: BTreeSet::new(),
@@ -208,6 +209,7 @@ impl Pipeline {
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
     pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
+        self.context.progress_clock.start_turn(now.monotonic_us);
         self.context.disk.update_credit();
         self.run_timers();
         self.answer_head_queries();

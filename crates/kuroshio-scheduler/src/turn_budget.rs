@@ -2,8 +2,14 @@
 //!
 //! Costs are estimates for a core of nominal speed. On a much slower one, a full turn would outlast the timeouts of all its
 //! requests, so the measured durations scale the budget.
+//!
+//! The other tasks of a busy loop read all their input in each pass. With a fixed budget, a shard's throughput would therefore
+//! fall as the passes get longer, so a backlog may also use a fraction of the time between two turns.
 
-const MAX_COST_US: u64 = 1000;
+const NOMINAL_COST_US: u64 = 1000;
+/// The time between two turns, divided by this, replaces the nominal budget if it is larger, up to `MAX_COST_US`.
+const WAIT_DIVISOR: u64 = 4;
+const MAX_COST_US: u64 = 4000;
 /// A smaller turn would consist mostly of its fixed costs.
 const MIN_COST_US: u64 = 32;
 /// A longer turn lowers the budget. One that takes less than half of this doubles it.
@@ -16,6 +22,7 @@ pub struct TurnBudget {
     max_cost_us: Option<u64>,
     cost_us: u64,
     previous_cost_us: u64,
+    previous_end_us: u64,
 }
 
 impl TurnBudget {
@@ -26,12 +33,12 @@ impl TurnBudget {
 
     /// Returns whether the current turn takes no further request.
     pub fn is_spent(&self) -> bool {
-        self.cost_us >= self.max_cost_us.unwrap_or(MAX_COST_US)
+        self.cost_us >= self.max_cost_us.unwrap_or(NOMINAL_COST_US)
     }
 
     /// Returns whether the current turn has used half of the budget.
     pub fn is_half_spent(&self) -> bool {
-        self.cost_us >= self.max_cost_us.unwrap_or(MAX_COST_US) / 2
+        self.cost_us >= self.max_cost_us.unwrap_or(NOMINAL_COST_US) / 2
     }
 
     /// Starts the next turn.
@@ -39,14 +46,17 @@ impl TurnBudget {
         self.previous_cost_us = std::mem::take(&mut self.cost_us);
     }
 
-    /// Records that the finished turn took `duration_us`.
-    pub fn record_duration(&mut self, duration_us: u64) {
+    /// Records that the finished turn began at `start_us` and took `duration_us`.
+    pub fn record_duration(&mut self, start_us: u64, duration_us: u64) {
+        let wait_us =
+            start_us.saturating_sub(std::mem::replace(&mut self.previous_end_us, start_us + duration_us));
         let max_cost_us = self.max_cost_us.get_or_insert(MIN_COST_US);
         if duration_us > MAX_DURATION_US && self.previous_cost_us >= MIN_COST_US {
             let scaled_cost_us = self.previous_cost_us * MAX_DURATION_US / duration_us;
             *max_cost_us = scaled_cost_us.clamp(MIN_COST_US, *max_cost_us);
         } else if duration_us < MAX_DURATION_US / 2 {
-            *max_cost_us = (2 * self.previous_cost_us).clamp(*max_cost_us, MAX_COST_US);
+            *max_cost_us = (2 * self.previous_cost_us).max(*max_cost_us);
         }
+        *max_cost_us = (wait_us / WAIT_DIVISOR).clamp(NOMINAL_COST_US, MAX_COST_US).min(*max_cost_us);
     }
 }

@@ -222,17 +222,31 @@ fn backlog_that_only_deadlines_bound_counts_as_growing() {
     assert!(server.find_max_delay_ms(&(600..1000), HIGH_LOAD_KEY) <= TARGET_DELAY_US / 1000 + 1);
 }
 
-#[test]
-fn turn_budget_follows_the_speed_of_the_core() {
-    let mut budget = TurnBudget::default();
-    budget.record_duration(0);
-    let costs_us = [1, 1, 1, 1, 1, 1, 1, 1000, 1000, 100_000, 1, 1].map(|slowdown| {
+/// Returns the costs of full turns. Each starts after its wait in microseconds, and takes its cost times its slowdown.
+fn run_full_turns<const N: usize>(turns: [(u64, u64); N]) -> [u64; N] {
+    let (mut budget, mut end_us) = (TurnBudget::default(), 0);
+    budget.record_duration(0, 0);
+    turns.map(|(wait_us, slowdown)| {
         let cost_us = (0..).map_while(|_| (!budget.is_spent()).then(|| budget.charge_cost(1))).count() as u64;
         budget.finish_turn();
-        budget.record_duration(cost_us * slowdown);
+        budget.record_duration(end_us + wait_us, cost_us * slowdown);
+        end_us += wait_us + cost_us * slowdown;
         cost_us
-    });
+    })
+}
+
+#[test]
+fn turn_budget_follows_the_speed_of_the_core() {
+    let costs_us =
+        run_full_turns([1, 1, 1, 1, 1, 1, 1, 1000, 1000, 100_000, 1, 1].map(|slowdown| (0, slowdown)));
     assert_eq!(costs_us, [32, 64, 128, 256, 512, 1000, 1000, 1000, 100, 100, 32, 64]);
+}
+
+#[test]
+fn turn_budget_follows_the_time_between_turns() {
+    let costs_us =
+        run_full_turns([0, 0, 0, 0, 0, 4, 12, 12, 12, 99, 99, 0, 0].map(|wait_ms| (wait_ms * 1000, 1)));
+    assert_eq!(costs_us[5..], [1000, 1000, 2000, 3000, 3000, 4000, 4000, 1000]);
 }
 
 #[test]

@@ -18,10 +18,29 @@ const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
 /// The time without a commit after which the log is stalled, not saturated. Evaluation then continues speculatively.
 const LOG_STALL_US: u64 = 200_000;
 
+/// Numbers the periods of a pipeline. A longer time between two turns counts as one period, because a database evaluates
+/// nothing while its event loop runs other tasks or waits for a core.
+#[derive(Default)]
+pub(crate) struct ProgressClock {
+    turn_us: u64,
+    elapsed_us: u64,
+}
+
+impl ProgressClock {
+    pub fn start_turn(&mut self, now_us: u64) {
+        self.elapsed_us += now_us.saturating_sub(self.turn_us).min(PERIOD_US);
+        self.turn_us = now_us;
+    }
+
+    fn get_period_number(&self) -> u64 {
+        self.elapsed_us / PERIOD_US
+    }
+}
+
 /// The recent progress of a database's bundles.
 #[derive(Default)]
 pub(super) struct ProgressMeter {
-    /// The time of the latest evaluation, divided by `PERIOD_US`.
+    /// The period of the latest evaluation.
     period_number: u64,
     /// The bundles that were evaluated in that period and in the one before.
     bundle_counts: [u64; 2],
@@ -33,9 +52,9 @@ pub(super) struct ProgressMeter {
 }
 
 impl ProgressMeter {
-    pub fn record_evaluation(&mut self, now_us: u64, bundle_count: u64, size_bytes: usize) {
-        self.bundle_counts = self.get_bundle_counts(now_us);
-        self.period_number = now_us / PERIOD_US;
+    pub fn record_evaluation(&mut self, clock: &ProgressClock, bundle_count: u64, size_bytes: usize) {
+        self.bundle_counts = self.get_bundle_counts(clock);
+        self.period_number = clock.get_period_number();
         self.bundle_counts[0] += bundle_count;
         self.uncommitted_bytes += size_bytes;
     }
@@ -45,8 +64,8 @@ impl ProgressMeter {
         self.log_stall_us = now_us + LOG_STALL_US;
     }
 
-    fn get_bundle_counts(&self, now_us: u64) -> [u64; 2] {
-        match (now_us / PERIOD_US).saturating_sub(self.period_number) {
+    fn get_bundle_counts(&self, clock: &ProgressClock) -> [u64; 2] {
+        match clock.get_period_number() - self.period_number {
             0 => self.bundle_counts,
             1 => [0, self.bundle_counts[0]],
             _ => [0, 0],
@@ -67,7 +86,8 @@ impl Database {
             self.arrivals.len() + progress.lookup_count + self.sequencer.count_queued_inputs();
         let unevaluated_count = unstamped_count as u64
             + self.get_stamped_sequence().saturating_sub(self.evaluated.header.sequence);
-        unevaluated_count < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(now_us).iter().sum::<u64>()
+        unevaluated_count
+            < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(&context.progress_clock).iter().sum::<u64>()
             && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
             && (progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= progress.log_stall_us)
     }

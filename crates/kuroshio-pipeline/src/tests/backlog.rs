@@ -44,8 +44,10 @@ fn database_takes_as_many_bundles_as_it_recently_evaluated() {
         assert_eq!(fill_database(&mut host, build_add), expected_count);
         host.run_until_idle();
     }
-    host.advance_time(20);
-    host.advance_pipeline();
+    for _ in 0..2 {
+        host.advance_time(10);
+        host.advance_pipeline();
+    }
     let mut indexes = 0_u32..;
     assert_eq!(fill_database(&mut host, || build_set(key![indexes.next().unwrap()], 1)), 256);
     host.advance_pipeline();
@@ -53,6 +55,17 @@ fn database_takes_as_many_bundles_as_it_recently_evaluated() {
     assert!(host.pipeline.has_bundle_capacity(DatabaseId(DATABASE.0 + 1)));
     host.run_evaluation();
     assert!(host.pipeline.has_bundle_capacity(DATABASE));
+}
+
+#[test]
+fn long_waits_between_turns_do_not_lower_the_bundle_count() {
+    let mut host = start_default_host();
+    for expected_count in [256, 512, 768, 1024] {
+        host.advance_time(50);
+        host.advance_pipeline();
+        assert_eq!(fill_database(&mut host, build_add), expected_count);
+        host.run_until_idle();
+    }
 }
 
 #[test]

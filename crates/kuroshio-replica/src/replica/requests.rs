@@ -78,7 +78,7 @@ impl Replica {
 
     /// Records the time that the latest call of `poll_outputs` took, with the inputs before it.
     pub fn record_turn_duration(&mut self, duration_us: u64) {
-        self.requests.turn_budget.record_duration(duration_us);
+        self.requests.turn_budget.record_duration(self.context.clock.now.monotonic_us, duration_us);
     }
 
     fn is_serving(&self) -> bool {
