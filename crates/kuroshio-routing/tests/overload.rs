@@ -346,6 +346,42 @@ fn delay_that_rises_and_then_stays_below_400_ms_causes_no_refusal() {
     assert_eq!(model.count_refusals(&(0..end_ms)), 0);
 }
 
+/// Raises the latency of `model` to `peak_ms` within 200 ms, and restores it after 700 ms more, at a third of the capacity.
+fn run_latency_peak(model: &mut Model, peak_ms: u64) {
+    for step_index in 1..=20 {
+        model.latency_ms = 10 + peak_ms * step_index / 20;
+        model.run_load(10, 3);
+    }
+    model.run_load(700, 3);
+    model.latency_ms = 10;
+    model.run_load(500, 3);
+}
+
+#[test]
+fn variable_delay_that_is_no_queue_starts_no_limit() {
+    let mut model = Model::new(1, 10);
+    [40, 90, 200, 60, 200, 200].into_iter().for_each(|peak_ms| run_latency_peak(&mut model, peak_ms));
+    model.assert_unlimited(&(0..model.time_ms));
+}
+
+#[test]
+fn overload_after_a_variable_delay_is_refused_and_its_queue_shrinks() {
+    let mut model = Model::new(1, 10);
+    [40, 90, 200].into_iter().for_each(|peak_ms| run_latency_peak(&mut model, peak_ms));
+    let overload_start_ms = model.run_load(1500, 2 * CAPACITY_PER_MS);
+    assert!(model.count_refusals(&overload_start_ms) > 0);
+    for (duration_ms, max_delay_ms) in [(1000, 250), (20_000, 100)] {
+        model.run_load(duration_ms, 2 * CAPACITY_PER_MS);
+        let interval_ms = model.run_load(2000, 2 * CAPACITY_PER_MS);
+        let (delay_ms, goodput_percent) =
+            (model.find_max_delay_ms(&interval_ms), model.compute_goodput_percent(&interval_ms));
+        assert!(
+            goodput_percent >= 95 && delay_ms < max_delay_ms,
+            "goodput_percent {goodput_percent}, delay_ms {delay_ms} after duration_ms {duration_ms}"
+        );
+    }
+}
+
 #[test]
 fn longer_path_causes_no_refusal() {
     let mut model = Model::new(1, 10);

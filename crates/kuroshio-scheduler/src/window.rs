@@ -5,6 +5,8 @@
 //!
 //! - **Start.** The limit starts when the delay is high and keeps rising, or at a refusal. After a stall the delay falls, and
 //!   after a change of the path it is constant.
+//! - **Variation.** A delay that fell without a limit, or did not respond to one, has another cause, such as a machine that waits for
+//!   its cores. The start delay and the target stay above that variation, because a smaller size would only lower the answer rate.
 //! - **Credits.** Each request then spends a credit, and each result returns none, one or two. Credits are relative, so no
 //!   party needs to know the capacity, the round-trip time or the number of gateways and clients.
 //! - **Size.** The size is the requests in flight plus the credits. By Little's law the latency is proportional to it, which gives
@@ -28,6 +30,12 @@ const TARGET_SCALING_FRACTION: f64 = 0.06;
 /// The weight of a lower latency in the baseline, and the time in which a higher one is adopted without a limit.
 const FALLING_WEIGHT: f64 = 0.25;
 const RISING_TIME_US: f64 = 10_000_000.0;
+/// The multiples of the variation to which the start delay and the target are raised.
+const START_VARIATION_FACTOR: f64 = 3.0;
+const TARGET_VARIATION_FACTOR: f64 = 2.0;
+/// The bound of the variation, which limits the effect of one stall on a later overload, and the time constant of its decay.
+const MAX_VARIATION_US: f64 = 100_000.0;
+const VARIATION_DECAY_US: f64 = 10_000_000.0;
 /// The bounds on the change of the size per answer.
 const MIN_GAIN: f64 = -0.5;
 const MAX_GAIN: f64 = 1.0;
@@ -152,6 +160,8 @@ pub struct RequestWindow {
     peak_delay_us: f64,
     rise_count: u32,
     last_rise_us: u64,
+    /// The decaying maximum of the delays that were no lasting queue of these requests.
+    variation_us: f64,
     limit: Option<Limit>,
 }
 
@@ -167,14 +177,15 @@ impl RequestWindow {
             peak_delay_us: 0.0,
             rise_count: 0,
             last_rise_us: 0,
+            variation_us: 0.0,
             limit: None,
         }
     }
 
-    /// Returns a window without a limit for a part of this one's requests. It starts with this baseline, because its own first
+    /// Returns a window without a limit for a part of this one's requests. It starts with this baseline and variation, because its own first
     /// answers may be late already.
     pub fn derive_window(&self, policy: WindowPolicy) -> Self {
-        Self { baseline_us: self.baseline_us, ..Self::new(policy) }
+        Self { baseline_us: self.baseline_us, variation_us: self.variation_us, ..Self::new(policy) }
     }
 
     /// Returns whether requests need credits.
@@ -269,9 +280,13 @@ impl RequestWindow {
         let delay_us = (min_latency_us - *baseline_us).max(0.0);
         let added_delay_us =
             (self.policy.baseline_weight * *baseline_us - self.policy.start_delay_us).max(0.0);
-        let start_delay_us = self.policy.start_delay_us + added_delay_us;
-        let target_delay_us = self.policy.target_delay_us + TARGET_SCALING_FRACTION * added_delay_us;
         let round_us = now_us - round.start_us;
+        self.variation_us =
+            self.variation_us.min(MAX_VARIATION_US) / (1.0 + round_us as f64 / VARIATION_DECAY_US);
+        let start_delay_us =
+            (self.policy.start_delay_us + added_delay_us).max(START_VARIATION_FACTOR * self.variation_us);
+        let target_delay_us = (self.policy.target_delay_us + TARGET_SCALING_FRACTION * added_delay_us)
+            .max(TARGET_VARIATION_FACTOR * self.variation_us);
         self.mean_delay_us =
             if round_us < IDLE_TIMEOUT_US { round.total_delay_us / u64::from(round.answer_count) } else { 0 };
         if self.limit.is_none() {
@@ -285,12 +300,13 @@ impl RequestWindow {
                     self.limit = Some(Limit::new(now_us, self.in_flight_count));
                 }
             } else if delay_us < self.peak_delay_us / 2.0 {
+                self.variation_us = self.variation_us.max(self.peak_delay_us);
                 (self.peak_delay_us, self.rise_count) = (delay_us, 0);
             }
         }
         let Some(limit) = &mut self.limit else { return };
         if !limit.record_round(now_us, round, *baseline_us, target_delay_us) {
-            *baseline_us = min_latency_us;
+            (*baseline_us, self.variation_us) = (min_latency_us, self.variation_us.max(delay_us));
         }
         // If the capacity has really fallen, the rising delay starts a new limit, which has a lower peak rate.
         if limit.collapse_detector.record_round(round_us, round.answer_count)
