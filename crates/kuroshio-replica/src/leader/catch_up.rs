@@ -129,12 +129,17 @@ impl Peer {
 impl Leader {
     /// Returns whether the leader's next commit needs a follower that lacks committed entries.
     pub fn is_quorum_lagging(&self, context: &Context) -> bool {
-        !context.membership.has_quorum(|voter| {
-            self.peers.get(&voter.id).is_none_or(|peer| {
-                peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
-                    && context.get_matched_index(voter.id) >= context.raft.raft_log.committed
+        let is_lagging = |id| {
+            self.peers.contains_key(&id) && context.get_matched_index(id) < context.raft.raft_log.committed
+        };
+        // No transfer helps a quorum whose voters are only late, such as the two that remain after a failure.
+        context.membership.voters.iter().any(|voter| is_lagging(voter.id))
+            && !context.membership.has_quorum(|voter| {
+                self.peers.get(&voter.id).is_none_or(|peer| {
+                    peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
+                        && !is_lagging(voter.id)
+                })
             })
-        })
     }
 
     /// Begins to limit the proposals for each follower whose lag has exceeded its bound.

@@ -1,7 +1,7 @@
-//! Crashes during a snapshot install, an apply and a compaction.
+//! Crashes during a snapshot install, an apply and a compaction, and the rate of a snapshot.
 
-use kuroshio_proto::{Mutation, key};
-use kuroshio_sim::LinkFault;
+use kuroshio_proto::{Mutation, Value, key};
+use kuroshio_sim::{FixedRateLoad, FixedRateOptions, LinkFault, OperationKind};
 
 use crate::scenario::*;
 
@@ -134,4 +134,64 @@ fn snapshot_from_several_sources_survives_a_crash_or_a_leader_change_at_any_time
         scenario.make_leader(SPARE);
         scenario.finish();
     }
+}
+
+/// Returns a scenario whose snapshot has about 16 MiB, mostly of its feed.
+fn start_filled_scenario(adjust_setup: impl FnOnce(&mut Setup)) -> Scenario {
+    let mut scenario = Scenario::start(|setup| {
+        setup.shorten_log();
+        setup.config.replica.snapshot_chunk_bytes = 256 << 10;
+        adjust_setup(setup);
+    });
+    for index in 0..512_u32 {
+        let value = Value::Bytes(vec![7; 32 << 10].into());
+        scenario.commit_mutations(vec![Mutation::Set { key: key!["row", index % 16], value, expiry: None }]);
+    }
+    scenario.simulation.run_for(SECOND);
+    scenario
+}
+
+#[test]
+fn snapshot_takes_only_the_lowest_rate_of_late_nodes_and_finishes() {
+    // The delay is constant, like that under overload control, so it is the baseline of the commit latency.
+    for (delay_ms, expected_ms) in [(8, 0..1_500), (16, 3_000..6_000)] {
+        let mut scenario = start_filled_scenario(|_| {});
+        let nodes = scenario.simulation.list_nodes();
+        scenario.simulation.disrupt_links(&nodes, &nodes, LinkFault::Delay(delay_ms * MILLISECOND));
+        let options = FixedRateOptions {
+            kind: OperationKind::Read,
+            operations_per_s: 2_000,
+            duration: 9 * SECOND,
+            gateways: nodes,
+            timeout: SECOND,
+            max_attempt_count: 1,
+        };
+        let load =
+            FixedRateLoad::start(&mut scenario.simulation, scenario.client.clone(), MILLISECOND, options);
+        scenario.simulation.run_for(3 * SECOND);
+        scenario.simulation.set_members(scenario.shard, vec![A, B, C, SPARE]);
+        scenario.wait_for_status(SPARE, |status| status.is_installing_snapshot);
+        let start_us = scenario.simulation.get_time_us();
+        scenario.wait_for_status(SPARE, |status| status.is_ready);
+        let duration_ms = (scenario.simulation.get_time_us() - start_us) / 1000;
+        assert!(expected_ms.contains(&duration_ms), "duration_ms is {duration_ms} with delay_ms {delay_ms}");
+        load.wait_until_finished(&mut scenario.simulation);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn late_second_voter_does_not_lift_the_throttle_of_a_learner() {
+    let mut scenario = start_filled_scenario(|setup| {
+        (setup.founders, setup.config.replica.max_snapshot_bytes_per_s) = (vec![A, B], 2 << 20);
+    });
+    scenario.simulation.set_members(scenario.shard, vec![A, B, SPARE]);
+    scenario.wait_for_status(SPARE, |status| status.is_installing_snapshot);
+    scenario.simulation.disrupt_links(&[B], &[A], LinkFault::Delay(600 * MILLISECOND));
+    scenario.simulation.run_for(2 * SECOND);
+    let received_bytes = scenario.get_metrics(SPARE).received_snapshot_bytes;
+    assert!(received_bytes < 6 << 20, "received_bytes is {received_bytes}");
+    scenario.simulation.heal_network();
+    scenario.wait_for_status(SPARE, |status| status.is_ready);
+    scenario.finish();
 }
