@@ -20,6 +20,14 @@ fn fill_database(host: &mut Host, mut build_mutation: impl FnMut() -> Mutation) 
     bundle_count
 }
 
+/// Runs turns without an evaluation for 20 ms.
+fn expire_progress(host: &mut Host) {
+    for _ in 0..2 {
+        host.advance_time(10);
+        host.advance_pipeline();
+    }
+}
+
 fn build_set(key: Key, value_bytes: usize) -> Mutation {
     Mutation::Set { key, value: vec![0; value_bytes].into(), expiry: None }
 }
@@ -44,10 +52,7 @@ fn database_takes_as_many_bundles_as_it_recently_evaluated() {
         assert_eq!(fill_database(&mut host, build_add), expected_count);
         host.run_until_idle();
     }
-    for _ in 0..2 {
-        host.advance_time(10);
-        host.advance_pipeline();
-    }
+    expire_progress(&mut host);
     let mut indexes = 0_u32..;
     assert_eq!(fill_database(&mut host, || build_set(key![indexes.next().unwrap()], 1)), 256);
     host.advance_pipeline();
@@ -172,8 +177,7 @@ fn waiting_id_lookup_is_dropped_once_every_copy_has_expired() {
     assert_eq!(host.count_replies(UnknownReason::Timeout), 2);
     let is_committed = |token| matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_))));
     assert_eq!(Vec::from_iter((1000..=1005).filter(|&token| is_committed(token))), [1000, 1002, 1003, 1005]);
-    host.advance_time(20);
-    host.advance_pipeline();
+    expire_progress(&mut host);
     assert_eq!(fill_database(&mut host, build_add), 256);
 }
 
