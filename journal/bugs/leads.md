@@ -89,7 +89,7 @@ the space of a flush that had begun before the next measurement, which is a [lim
 
 ## Failing seeds at `3ef14deb`
 
-Of the simulator's seeds 3,000 to 12,999, two fail. Neither is a wrong answer, and neither cause is known.
+Of the simulator's seeds 3,000 to 12,999, two fail. Neither is a wrong answer.
 
-- 7159: a node still leads after 3 s of `SlowLeader(Pauses)`.
+- 7159: a node still led after 3 s of `SlowLeader(Pauses)`. [Fixed](../decisions/slow-nodes.md#a-starved-leader-among-noisy-nodes).
 - 12148: a node fills its disk, with 723 free bytes for a flush of 3,449.

@@ -53,6 +53,15 @@ Model-run: `rewards.toml` with 300,000 keys at 20,000/s on Pinned-18, with at mo
 The busiest node loses a third of its load, for 0.7 ms at p50. This includes a hot leader's lower threshold for [read routing](read-replicas.md).
 The change of the p99 is within the spread of the runs, and the highest rate was not measured.
 
+## The rate on two cores
+
+On [81 VMs](../measurements/fleet-81.md) the season counter's leader was a hot leader for only 2 of 20 minutes. Its 30,000 cheap requests/s had a cost of 1.5, and a two-core
+node needs 2. In those minutes its VM used 1.0 to 1.4 cores and refused nothing. Otherwise it used about 1.5, was the ingress of up to 16,000 requests/s, and refused in many bursts.
+
+`hot_requests_per_s` is now 10,000. The isolated leader spent 17 µs of its own and 34 µs of its VM per request, so that rate is about a third of a core, as `hot_cpu_percent` is.
+A lower cost per core was rejected: it would also isolate the leaders of costly databases, and up to a third of a busy region would then stop serving clients.
+The planner's model covers the change. One host does not show its gain, because the counter shared a shard there, whose CPU time was mostly enough for either version.
+
 ## Rules and parameters at `230ec7ec`
 
 A scan costs a leader several times as much as an addition to a counter. So each leader measures the CPU time of its

@@ -30,8 +30,38 @@ Only the chosen options were built. [The measurements](../measurements/slow-node
 | Both gateways of a comparison always got its result | A busy TypeScript client avoided a healthy gateway in 2 of 12 runs | Concurrent comparisons count one pause once |
 | A planted bug that counts a node's own load as slowness | The simulator's hot shard did not change its leader with it | A unit test covers that rule |
 
+## A starved leader among noisy nodes
+
+On [81 VMs](../measurements/fleet-81.md) a leader stayed on a starved machine for 37 s. Both followers had been slow within the last minute, and the transfer began
+0.1 s after the probation of one had ended. With 1,417 verdicts in that test, most nodes were in probation at any time.
+
+| Option | Result |
+|---|---|
+| No probation for a slow leader's successor | Not built. A shard whose load makes each leader slow would circulate, and a transfer of the counter cost up to 56,000 refusals there |
+| The steal time of `/proc/stat` | Not built. It misses a competing process, a CPU quota and the network |
+| Compare mean delays, from 40 ms that last 1 s on the leader's turns | No transfer on real processes: a saturated node's mean was only 29 to 42 ms, because its backlog waits outside the event loop. An idle shard also had too few turns |
+| The monitor reports the mean's minimum over 1 s. From 20 ms, a voter with half of the mean may succeed | Chosen |
+
+A leader remembers its node's delay 5 s into the leadership, and counts as starved only at twice that value. So a delay that follows the shard causes one transfer.
+A slow disk no longer waits for a probation either.
+
+Model-run: one region of 6 nodes with two pinned cores each, 30,000 additions/s to one database and 10,000/s of the other tenants of `arcade.toml`. Busy loops of a higher
+priority ran for 25% of the time on each core. The followers had sent 60 ms late shortly before, so they were in probation. Then the loops of the leader's cores ran for 85% of 14 s.
+Compilers shared the host.
+
+| Version | Transfer after, s | Unanswered | The counter's p99 in the first 3 seconds, ms |
+|---|---|---|---|
+| `5f0a32d9`, two runs | 7.5 and 7.5, at the end of the probation | 136,093 and 24,264 | Unanswered |
+| With the comparison, three runs | 1.0, 1.2 and 1.0 | 0 | 471 to 877, 254 to 569, 37 to 42 |
+| The same, with all nodes starved | None | 201,770 | Unanswered |
+| The same, with loops that follow the leader | 1.0, and no second one during the fault | 98,234 | Unanswered |
+
+**Seed 7159 had another cause.** At 200 commits/s a node has a round every 180 ms, and ten in a row missed the periodic pauses by chance. A node that is not idle now also
+checks its timer every 70 ms, without a message, and starts a round if the check is late.
+
 ## Limits
 
+- A leader whose node is starved from the first 5 s of its leadership stays, unless the delay doubles or no follower is in probation.
 - A shard that spans regions uses no probes, and its slow leader transfers only to a voter of the same region.
 - A saturated node whose CPU runs at a lower clock looks like one with a hot shard, and is left to the placement.
 - While most nodes of a region are late, none is slow.

@@ -103,14 +103,16 @@ answers none was wrong, but 1,497 databases were not verified to the end. Two su
 | 656 | A node loses its power for 10 s | 289, then normal |
 | 796 | A zone of singapore is cut off for 60 s | 160 to 500 for 40 s. **Then seconds, and over 1% unanswered in every class, until the cut ends** |
 
-What remains, by its share of the miss:
+What remains:
 
 1. **A hot leader stays on a starved machine.** In seconds 638 to 660 the season counter's leader lost 0.9 of its 2 cores to steal. It committed 25,600 of 30,000 bundles/s, and was still
    the ingress of 2,600 requests/s, while five nodes of its region lost under 0.2 cores. The node knew that it was slow from second 618, and gave the shard up only in second 655. `leave_slow_node` needs a successor that has not been slow recently, and
-   on these VMs most nodes have been. That is the first suspect.
+   on these VMs most nodes have been. That was [the cause](../decisions/slow-nodes.md#a-starved-leader-among-noisy-nodes), but not the largest share: the nodes counted about
+   0.1 million refusals then, and 0.9 million during the zone's repair. Most others were bursts of the same leader, which was [rarely recorded as hot](../decisions/hot-leaders.md#the-rate-on-two-cores).
 2. **The loss of a zone is survivable until about the time of its repair.** The refusals began 12 s after `repair_delay_ms`. We suspect that the snapshots take the CPU time that the six remaining nodes lack.
 3. **The median second is over twice the target.** No single node is saturated; each event loop waits for a core behind the tunnel. The p99 also rose from 115 ms in the first minutes to 150.
-4. Seconds 229, 504, 1,080 and 1,117 had a p99 above 1 s without an injected fault. Their cause is unknown. One VM was lost by the end of the verification.
+4. Seconds 229, 504, 1,080 and 1,117 had a p99 above 1 s without an injected fault. In each, one node of us-east that led 10,000 to 14,000 bundles/s refused requests. The first three had at most
+   0.34 cores of steal. The last had been given a shard while it lost a whole core, and never found itself slow; the logs do not show why. One VM was lost by the end of the verification.
 
 ### What the run changed in the benchmark
 

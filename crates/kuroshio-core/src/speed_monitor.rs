@@ -5,6 +5,7 @@
 //! but not those of one slow peer. The node is slow once its samples have been late for long enough, unless most peers report
 //! late samples too, or its own work explains them. `journal/decisions/slow-nodes.md` has the alternatives.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
 use kuroshio_catalog::Topology;
@@ -20,6 +21,8 @@ const INPUTS_PER_ROUND: u64 = 100;
 const MIN_ROUND_INTERVAL_US: u64 = 50_000;
 const MAX_ROUND_INTERVAL_US: u64 = 500_000;
 const DOUBTFUL_ROUND_INTERVAL_US: u64 = 25_000;
+/// Between the rounds of a node that is not idle, a timer of this interval finds every pause of 100 ms.
+const PAUSE_CHECK_INTERVAL_US: u64 = 70_000;
 const QUERIED_PEER_COUNT: usize = 2;
 const LATE_SAMPLE_US: u64 = 25_000;
 /// A late sample adds its duration to the lateness, up to this limit, so one long pause does not make a node slow.
@@ -33,6 +36,9 @@ const REPORTED_LATENESS_US: u64 = 70_000;
 const LATE_REPORT_DURATION_US: u64 = 1_000_000;
 /// A common cause of late samples has reached the other nodes after this time.
 const COMMON_CAUSE_DELAY_US: u64 = 200_000;
+/// The time constant of the samples' moving average.
+const MEAN_DELAY_WINDOW_US: u64 = 500_000;
+const SUSTAINED_DELAY_WINDOW_US: u64 = 1_000_000;
 /// The duration of `Slowness::Recent`. It doubles if the slowness returns within `RELAPSE_INTERVAL_US`.
 const MIN_PROBATION_US: u64 = 10_000_000;
 const MAX_PROBATION_US: u64 = 60_000_000;
@@ -72,11 +78,15 @@ pub(crate) struct SpeedMonitor {
     round_count: u64,
     last_round_us: u64,
     next_round_us: Option<u64>,
+    /// The time of the next call, at most `next_round_us`.
+    next_check_us: u64,
     /// The moving average of the time by which rounds start late.
     timer_delay_us: u64,
     /// The planned start of the round of the last sample, and the time of its answer.
     sampled_round_us: u64,
     sample_us: u64,
+    /// The time of each sample within `SUSTAINED_DELAY_WINDOW_US` of the last, and the moving average after it.
+    mean_delays_us: VecDeque<(u64, u32)>,
     is_sample_late: bool,
     late_report_end_us: u64,
     comparison_end_us: u64,
@@ -127,6 +137,16 @@ impl SpeedMonitor {
         }
     }
 
+    /// Returns whether a round is due. A late check makes it due, because sparse rounds could all miss repeated pauses.
+    fn check_timer(&mut self, now_us: u64) -> bool {
+        let Some(round_us) = &mut self.next_round_us else { return true };
+        if now_us >= self.next_check_us + LATE_SAMPLE_US {
+            *round_us = self.next_check_us;
+        }
+        self.next_check_us = (now_us + PAUSE_CHECK_INTERVAL_US).min(*round_us);
+        now_us >= *round_us
+    }
+
     /// Returns the planned start of the round, and the peers to query.
     fn start_round(&mut self, now_us: u64, input_count: u64) -> (u64, Vec<NodeId>) {
         let round_us = self.next_round_us.map_or(now_us, |round_us| round_us.min(now_us));
@@ -141,7 +161,12 @@ impl SpeedMonitor {
         };
         // Equal intervals could all end between the pauses of a periodic fault.
         self.round_count += 1;
-        self.next_round_us = Some(now_us + interval_us * (75 + self.round_count * 31 % 51) / 100);
+        let next_round_us = now_us + interval_us * (75 + self.round_count * 31 % 51) / 100;
+        self.next_round_us = Some(next_round_us);
+        self.next_check_us = match interval_us {
+            MAX_ROUND_INTERVAL_US => next_round_us,
+            _ => next_round_us.min(now_us + PAUSE_CHECK_INTERVAL_US),
+        };
         let peers = Vec::from_iter(self.peers.iter().copied().take(QUERIED_PEER_COUNT));
         self.peers.rotate_left(peers.len());
         (round_us, peers)
@@ -149,6 +174,18 @@ impl SpeedMonitor {
 
     fn are_peers_late(&self) -> bool {
         self.late_answer_bits.count_ones() > u8::BITS / 2
+    }
+
+    fn get_mean_delay_us(&self) -> u32 {
+        self.mean_delays_us.back().map_or(0, |&(_, mean_us)| mean_us)
+    }
+
+    fn record_delay(&mut self, now_us: u64, delay_us: u64, interval_us: u64) {
+        let weight_us = interval_us.min(MEAN_DELAY_WINDOW_US);
+        let sum =
+            u64::from(self.get_mean_delay_us()) * (MEAN_DELAY_WINDOW_US - weight_us) + delay_us * weight_us;
+        self.mean_delays_us.retain(|&(time_us, _)| time_us + SUSTAINED_DELAY_WINDOW_US > now_us);
+        self.mean_delays_us.push_back((now_us, (sum / MEAN_DELAY_WINDOW_US).try_into().unwrap_or(u32::MAX)));
     }
 
     fn record_answer(&mut self, now_us: u64, round_us: u64, timely_age_us: Option<u64>) {
@@ -165,6 +202,7 @@ impl SpeedMonitor {
         }
         let (delay_us, interval_us) = (now_us - round_us, now_us.saturating_sub(self.sample_us));
         (self.sampled_round_us, self.sample_us) = (round_us, now_us);
+        self.record_delay(now_us, delay_us, interval_us);
         let add_sample = |lateness_us: u64, is_late| match is_late {
             true => SLOW_LATENESS_US.min(lateness_us + delay_us.min(interval_us).min(MAX_SAMPLE_WEIGHT_US)),
             false => lateness_us.saturating_sub(interval_us / RECOVERY_DIVISOR),
@@ -204,7 +242,13 @@ impl SpeedMonitor {
             false if now_us < self.recovery_us + self.probation_us => Slowness::Recent,
             false => Slowness::Absent,
         };
-        NodeSpeed { slowness, sync_us: self.sync_means_us.into_iter().min().flatten() }
+        let sustained_delay_us = self.mean_delays_us.iter().map(|&(_, mean_us)| mean_us).min().unwrap_or(0);
+        NodeSpeed {
+            slowness,
+            delay_us: self.get_mean_delay_us(),
+            sustained_delay_us,
+            sync_us: self.sync_means_us.into_iter().min().flatten(),
+        }
     }
 }
 
@@ -214,9 +258,12 @@ impl NodeCore {
         self.node_speed.get_speed()
     }
 
-    /// Starts a round of that comparison, and returns the monotonic time of the next. An event loop must call it.
+    /// Starts a round of that comparison if one is due, and returns the monotonic time of the next call. An event loop must call it.
     pub fn run_speed_round(&self, now: Now, usage: HostUsage, outputs: &mut Outputs) -> u64 {
         let (mut monitor, now_us) = (self.speed_monitor.lock(), now.monotonic_us);
+        if !monitor.check_timer(now_us) {
+            return monitor.next_check_us;
+        }
         monitor.record_usage(now_us, usage);
         let (round_us, peers) = monitor.start_round(now_us, self.input_count.swap(0, Ordering::Relaxed));
         let needs_comparison = !monitor.is_slow && monitor.lateness_us >= REPORTED_LATENESS_US;
@@ -224,7 +271,7 @@ impl NodeCore {
             send_speed_message(peer, &SpeedMessage::Query { round_us, needs_comparison }, outputs)
         });
         self.publish_speed(monitor.get_speed(now_us), outputs);
-        monitor.next_round_us.expect("start_round has planned a round")
+        monitor.next_check_us
     }
 
     pub(crate) fn handle_speed_message(
@@ -257,7 +304,8 @@ impl NodeCore {
     }
 
     fn publish_speed(&self, speed: NodeSpeed, outputs: &mut Outputs) {
-        if self.node_speed.replace_speed(speed).slowness != speed.slowness {
+        let previous = self.node_speed.replace_speed(speed);
+        if (previous.slowness, previous.is_starved()) != (speed.slowness, speed.is_starved()) {
             // Quiescent leaders need a turn to notice.
             self.broadcast_shard_input(|| ShardInput::from_call(|_, _| {}), outputs);
         }
@@ -284,6 +332,21 @@ mod tests {
             monitor.record_answer(now_us + round_trip_us, round_us, Some(0));
         }
         monitor.get_speed(now_us).slowness
+    }
+
+    #[test]
+    fn pause_between_sparse_rounds_starts_a_late_round() {
+        for pause_start_us in (200_000..500_000).step_by(5_000) {
+            let mut monitor = SpeedMonitor { peers: vec![NodeId(1)], ..Default::default() };
+            monitor.start_round(200_000, 50);
+            while monitor.next_check_us < pause_start_us {
+                assert!(!monitor.check_timer(monitor.next_check_us));
+            }
+            let now_us = pause_start_us + 100_000;
+            assert!(monitor.check_timer(now_us));
+            let delay_us = now_us - monitor.start_round(now_us, 50).0;
+            assert!(delay_us >= LATE_SAMPLE_US, "delay_us is {delay_us} at pause_start_us {pause_start_us}");
+        }
     }
 
     #[test]

@@ -47,7 +47,8 @@ pub struct PlacementConfig {
     /// The share of one core that the requests of a hot database take in its leader's replica. The node spends two to
     /// four times as much on them, with the network and the log.
     pub hot_cpu_percent: u32,
-    /// The request rate at which a database is hot, whatever its CPU time.
+    /// The request rate at which a database is hot, whatever its CPU time. The cheapest requests take about a third of a core
+    /// at the default rate, with the network and the log.
     pub hot_requests_per_s: u32,
     /// The size at which a database is large.
     pub large_database_mib: u32,
@@ -63,7 +64,7 @@ impl Default for PlacementConfig {
             leader_delay_ms: 10_000,
             balance_delay_ms: 60_000,
             hot_cpu_percent: 10,
-            hot_requests_per_s: 20_000,
+            hot_requests_per_s: 10_000,
             large_database_mib: 4_096,
             snapshot_mib_per_s: None,
         }

@@ -244,7 +244,7 @@ mod tests {
 
     #[test]
     fn report_sums_tenant_databases_and_smooths_the_cost() {
-        let first = report_databases(&[(1 << 30, 1 << 30), (20_000, 400), (60_000, 800)], None);
+        let first = report_databases(&[(1 << 30, 1 << 30), (10_000, 400), (30_000, 800)], None);
         let shard = &first.shards[&ShardId(1)];
         let costs: Vec<_> = shard.databases.iter().map(|load| load.cost).collect();
         assert_eq!((shard.cost, shard.stored_bytes, costs), (2.0, 1_500, vec![0.5, 1.5]));

@@ -77,6 +77,15 @@ pub(crate) fn simulate_slow_leader(run_number: u64, random: &mut Random) -> (Sim
         timeout: 2 * SECOND,
         max_attempt_count: 1,
     };
+    // In half of the runs with a slow leader, both followers have been slow recently.
+    if run_number.is_multiple_of(5) {
+        for follower in [1, 2].map(NodeId) {
+            slow_down_node(&mut simulation, follower, LateSends);
+            simulation.run_for(2 * SECOND);
+            simulation.heal_network();
+        }
+        simulation.run_for(SECOND);
+    }
     let terms = shards.map(|shard| get_term(&simulation, shard));
     let load = FixedRateLoad::start(&mut simulation, client.clone(), Duration::ZERO, options);
     simulation.run_for(2 * SECOND + Duration::from_millis(random.random_range(0..500)));

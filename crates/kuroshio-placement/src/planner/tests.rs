@@ -780,7 +780,7 @@ fn busy_or_large_shard_gives_databases_to_the_others() {
 
 #[test]
 fn negligible_or_indivisible_load_moves_nothing() {
-    for loads in [&[(10.0, 1 << 20); 60][..], &[(15_000.0, 3 << 30), (1.0, 1 << 10), (1.0, 1 << 10)]] {
+    for loads in [&[(5.0, 1 << 20); 60][..], &[(7_500.0, 3 << 30), (1.0, 1 << 10), (1.0, 1 << 10)]] {
         let mut model = Model::new(&[3]);
         loads
             .iter()

@@ -3,6 +3,9 @@
 //! A leader whose node is slow, or whose disk is slower than that of every follower, transfers to a voter of its region that
 //! is neither. Without one it stays, so a shard whose nodes are all slow keeps its leader. It also stays if the slowness
 //! arrived with the shard from another node, because the shard's own load is then the likely cause.
+//!
+//! On noisy machines most nodes have been slow recently, so those rules alone could keep a leader on the worst of them. A
+//! *starved* leader, whose delay is far above what the shard's load explains, compares the voters' current delays instead.
 
 use kuroshio_proto::NodeId;
 
@@ -15,21 +18,41 @@ use crate::{NodeSpeed, Slowness};
 const SLOW_DISK_DURATION_US: u64 = 1_000_000;
 /// A slowness that begins this early in a leadership may have come with it.
 const EARLY_SLOWNESS_US: u64 = 5_000_000;
+/// The least ratio of a starved node's delay to `shard_delay_us` at which the shard does not explain it.
+const STARVED_DELAY_FACTOR: u64 = 2;
+/// The least ratio of a starved node's delay to that of its successor.
+const SUCCESSOR_DELAY_FACTOR: u64 = 2;
 /// A transfer that fails holds the requests for two election timeouts, so it is repeated only after this time.
 const TRANSFER_RETRY_INTERVAL_US: u64 = 10_000_000;
 
 /// All times are ages of the replica's clock.
+#[derive(Default)]
 pub(super) struct SlownessState {
     leadership_start_us: u64,
     slow_disk_start_us: Option<u64>,
     /// Whether the current slowness has followed the shard to this node.
     is_caused_by_shard: bool,
+    /// The delay that the shard's load may explain: the node's at the end of `EARLY_SLOWNESS_US`, or a lower one that it
+    /// had later while it was not slow.
+    shard_delay_us: u64,
     next_transfer_us: u64,
 }
 
 impl SlownessState {
     pub fn new(leadership_start_us: u64) -> Self {
-        Self { leadership_start_us, slow_disk_start_us: None, is_caused_by_shard: false, next_transfer_us: 0 }
+        Self { leadership_start_us, ..Self::default() }
+    }
+
+    /// Records the node's `speed` at `age_us`, and returns whether it is starved by another cause than the shard.
+    fn detect_starvation(&mut self, speed: NodeSpeed, age_us: u64) -> bool {
+        let delay_us = u64::from(speed.delay_us);
+        if age_us - self.leadership_start_us < EARLY_SLOWNESS_US {
+            self.shard_delay_us = delay_us;
+        } else if speed.slowness != Slowness::Current {
+            self.shard_delay_us = self.shard_delay_us.min(delay_us);
+        }
+        speed.is_starved()
+            && u64::from(speed.sustained_delay_us) >= STARVED_DELAY_FACTOR * self.shard_delay_us
     }
 }
 
@@ -37,6 +60,13 @@ impl Peer {
     pub(super) fn is_slow(&self, context: &Context) -> bool {
         self.speed.slowness != Slowness::Absent
             || NodeSpeed::is_sync_slow(self.speed.sync_us, context.config.node_speed.get_speed().sync_us)
+    }
+
+    /// Returns whether the peer is now clearly faster than a starved node with `speed`, even if it was slow recently.
+    fn is_clearly_faster(&self, speed: NodeSpeed) -> bool {
+        self.speed.slowness != Slowness::Current
+            && SUCCESSOR_DELAY_FACTOR * u64::from(self.speed.delay_us) <= u64::from(speed.delay_us)
+            && !NodeSpeed::is_sync_slow(self.speed.sync_us, speed.sync_us)
     }
 }
 
@@ -55,23 +85,27 @@ impl Leader {
             .then(|| state.slow_disk_start_us.unwrap_or(age_us));
         let is_disk_slow =
             state.slow_disk_start_us.is_some_and(|start_us| age_us - start_us >= SLOW_DISK_DURATION_US);
+        let is_starved = state.detect_starvation(speed, age_us);
         if speed.slowness != Slowness::Current && !is_disk_slow {
             state.is_caused_by_shard &= speed.slowness == Slowness::Recent;
             return;
         }
         state.is_caused_by_shard |= age_us - state.leadership_start_us < EARLY_SLOWNESS_US
             && self.peers.values().any(|peer| peer.speed.slowness != Slowness::Absent);
-        if state.is_caused_by_shard || age_us < state.next_transfer_us {
+        if age_us < state.next_transfer_us {
             return;
         }
+        let is_caused_by_shard = state.is_caused_by_shard;
         let is_faster = |peer: &Peer| {
             let node = peer.address.node;
-            !peer.is_slow(context)
+            let has_faster_disk = is_disk_slow && peer.speed.slowness != Slowness::Current;
+            let is_fast = !peer.is_slow(context) || has_faster_disk;
+            ((is_fast && !is_caused_by_shard) || (is_starved && peer.is_clearly_faster(speed)))
                 && node.get_region() == context.config.node.get_region()
                 && context.membership.target.contains(&node)
         };
         if let Some(successor) = self.select_successor(context, is_faster) {
-            tracing::warn!(shard = %context.config.shard, ?speed, follower_sync_us, "the leader's node is slow");
+            tracing::warn!(shard = %context.config.shard, ?speed, follower_sync_us, is_starved, "the leader's node is slow");
             self.slowness.next_transfer_us = age_us + TRANSFER_RETRY_INTERVAL_US;
             context.metrics.slow_transfer_count += 1;
             self.begin_transfer(context, successor, false);

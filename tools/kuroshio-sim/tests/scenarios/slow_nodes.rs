@@ -41,6 +41,24 @@ fn slowness_that_follows_the_leadership_causes_one_transfer() {
 }
 
 #[test]
+fn leader_leaves_once_its_delay_is_twice_that_which_followed_the_leadership() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(1);
+    let (term, simulation) = (scenario.get_status(A).term, &mut scenario.simulation);
+    delay_sends(simulation, A);
+    assert!(simulation.run_until(3 * SECOND, |simulation| simulation.find_leader(scenario.shard) == Some(B)));
+    simulation.heal_network();
+    for (delay_ms, transfer_count) in [(40, 1), (70, 1), (100, 2)] {
+        let (simulation, fault) = (&mut scenario.simulation, LinkFault::Delay(delay_ms * MILLISECOND));
+        simulation.heal_network();
+        simulation.disrupt_links(&[B], &simulation.list_nodes(), fault);
+        simulation.run_for(7 * SECOND);
+        assert_eq!(scenario.get_status(A).term, term + transfer_count, "delay_ms is {delay_ms}");
+    }
+    scenario.finish();
+}
+
+#[test]
 fn slow_follower_does_not_succeed_a_killed_leader() {
     let mut scenario = Scenario::start(|_| {});
     scenario.commit_increments(1);

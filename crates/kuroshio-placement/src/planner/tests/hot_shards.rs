@@ -3,7 +3,7 @@
 use super::*;
 
 const HOT_SHARD: ShardId = ShardId::new(HOME, 2);
-/// A quarter of `hot_requests_per_s`, which at [`REQUEST_CPU_US`] is three times `hot_cpu_percent`.
+/// Half of `hot_requests_per_s`, which at [`REQUEST_CPU_US`] is three times `hot_cpu_percent`.
 const HOT_RATE: f64 = 5_000.0;
 const REQUEST_CPU_US: u64 = 60;
 
@@ -52,6 +52,16 @@ fn same_rate_is_hot_only_with_costly_requests() {
         model.run_until_stable();
         assert_eq!((model.topology.hot_leaders.len(), model.move_count), (expected_count, expected_count));
     }
+}
+
+#[test]
+fn shard_with_30_000_cheap_requests_per_s_makes_a_two_core_node_a_hot_leader() {
+    let mut model = Model { request_cpu_us: 4, ..Model::new(&[9]) };
+    model.topology.nodes.values_mut().for_each(|node| node.spec.core_count = 2);
+    (1..=9).for_each(|index| model.add_database(index, 5_000.0, 0));
+    model.add_database(HOT_SHARD.get_index(), 25_000.0, 0);
+    model.run_for(2 * ROUND_MS);
+    assert_eq!(model.topology.hot_leaders, [(HOT_SHARD, model.statuses[&HOT_SHARD].leader)].into());
 }
 
 #[test]
