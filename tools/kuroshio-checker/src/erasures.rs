@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::{Bundle, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, key};
 
+use crate::Violation;
 use crate::model::claim::find_queue_key;
 use crate::report::require;
 use crate::requests::{Request, RequestIndex};
 use crate::timeline::{Timeline, describe_call};
-use crate::{Summary, Violation};
 
 /// Returns whether an erasure of `range` removes the values of `key`.
 pub(crate) fn covers_key(range: &KeyRange, key: &Key) -> bool {
@@ -98,6 +98,9 @@ pub fn are_equal_except_for_erasures<'a>(
     copy_erasures(first, second) == copy_erasures(second, first)
 }
 
+/// For each sequence number, the bundles that reproduce its outcome and its event, each with the model's outcome.
+pub(crate) type Explanations<'a> = BTreeMap<u64, Vec<(&'a Bundle, Outcome)>>;
+
 /// An erasure that has committed, or may have.
 struct SentErasure<'a> {
     range: &'a KeyRange,
@@ -112,8 +115,8 @@ struct SentErasure<'a> {
 pub(crate) struct ErasureIndex<'a>(Vec<SentErasure<'a>>);
 
 impl<'a> ErasureIndex<'a> {
-    /// `explanations` has, for some sequence numbers, the only bundles that reproduce their outcome and event.
-    pub fn new(requests: &RequestIndex<'a>, explanations: &BTreeMap<u64, Vec<&Bundle>>) -> Self {
+    /// Any candidate of a request may have executed, unless `explanations` has its sequence number.
+    pub fn new(requests: &RequestIndex<'a>, explanations: &Explanations) -> Self {
         let mut erasures = Vec::new();
         for request in requests.resolved.values().chain(&requests.unresolved) {
             if let Some(Outcome::NotCommitted(_)) = request.outcome {
@@ -121,8 +124,8 @@ impl<'a> ErasureIndex<'a> {
             }
             let sequence = request.outcome.map_or(u64::MAX, Outcome::get_sequence);
             let mut candidates = request.list_candidates();
-            if let Some(bundles) = explanations.get(&sequence) {
-                candidates.retain(|(bundle, _)| bundles.contains(bundle));
+            if let Some(originals) = explanations.get(&sequence) {
+                candidates.retain(|(bundle, _)| originals.iter().any(|(other, _)| other == bundle));
             }
             let is_certain = |range| {
                 candidates.iter().all(|(bundle, _)| iter_erased_ranges(bundle).any(|other| other == range))
@@ -167,7 +170,6 @@ impl<'a> ErasureIndex<'a> {
         bundle: &Bundle,
         original: &Outcome,
         timeline: &Timeline,
-        summary: &mut Summary,
     ) -> Result<(), Violation> {
         for (call, answer) in request.iter_answers() {
             let durable_sequence = timeline.find_sequence_before(call.start_us);
@@ -179,7 +181,6 @@ impl<'a> ErasureIndex<'a> {
                 "{} has {answer:?}, expected {expected:?}",
                 describe_call(call)
             );
-            summary.erased_outcome_count += u64::from(answer.is_erased());
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use kuroshio_proto::{
 };
 
 use crate::application::{ApplicationWrite, collect_writes, index_commits};
-use crate::erasures::{ErasureIndex, erase_values, lacks_value};
+use crate::erasures::{ErasureIndex, Explanations, erase_values, lacks_value};
 use crate::feed::{check_empty_pages, check_feed_retention, merge_feed_pages};
 use crate::lifetimes::{Evaluation, Lifetimes};
 use crate::matching::Matching;
@@ -63,7 +63,6 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
     let mut replay = Replay {
         model: Model::default(),
         explanations: BTreeMap::new(),
-        original_outcomes: Vec::new(),
         observations: Observations::new(history, &writes, &timeline),
         timeline,
         latest_start_us: 0,
@@ -140,9 +139,13 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         }
     }
     let erasures = ErasureIndex::new(&requests, &replay.explanations);
-    for (bundle, original) in &replay.original_outcomes {
-        let request = &requests.resolved[&original.get_sequence()];
-        erasures.check_answers(request, bundle, original, &replay.timeline, &mut replay.summary)?;
+    for (sequence, originals) in &replay.explanations {
+        let request = &requests.resolved[sequence];
+        let results = (originals.iter())
+            .map(|(bundle, original)| erasures.check_answers(request, bundle, original, &replay.timeline));
+        results.reduce(Result::or).expect("a replayed request has an explanation")?;
+        replay.summary.erased_outcome_count +=
+            request.iter_answers().filter(|(_, answer)| answer.is_erased()).count() as u64;
     }
     require!(history.has_final_read(), IncompleteHistory, "no read of all keys follows the last commit");
     if let Some(write) = commits.values().next() {
@@ -193,10 +196,8 @@ fn check_read_freshness(
 
 struct Replay<'a> {
     model: Model,
-    /// The bundles that reproduce each sequence number of a request id with several.
-    explanations: BTreeMap<u64, Vec<&'a Bundle>>,
-    /// The bundle and the model's outcome of each resolved request. Later requests decide what was erased from it.
-    original_outcomes: Vec<(&'a Bundle, Outcome)>,
+    /// Later requests decide what was erased from their outcomes.
+    explanations: Explanations<'a>,
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
     lifetimes: Lifetimes,
@@ -288,10 +289,9 @@ impl<'a> Replay<'a> {
                 .map(|()| (call, expected))
         });
         let results = Vec::from_iter(results);
-        if results.len() > 1 {
-            let bundles = results.iter().flatten().map(|(call, _)| get_bundle(call));
-            self.explanations.insert(sequence, bundles.collect());
-        }
+        let originals =
+            results.iter().flatten().map(|(call, expected)| (get_bundle(call), expected.outcome.clone()));
+        self.explanations.insert(sequence, originals.collect());
         let result = results.into_iter().reduce(Result::or).unwrap_or_else(|| {
             let (id, calls) = (request.id, request.describe_calls());
             Err(build_violation!(
@@ -301,7 +301,6 @@ impl<'a> Replay<'a> {
         });
         let (call, evaluation) = result?;
         self.lifetimes.check_evaluation(&evaluation, call.start_us, self.get_visible_us(sequence))?;
-        self.original_outcomes.push((get_bundle(call), evaluation.outcome));
         self.order_request(request.find_start_us())?;
         if let (Operation::Commit { bundle, .. }, Outcome::Committed(_)) = (&call.operation, outcome) {
             self.purge_ranges(bundle);

@@ -4,6 +4,7 @@ use kuroshio_proto::*;
 
 use super::server::*;
 use crate::ViolationKind::{self, *};
+use crate::erasures::erase_values;
 use crate::{Call, ClockBounds, Generator, GeneratorOptions, History, check_history, check_restored_state};
 
 #[track_caller]
@@ -128,6 +129,39 @@ fn erasure_with_a_reused_request_id_counts_only_if_it_has_executed() {
         commit_add(&mut server, "a", key!["k", 1]);
         let kind = check_history(&server.close_history(true)).err().map(|violation| violation.kind);
         assert_eq!(kind, (is_erased != has_executed).then_some(WrongErasure));
+    }
+}
+
+#[test]
+fn erased_check_of_a_reused_request_id_needs_an_erasure_for_one_of_its_bundles() {
+    for erased_prefix in ["first", "second", "other"] {
+        let mut server = SerialServer::new();
+        for name in ["first", "second"] {
+            commit_add(&mut server, name, key![name, 1]);
+        }
+        // The second bundle executes, although the first was sent earlier.
+        for name in ["first", "second"] {
+            let checks = vec![Check::Versionstamp { key: key![name, 1], expected: None }];
+            let operation = Operation::new_commit("a".parse().unwrap(), Bundle { checks, mutations: vec![] });
+            if name == "first" {
+                let result = build_unknown(UnknownReason::Timeout);
+                server.history.record_call(Call {
+                    operation,
+                    start_us: server.now_us,
+                    end_us: server.now_us,
+                    result,
+                });
+            } else {
+                server.run_operation(operation).unwrap();
+                lose_last_reply(&mut server);
+            }
+        }
+        let erasure = Bundle::from_erased_range(KeyRange::from_prefix(&key![erased_prefix]));
+        server.commit_bundle("b", vec![], erasure.mutations);
+        let (bundle, outcome) = server.records.get_mut(&"a".parse().unwrap()).unwrap();
+        *outcome = erase_values(outcome, bundle.as_ref().unwrap(), |_, _| true);
+        let kind = check_history(&server.close_history(true)).err().map(|violation| violation.kind);
+        assert_eq!(kind, (erased_prefix == "other").then_some(WrongErasure), "{erased_prefix}");
     }
 }
 
