@@ -27,6 +27,10 @@ const MIN_WINDOW_CHUNK_COUNT: usize = 2;
 const MAX_WINDOW_CHUNK_COUNT: usize = 32;
 /// The latency beyond the minimum above which a chunk shrinks the window.
 const MAX_QUEUE_DELAY_US: u64 = 600_000;
+/// Chunks are read one at a time, so a source that answers this late could write faster than its log is read. Its next chunk
+/// of the log is larger by the factor.
+const SLOW_READ_US: u64 = 50_000;
+const SLOW_READ_CHUNK_FACTOR: u32 = 4;
 /// The size of a chunk near the seal. The transport sends it redundantly, so a lost packet does not delay it.
 const TAIL_CHUNK_BYTES: u32 = 96 << 10;
 /// The time for which a larger chunk may be queued before the router sends it again.
@@ -63,6 +67,7 @@ pub(crate) struct Transfer<'a> {
     /// The end of the log at an earlier time, whose acknowledgment measures the target's lag.
     lag_probe: Option<(MoveCursor, u64)>,
     lag_probe_count: u64,
+    was_read_slow: bool,
 }
 
 fn build_interruption(message: String) -> RequestError {
@@ -91,6 +96,7 @@ impl<'a> Transfer<'a> {
             progress_us,
             lag_probe: None,
             lag_probe_count: 0,
+            was_read_slow: false,
         }
     }
 
@@ -129,7 +135,7 @@ impl<'a> Transfer<'a> {
         start: MoveCursor,
         is_sealed: bool,
     ) -> Result<(MoveChunk, Reservation), RequestError> {
-        let (budget, chunk_bytes) = (&self.driver.chunk_budget, self.driver.config.chunk_bytes as usize);
+        let (budget, chunk_bytes) = (&self.driver.chunk_budget, self.select_chunk_bytes(&start) as usize);
         let mut reservation = budget.create_reservation(Some(self.assignment.route.database.0));
         while reservation.add_bytes(chunk_bytes).is_err()
             && !is_sealed
@@ -158,14 +164,18 @@ impl<'a> Transfer<'a> {
         Ok((self.read_chunk(start).await?, reservation))
     }
 
+    fn select_chunk_bytes(&self, start: &MoveCursor) -> u32 {
+        let is_enlarged = self.was_read_slow && matches!(start, MoveCursor::Log(_));
+        let chunk_bytes =
+            self.driver.config.chunk_bytes * if is_enlarged { SLOW_READ_CHUNK_FACTOR } else { 1 };
+        if self.lag_probe_count > 0 { chunk_bytes.min(TAIL_CHUNK_BYTES) } else { chunk_bytes }
+    }
+
     async fn read_chunk(&mut self, start: MoveCursor) -> Result<MoveChunk, RequestError> {
-        let config = &self.driver.config;
-        let max_bytes = if self.lag_probe_count > 0 {
-            config.chunk_bytes.min(TAIL_CHUNK_BYTES)
-        } else {
-            config.chunk_bytes
-        };
+        let (config, start_us) = (&self.driver.config, self.driver.read_time_us());
+        let max_bytes = self.select_chunk_bytes(&start);
         let status = self.perform_source_step(MoveStep::ReadChunk { start, max_bytes }).await?;
+        self.was_read_slow = self.driver.read_time_us() - start_us > SLOW_READ_US;
         if status.term > self.assignment.term {
             return Err(build_interruption(format!("the source has a new leader in term {}", status.term)));
         }
