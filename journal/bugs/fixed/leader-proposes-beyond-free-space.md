@@ -1,6 +1,6 @@
 # A leader proposed entries that did not fit on its disk
 
-Found by the simulator at `5f0a32d9`, in about 1 of 4,000 seeds: 12148, 16515, 20128 and 20291.
+Found by the simulator at `5f0a32d9`, in 7 of 40,000 seeds: 12148, 16515, 20128, 20291, 32879, 33359 and 35498.
 
 **Symptom.** A foreign file left a few KiB. The leader then wrote the bundles that it had stamped before, and used the space of its next flush.
 On a real disk that ends the process.
@@ -13,7 +13,7 @@ of the credit per turn. The pipeline's own reservation no longer counts against 
 
 **Rejected.** Publishing each stamped bundle to the node's budget at once. The simulator's foreign file would then leave that space, but a real one does not.
 
-**Tests.** `stamped_bundle_waits_while_a_foreign_file_has_taken_its_space`. With only this fix on `5f0a32d9`, the four seeds pass.
+**Tests.** `stamped_bundle_waits_while_a_foreign_file_has_taken_its_space`. With only this fix on `5f0a32d9`, the seven seeds pass.
 
 **Limits.** An entry that waits also delays the later ones of its shard, including the deletion of a database. It has to exceed 256 KiB for that, or the
 disk has under 2 MiB free.
