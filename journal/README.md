@@ -135,6 +135,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [One popular title, many subscribers and a large ranked set](measurements/popular-title.md)
 - [The cost of the request path](measurements/request-path.md)
 - [Cost and latency of `27ef545c` against `08ba9a9b`](measurements/cost-against-the-release.md)
+- [The cost of `rewards.toml` by node role, and what remains of `arcade.toml`](measurements/cost-by-node-role.md)
 - [Scale on separate machines](measurements/scale.md)
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)

@@ -49,10 +49,11 @@ Send delay is the load generator's p99. Steal time was at most 0.5 s in the firs
 `title.toml` had `memory_mib = 3072`, `rewards.toml` 300,000 keys, and `large-messages.toml` 3 nodes per region.
 
 - The slow run of `arcade.toml` had late commits and mostly timely reads, as a stalled disk would cause. Sync times were not recorded, so the cause is unknown.
-  `08ba9a9b` [once had](cost-of-the-root-causes.md) 854 ms with the same shape.
+  `08ba9a9b` [once had](cost-of-the-root-causes.md) 854 ms with the same shape. [Later runs](cost-by-node-role.md#late-commits-with-timely-reads) had it when the shared disk stalled.
+- `27ef545c` could lose the wake-up of a TCP socket, which `c76362dd` fixed. All new runs here had that bug.
 - The first two old runs of `title.toml` left 24,111 and 34,765 requests unanswered. Against the third, the CPU time rose by 30%.
 - `rewards.toml` rose by only 0 to 4% on 2 regions of 3 nodes, in [pairs](request-path.md#method). There the SDK never paused, and all nodes of the home region are replicas.
-  Those two differences were not isolated.
+  The increase is [on the nodes with spare time](cost-by-node-role.md).
 - A time limit ended the old version's run at 54,000/s before its result. The old version did not run `title.toml` at 40,000/s.
 
 ## Single runs of the new version
