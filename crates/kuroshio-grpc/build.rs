@@ -5,7 +5,7 @@ use std::{env, fs};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["kuroshio/v1/kuroshio.proto"], ["proto"])?;
+    let mut descriptors = protox::compile(["kuroshio/v1/kuroshio.proto"], ["proto"])?;
     let output_directory = PathBuf::from(env::var("OUT_DIR")?);
     let mut schemas = String::new();
     // `RequestBatch` is written by hand.
@@ -43,6 +43,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         output_directory.join("descriptors.bin"),
         prost::Message::encode_to_vec(&reflected_descriptors),
     )?;
+
+    // A feed page stays encoded in its reply, so that its caller decodes it and not the task of the connection.
+    let mut messages = descriptors.file.iter_mut().flat_map(|file| &mut file.message_type);
+    let reply = messages.find(|message| message.name() == "StreamReply").ok_or("StreamReply is missing")?;
+    let page = reply.field.iter_mut().find(|field| field.name() == "changes").ok_or("changes is missing")?;
+    page.type_name = None;
+    page.set_type(protox::prost_reflect::prost_types::field_descriptor_proto::Type::Bytes);
 
     let builder = tonic_prost_build::configure()
         .emit_rerun_if_changed(false)

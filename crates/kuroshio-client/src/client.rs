@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures::FutureExt;
 use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
-use kuroshio_grpc::v1::{Consistency, StreamRequest, stream_request};
+use kuroshio_grpc::v1::{Consistency, StreamReply, StreamRequest, stream_request};
 use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, Unknown};
 use parking_lot::Mutex;
 use prost::Message;
@@ -110,14 +111,34 @@ impl Client {
         self.0.shared.read_clock_ms()
     }
 
-    /// Sends `operation` until it is answered or its deadline passes. The returned future does not hold
-    /// `operation`, which keeps the future of a call small.
+    /// Like [`Self::send_operation`], and parses the reply. Eventual reads start at the latest sequence number of such a reply.
     pub(crate) fn start_call(
         &self,
         database: &Arc<str>,
         mut operation: stream_request::Operation,
         deadline: Deadline,
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
+        let (sequences, name) = (self.0.sequences.clone(), database.clone());
+        let mut min_sequence = None;
+        if let stream_request::Operation::Read(request) = &mut operation
+            && request.consistency() == Consistency::Eventual
+        {
+            min_sequence = request.min_sequence.or_else(|| sequences.get_sequence(database));
+            request.min_sequence = min_sequence;
+        }
+        Ok(self.send_operation(database, operation, deadline)?.map(move |reply| {
+            reply?.parse_result().inspect(|response| sequences.record_response(&name, response, min_sequence))
+        }))
+    }
+
+    /// Sends `operation` until it is answered or its deadline passes. The returned future does not hold
+    /// `operation`, which keeps the future of a call small.
+    pub(crate) fn send_operation(
+        &self,
+        database: &Arc<str>,
+        operation: stream_request::Operation,
+        deadline: Deadline,
+    ) -> Result<impl Future<Output = Result<StreamReply, RequestError>> + use<>, RequestError> {
         let wait_ms =
             if let stream_request::Operation::Changes(request) = &operation { request.wait_ms } else { 0 };
         let class = match &operation {
@@ -140,14 +161,6 @@ impl Client {
                 .is_some_and(|read| read.keys.len() > 1 || read.ranges.len() + read.ranks.len() > 0),
             _ => class == RequestClass::Feed,
         };
-        let (sequences, name) = (self.0.sequences.clone(), database.clone());
-        let mut min_sequence = None;
-        if let (stream_request::Operation::Read(request), RequestClass::EventualRead) =
-            (&mut operation, class)
-        {
-            min_sequence = request.min_sequence.or_else(|| sequences.get_sequence(database));
-            request.min_sequence = min_sequence;
-        }
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let request = StreamRequest { tag, operation: Some(operation), ..Default::default() }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
@@ -177,8 +190,7 @@ impl Client {
                 tokio::task::yield_now().await;
                 return Err((*refusal).into());
             }
-            let reply = receiver.await.expect("the dispatcher answers each call, and outlives it")?;
-            reply.parse_result().inspect(|response| sequences.record_response(&name, response, min_sequence))
+            Ok(receiver.await.expect("the dispatcher answers each call, and outlives it")?)
         })
     }
 }

@@ -15,7 +15,7 @@ use kuroshio_proto::{
 
 use crate::dispatcher::Deadline;
 use crate::transaction::CacheUpdate;
-use crate::{Client, CommitOutcome};
+use crate::{Client, CommitOutcome, EncodedChanges};
 
 const LIST_PAGE_ENTRY_COUNT: u32 = 1000;
 
@@ -218,6 +218,11 @@ impl Database {
 
     /// Reads one page of the change feed.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse, RequestError> {
+        self.get_encoded_changes(request).await?.decode_events()
+    }
+
+    /// Like [`Self::get_changes`], without decoding the events.
+    pub async fn get_encoded_changes(&self, request: ChangesRequest) -> Result<EncodedChanges, RequestError> {
         self.request_changes(request, Deadline::FromNow).await
     }
 
@@ -225,18 +230,17 @@ impl Database {
         &self,
         request: ChangesRequest,
         deadline: Deadline,
-    ) -> Result<ChangesResponse, RequestError> {
+    ) -> Result<EncodedChanges, RequestError> {
         request.validate_limits()?;
         require_default("min_revision", request.min_revision)?;
-        let call = self.client.start_call(
-            &self.name,
-            Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)),
-            deadline,
-        )?;
-        match call.await? {
-            Response::Changes(response) => Ok(response),
-            _ => Err(describe_mismatched_reply()),
-        }
+        let operation = Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request));
+        let reply = self.client.send_operation(&self.name, operation, deadline)?.await?;
+        let Some(v1::stream_reply::Result::Changes(message)) = reply.result else {
+            return Err(reply.parse_result().err().unwrap_or_else(describe_mismatched_reply));
+        };
+        let page = EncodedChanges::split_message(message)?;
+        self.client.0.sequences.record_sequence(&self.name, page.position.sequence, None);
+        Ok(page)
     }
 
     /// Streams every event after `start`, once each and in order. `filter` is a [`FeedFilter`] or an optional prefix.

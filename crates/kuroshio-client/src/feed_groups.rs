@@ -16,9 +16,9 @@ use kuroshio_proto::{
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::Database;
 use crate::dispatcher::Deadline;
 use crate::retry::draw_backoff;
+use crate::{Database, EncodedChanges};
 
 /// Short, because a poll leaves a gateway that cannot reach the shard only after this time and the attempt timeout.
 const WAIT_MS: u32 = 5000;
@@ -212,7 +212,8 @@ impl Database {
         let request = after.into_iter().fold(request, ChangesRequest::with_position);
         loop {
             // A deadline would discard every page that takes longer to arrive.
-            match self.request_changes(request.clone(), Deadline::Never).await {
+            let result = self.request_changes(request.clone(), Deadline::Never).await;
+            match result.and_then(EncodedChanges::decode_events) {
                 // The call has already backed off, unless the client itself refused it.
                 Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
                     sleep(draw_backoff(2)).await

@@ -54,6 +54,7 @@ pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use config::ClientConfig;
 pub use database::{Database, FeedStart, generate_request_id};
 pub use dispatcher::ClientMetrics;
+pub use kuroshio_grpc::EncodedChanges;
 pub use kuroshio_proto::{
     BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, CommitReadResult,
     Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedFilter,

@@ -27,14 +27,14 @@ impl SequenceTable {
         response: &Response,
         min_sequence: Option<u64>,
     ) {
-        let sequence = match response {
-            Response::Changes(page) => Some(page.position.sequence),
-            _ => response
-                .get_read()
-                .map(|read| read.sequence)
-                .or(response.get_outcome().map(Outcome::get_sequence)),
-        };
-        let Some(sequence) = sequence else { return };
+        let read_sequence = response.get_read().map(|read| read.sequence);
+        if let Some(sequence) = read_sequence.or(response.get_outcome().map(Outcome::get_sequence)) {
+            self.record_sequence(database, sequence, min_sequence);
+        }
+    }
+
+    /// Like [`Self::record_response`], for the `sequence` of a response.
+    pub(crate) fn record_sequence(&self, database: &Arc<str>, sequence: u64, min_sequence: Option<u64>) {
         self.update_sequence(database, |known_sequence| {
             if min_sequence == Some(known_sequence) { sequence } else { known_sequence.max(sequence) }
         });

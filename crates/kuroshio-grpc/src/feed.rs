@@ -1,13 +1,15 @@
 //! Conversions of the change feed.
 
+use bytes::Bytes;
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{
     Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, FeedPosition, HistoryId, InvalidRequest,
-    Key, Operation, Value, Versionstamp,
+    Key, Operation, RequestError, Value, Versionstamp,
 };
+use prost::Message;
 
 use crate::value::{encode_versionstamp, parse_key};
-use crate::{DatabaseOperation, convert_list, parse_list, v1};
+use crate::{DatabaseOperation, convert_list, describe_malformed_reply, parse_list, v1};
 
 pub(crate) fn parse_position(field: &str, text: &str) -> Result<FeedPosition, InvalidRequest> {
     text.parse().map_err(|error| InvalidRequest::new(format!("{field} is {text:.64}, {error}")))
@@ -96,6 +98,54 @@ impl TryFrom<v1::ChangesResponse> for ChangesResponse {
             next_after: response.next_after,
             position: parse_position("position", &response.position)?,
         })
+    }
+}
+
+/// A page of the change feed whose events are still encoded, for a caller that forwards or compares them.
+#[derive(Debug, Clone)]
+pub struct EncodedChanges {
+    /// Each element is an encoded `kuroshio.v1.FeedEvent`.
+    pub events: Vec<Bytes>,
+    /// The sequence number of `position`.
+    pub next_after: u64,
+    /// The start of the next request.
+    pub position: FeedPosition,
+}
+
+/// A [`v1::ChangesResponse`] whose events are still encoded.
+#[derive(prost::Message)]
+struct PageEnvelope {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    events: Vec<Bytes>,
+    #[prost(uint64, tag = "2")]
+    next_after: u64,
+    #[prost(string, tag = "3")]
+    position: String,
+}
+
+impl EncodedChanges {
+    /// Divides an encoded [`v1::ChangesResponse`] without copying it.
+    pub fn split_message(message: Bytes) -> Result<Self, RequestError> {
+        let PageEnvelope { events, next_after, position } =
+            PageEnvelope::decode(message).map_err(describe_malformed_reply)?;
+        let position = parse_position("position", &position).map_err(describe_malformed_reply)?;
+        Ok(Self { events, next_after, position })
+    }
+
+    /// Returns the page with its events.
+    pub fn decode_events(self) -> Result<ChangesResponse, RequestError> {
+        let decode_event = |event: Bytes| {
+            v1::FeedEvent::decode(event).map_err(|error| InvalidRequest::new(error.to_string()))?.try_into()
+        };
+        let events = parse_list(self.events, "events", decode_event).map_err(describe_malformed_reply)?;
+        Ok(ChangesResponse { events, next_after: self.next_after, position: self.position })
+    }
+}
+
+impl From<ChangesResponse> for EncodedChanges {
+    fn from(ChangesResponse { events, next_after, position }: ChangesResponse) -> Self {
+        let events = events.into_iter().map(|event| v1::FeedEvent::from(event).encode_to_vec().into());
+        Self { events: events.collect(), next_after, position }
     }
 }
 

@@ -40,9 +40,10 @@ mod schema;
 mod stream;
 mod value;
 
-use kuroshio_proto::InvalidRequest;
+use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
 
 pub use error::{convert_to_status, parse_status};
+pub use feed::EncodedChanges;
 pub use generated_server::kuroshio_server::{Kuroshio, KuroshioServer};
 pub use stream::{DatabaseOperation, RequestBatch, decode_stream_request};
 pub use v1::kuroshio_client::KuroshioClient;
@@ -73,6 +74,11 @@ pub const PENALTY_HEADER: &str = "kuroshio-penalty-ms";
 
 fn require_field<T>(field: Option<T>, name: &str) -> Result<T, InvalidRequest> {
     field.ok_or_else(|| InvalidRequest::new(format!("{name} is missing or has an unknown variant")))
+}
+
+/// A malformed reply says nothing about the request, so it leaves the outcome unknown.
+fn describe_malformed_reply(error: impl std::fmt::Display) -> RequestError {
+    Unknown::new(UnknownReason::Unavailable, format!("the gateway's reply is malformed: {error}")).into()
 }
 
 fn convert_list<S, T: From<S>>(elements: Vec<S>) -> Vec<T> {

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use kuroshio_proto::{
     InvalidRequest, Operation, OperationResult, OutcomeReply, Response, Unknown, UnknownReason,
 };
+use prost::Message;
 
 use crate::decode::{decode_bounded, decode_request};
-use crate::require_field;
 use crate::schema::HasSchema;
 use crate::v1::{self, stream_reply};
+use crate::{EncodedChanges, describe_malformed_reply, require_field};
 
 /// The `RequestBatch` of the schema.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -122,7 +123,9 @@ impl From<OperationResult> for stream_reply::Result {
                 Self::Outcome(OutcomeReply { outcome, read: Some(*read) }.into())
             }
             Ok(Response::Read(response)) => Self::Read(response.into()),
-            Ok(Response::Changes(response)) => Self::Changes(response.into()),
+            Ok(Response::Changes(response)) => {
+                Self::Changes(v1::ChangesResponse::from(response).encode_to_vec().into())
+            }
             Ok(Response::Incarnation(incarnation)) => Self::Incarnation(incarnation),
             Ok(_) => {
                 let message = "the shard answered a data operation with an administrative response";
@@ -139,19 +142,18 @@ impl v1::StreamReply {
         Self { tag, result: Some(result.into()), preferred_gateway_id: None, credit_count: None }
     }
 
-    /// Returns the result. A malformed reply says nothing about the request, so it leaves the outcome unknown.
+    /// Returns the result.
     pub fn parse_result(self) -> OperationResult {
         let response = match require_field(self.result, "result") {
             Ok(stream_reply::Result::Outcome(outcome)) => OutcomeReply::try_from(outcome).map(Response::from),
             Ok(stream_reply::Result::Read(response)) => response.try_into().map(Response::Read),
-            Ok(stream_reply::Result::Changes(response)) => response.try_into().map(Response::Changes),
+            Ok(stream_reply::Result::Changes(page)) => {
+                return EncodedChanges::split_message(page)?.decode_events().map(Response::Changes);
+            }
             Ok(stream_reply::Result::Incarnation(incarnation)) => Ok(Response::Incarnation(incarnation)),
             Ok(stream_reply::Result::Error(error)) => return Err(error.into()),
             Err(error) => Err(error),
         };
-        response.map_err(|error| {
-            Unknown::new(UnknownReason::Unavailable, format!("the gateway's reply is malformed: {error}"))
-                .into()
-        })
+        response.map_err(describe_malformed_reply)
     }
 }

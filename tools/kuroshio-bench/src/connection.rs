@@ -7,10 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use kuroshio_client::DatabaseDefinition;
+use kuroshio_client::{DatabaseDefinition, EncodedChanges};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError,
-    RequestId,
+    Bundle, ChangesRequest, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError, RequestId,
 };
 
 use crate::plan::Topology;
@@ -51,7 +50,7 @@ pub trait Connection: Send + Sync {
         &self,
         database: &str,
         request: ChangesRequest,
-    ) -> Result<ChangesResponse, RequestError>;
+    ) -> Result<EncodedChanges, RequestError>;
 }
 
 /// One connection for each of some regions.

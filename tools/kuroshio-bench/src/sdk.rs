@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use kuroshio_client::{Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition, NotCommitted};
+use kuroshio_client::{
+    Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition, EncodedChanges, NotCommitted,
+};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError,
-    RequestId,
+    Bundle, ChangesRequest, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError, RequestId,
 };
 
 use crate::connection::{Connection, Connector, Timeouts};
@@ -117,7 +118,7 @@ impl Connection for Client {
         &self,
         database: &str,
         request: ChangesRequest,
-    ) -> Result<ChangesResponse, RequestError> {
-        self.get_database(database).get_changes(request).await
+    ) -> Result<EncodedChanges, RequestError> {
+        self.get_database(database).get_encoded_changes(request).await
     }
 }

@@ -109,22 +109,26 @@ async fn follow_feed(
             prefix: None,
             ..ChangesRequest::default()
         };
-        match connection.get_changes(name, request).await {
-            Ok(page) => {
-                let end_tick = context.clock.get_tick(Instant::now());
-                let records = FeedLog::build_records(&page, end_tick);
-                after = log.lock().record_page(&context.plan, target.database, after, &page, &records);
-                pages
-                    .iter()
-                    .for_each(|pages| pages.lock().push((after, context.clock.convert_to_us(end_tick))));
-                if is_last_poll && page.events.is_empty() {
-                    return;
-                }
-            }
+        let result = connection.get_changes(name, request).await.and_then(|page| {
+            let (end_tick, digests) =
+                (context.clock.get_tick(Instant::now()), FeedLog::digest_encodings(&page));
+            after = log.lock().record_encoded_page(
+                &context.plan,
+                target.database,
+                after,
+                page,
+                &digests,
+                end_tick,
+            )?;
+            pages.iter().for_each(|pages| pages.lock().push((after, context.clock.convert_to_us(end_tick))));
+            Ok(digests.len())
+        });
+        match result {
+            Ok(0) if is_last_poll => return,
             Err(RequestError::Unknown(Unknown { oldest_sequence: Some(oldest_sequence), .. })) => {
                 after = log.lock().record_trim(after, oldest_sequence);
             }
-            Err(_) => {}
+            _ => {}
         }
         next_poll.await;
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
-use kuroshio_client::DatabaseDefinition;
+use kuroshio_client::{DatabaseDefinition, EncodedChanges};
 use kuroshio_proto::*;
 use parking_lot::Mutex;
 
@@ -49,6 +49,8 @@ pub enum Fault {
     FeedGap,
     /// One feed event has no changes.
     WrongFeedEvent,
+    /// The same, but only in the second page that has the event.
+    WrongFeedEventCopy,
     /// Keys are removed 100 ms before they expire.
     EarlyExpiry,
     /// Leases end by a clock with this offset. A small negative one is permitted.
@@ -61,6 +63,7 @@ pub enum Fault {
 struct FaultyDatabase {
     database: MemoryDatabase,
     commit_count: u64,
+    faulty_event_page_count: u64,
     stale_snapshot: Option<MemoryDatabase>,
     deferred_bundle: Option<Bundle>,
 }
@@ -222,10 +225,10 @@ impl Connection for MemoryCluster {
         &self,
         database: &str,
         request: ChangesRequest,
-    ) -> Result<ChangesResponse, RequestError> {
+    ) -> Result<EncodedChanges, RequestError> {
         request.validate_limits()?;
         let after = request.after.expect("the benchmark names a sequence number");
-        self.access_database(database, |FaultyDatabase { database, .. }| {
+        self.access_database(database, |FaultyDatabase { database, faulty_event_page_count, .. }| {
             let oldest_sequence = database.get_sequence().saturating_sub(4);
             if self.fault == Fault::TrimmedFeed && after + 1 < oldest_sequence {
                 let unknown = Unknown::new(UnknownReason::FeedTrimmed, "injected");
@@ -251,9 +254,13 @@ impl Connection for MemoryCluster {
                     }
                 }
                 (Fault::WrongFeedEvent, Some(index)) => events[index].changes.clear(),
+                (Fault::WrongFeedEventCopy, Some(index)) => {
+                    *faulty_event_page_count += 1;
+                    events[index].changes.retain(|_| *faulty_event_page_count != 2);
+                }
                 _ => {}
             }
-            Ok(ChangesResponse { events, next_after, position: next_after.into() })
+            Ok(ChangesResponse { events, next_after, position: next_after.into() }.into())
         })
     }
 }

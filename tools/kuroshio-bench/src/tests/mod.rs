@@ -258,7 +258,9 @@ fn finds_a_feed_gap() {
 #[test]
 fn finds_a_wrong_feed_event() {
     let workload = create_workload(5, "commit = ['set v0']\n[watch]\nsubscriber_count = 2");
-    assert_violation(&run_with_fault(Fault::WrongFeedEvent, &workload), "sequence 40: the feed event of");
+    for fault in [Fault::WrongFeedEvent, Fault::WrongFeedEventCopy] {
+        assert_violation(&run_with_fault(fault, &workload), "sequence 40: the feed event of");
+    }
 }
 
 #[test]

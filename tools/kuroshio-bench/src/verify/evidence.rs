@@ -154,7 +154,7 @@ impl EvidenceCollector<'_> {
                         Err(RequestError::Unknown(Unknown { oldest_sequence: Some(oldest), .. })) => {
                             Ok(Err(oldest))
                         }
-                        result => result.map(Ok),
+                        result => result?.decode_events().map(Ok),
                     }
                 });
                 let next_after = match result.await? {
@@ -163,7 +163,7 @@ impl EvidenceCollector<'_> {
                         self.database,
                         after,
                         &page,
-                        &FeedLog::build_records(&page, Interval::default().end_tick),
+                        Interval::default().end_tick,
                     ),
                     Err(oldest_sequence) => {
                         *oldest_retained_sequence = oldest_sequence;

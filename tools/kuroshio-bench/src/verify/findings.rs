@@ -33,7 +33,7 @@ pub struct Findings {
 }
 
 impl Findings {
-    fn get_tenant_mut(&mut self, tenant: usize) -> &mut TenantFindings {
+    pub(super) fn get_tenant_mut(&mut self, tenant: usize) -> &mut TenantFindings {
         if self.tenants.len() <= tenant {
             self.tenants.resize_with(tenant + 1, Default::default);
         }
