@@ -11,8 +11,17 @@ use crate::attempts::Hop;
 use crate::message::Header;
 use crate::read_planner::{PlannedReplica, ReadCapacity, ReadOffloadConfig, ReadReplicaState, ReadReport};
 
-/// Only answered reads are measured, and a saturated leader answers few. So its threshold is lower by this factor.
+/// The clients of a saturated leader send it few reads. So its threshold is lower by this factor.
 const HOT_LEADER_DIVISOR: u64 = 8;
+
+impl<C> Pending<C> {
+    /// The pages that a read replica loads must not call for further read replicas. A relay meters the reads that it forwards.
+    fn is_metered_read(&self) -> bool {
+        self.request.allows_read_server
+            && self.request.class != RequestClass::Control
+            && matches!(self.target, Target::Sent(hop) if !matches!(hop, Hop::Relay(_)))
+    }
+}
 
 impl<C> Router<C> {
     /// Sets the `config`, and the `nodes` of this region that may hold read replicas: the active ones except hot leaders.
@@ -54,10 +63,9 @@ impl<C> Router<C> {
         if let Some(server) = self.paths.find_read_server(request.route, sender) {
             server.record_answer(now_us);
         }
-        // The pages that a read replica loads must not call for further read replicas.
-        let loads = match (request.class, hop) {
-            (RequestClass::Control, _) | (_, Hop::Relay(_)) => Vec::new(),
-            _ => self.read_meter.record_read(now_us, request, result),
+        let loads = match self.pending[&token].is_metered_read() {
+            true => self.read_meter.record_read(now_us, request, result),
+            false => Vec::new(),
         };
         self.release_read_server(now_us, token, sender == hop.get_node());
         if !loads.is_empty() {
@@ -72,10 +80,13 @@ impl<C> Router<C> {
         }
     }
 
-    /// Sends the refused request `token` to a read server, once, if it is a read of a busy database. Returns whether it did. Late
-    /// servers return their reads at once, and the leader takes that burst for an overload of the database.
+    /// Meters the refused request `token`, and sends it to a read server, once, if it is a read of a busy database. Returns whether it did.
+    /// Late servers return their reads at once, and the leader takes that burst for an overload of the database.
     pub(super) fn offload_refused_read(&mut self, now_us: u64, token: u64) -> bool {
         let pending = self.pending.get_mut(&token).expect("the request is pending");
+        if pending.is_metered_read() {
+            self.read_meter.record_refusal(pending.request.route);
+        }
         let is_offloaded = pending.request.allows_read_server
             && matches!(pending.target, Target::Sent(Hop::Replica(_)))
             && self.paths.has_read_servers(pending.request.route)
