@@ -21,7 +21,7 @@ The load generator was 32 ms late at p99 in the run with 62 / 71. The leader use
 
 - **The cause of 8 MB/s was the transport.** A connection for large messages moved 64 KiB per turn of the event loop. Small pages took 15 to 40 ms and large ones 400 to 1,800 ms. With a quota that
   follows the length of the turn, a copy grows by 100 to 180 MB/s. The first two guesses were the single page in flight and cold backward scans. The quota was not measured without concurrent pages.
-- **A sudden load still loses 2.5 s of its transactions.** The planner counts only answered reads, so it may name the second and third read replica 2 s late. Counting refusals was not built.
+- **A sudden load still loses 2.5 s of its transactions.** The planner counted only answered reads, so it named the second and third read replica 2 s late.
 - **The SDK's skew came from credits.** Each answer grants 8, and the gateway with the most got the next call. The busiest remote gateway used 63 to 78% of a core for 12 s, beside 4 to 39%.
   With turns, peaks of 60 to 75% remain for 1 to 2 s while a backlog drains.
 - A follower spent about 20% of its core on 2,800 reads/s. A read replica serves 9,000/s and 5,000 relayed requests with 60%.
@@ -36,6 +36,33 @@ The load generator was 32 ms late at p99 in the run with 62 / 71. The leader use
 
 The last row has the commits of 177,000/s and a quarter of its reads, so a leader of 4 cores can order them. The whole rate needs about 20 cores with its load generator, and was not run.
 A read replica is one task, so it uses at most one core of a larger node.
+
+### Refused reads count as work
+
+A router now multiplies a database's measured work by its attempts per answer, at most by 4. All three read replicas are then named in the first second.
+Each run starts at once at 40,000/s and lasts 7 s, the first one 8 s. The builds differ only in this change.
+
+| Version | The last copy serves after, s | Refused |
+|---|---|---|
+| Before | 6, 6, 6 | 137,135; 86,188; 90,146 |
+| Before, with `server_us_per_s = 20000` | 4 | 86,822 |
+| With refusals | 4, 4, 3 | 85,759; 89,062; 78,768 |
+
+**The copies serve 2 s sooner, but the refusals hardly fall at the median.** Three concurrent copies take 2.5 s from two saturated followers, which answer a quarter to a half of the reads meanwhile.
+A single copy took 2 s. Weighting slow answers was rejected without a run: on the 81 VMs most answers are slow, and copies would take the CPU time that those nodes lack.
+
+### The limit at 177,000/s is the task of a read replica
+
+Local clients, 6 unpinned nodes of 4 event loops, `memory_mib = 8192`, an 8 ms fsync.
+
+| Offered per s | Reads per s and read replica | Per follower | Cores: leader, follower, read replica | Unanswered |
+|---|---|---|---|---|
+| 110,000 | 23,000 | 7,000 | 1.4, 2.0, 1.3 | 0 |
+| 177,000, with values of 100 to 700 bytes | 21,000 to 31,000 | 23,000 to 37,000 | 2.0, 2.6, 1.1 | 131,062 in 17 s from a sudden start, on saturated cores |
+
+At 110,000/s, temporary timers showed that task busy for about 80% of the time: 21% for 33,000 events/s, and 60% for its reads. Its profile is copies and cache misses in the B-tree, with no hot spot.
+At 177,000/s the events take a third, so three read replicas answer about 75,000 of 137,000 reads/s. The rest returns to the followers, where it delays commits.
+By that calculation the rate needs at least 5 read replicas, so 8 nodes. Serving reads from several tasks on one view would let larger nodes suffice, and was not built.
 
 ## `subscribers.toml`
 
@@ -56,6 +83,28 @@ A cache of aligned pages was rejected, because an aligned start may be trimmed. 
 
 **The targets are missed at 1,500 subscribers, and the delivery target everywhere.** The load generator spends about 1.3 µs per delivered event, half of it in decoding Protobuf, and the SDK decodes
 on the task of each connection. Unsent pages collect on the home gateways while their cores are not full, so that task is the probable limit. Unpinned nodes also compete with those threads.
+
+### Each event is decoded once
+
+The SDK's connection task now passes a page on undecoded, and `get_encoded_changes` returns its events as bytes. The benchmark's subscribers still poll separately. Each hashes every byte of every event,
+and decodes only those whose hash differs from that of a decoded event with the same sequence number. Using the SDK's shared streams was rejected, because the nodes would then serve a fraction of the 1,500 polls.
+
+| 15,000/s, one core per node | Subscribers | Lagging | Commit p99 | Feed p50 / p99 | Load generator, cores |
+|---|---|---|---|---|---|
+| `5f0a32d9`, twice | 1,500 | 152; 0 | 82; 58 | 112 / 1,494; 14 / 117 | 4.8 in the first |
+| With the change, twice | 1,500 | 0; 0 | 45; 63 | 10 / 87; 10 / 33 | 2.7 in the first |
+| With the change | 0 | | 25 | | 0.6 |
+
+**The commit p99 still misses 1.25 times that without subscribers.** The subscribers cost the nodes 2.1 cores, spread over copies, sockets and the tasks of their polls, with no hot spot.
+The three home nodes of the busiest database deliver half of its events, and go from 35 to 58% of their core to 68 to 88%. The SDK's polls do not avoid a hot leader. In a region of three, that would saturate the followers.
+
+### Feed events on the 81 VMs
+
+Each node received 9,400 events/s. By calculation from `arcade.toml`, about 3,800 are for its own subscribers: 12 of the 100 follow the season counter's 30,000 events/s, from about 7 gateways.
+The rest passes through relays without a subscriber, because the path to a gateway in a region of 9 has 2.3 nodes on average. At an estimated 2 µs per event, that is 1% of a core per node.
+Skipping idle relays would need a tree that depends on the subscriptions, and was not built.
+
+### Filters
 
 500 event streams of one player each received 0.81 MB for 4,000 changes, with their HTTP headers.
 
