@@ -139,5 +139,6 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [Scale on separate machines](measurements/scale.md)
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)
+- [Long runs of the simulator](measurements/simulator-seeds.md)
 - [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)
 - [Fault tests of `backup --all`, hedging, erasures and the wait queue](measurements/backup-and-hedging-fault-runs.md)

@@ -92,4 +92,6 @@ the space of a flush that had begun before the next measurement, which is a [lim
 Of the simulator's seeds 3,000 to 12,999, two fail. Neither is a wrong answer.
 
 - 7159: a node still led after 3 s of `SlowLeader(Pauses)`. [Fixed](../decisions/slow-nodes.md#a-starved-leader-among-noisy-nodes).
-- 12148: a node fills its disk, with 723 free bytes for a flush of 3,449.
+- 12148: a node fills its disk, with 723 free bytes for a flush of 3,449. [Fixed](fixed/leader-proposes-beyond-free-space.md).
+
+[Later campaigns](../measurements/simulator-seeds.md) list their failing seeds and the causes.

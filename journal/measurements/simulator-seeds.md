@@ -1,0 +1,19 @@
+# Long runs of the simulator
+
+The test suite runs the seeds below 1,900. These model-run campaigns go further. A seed reproduces only at its commit, because any change of a message's size or time changes its run.
+
+## `5f0a32d9`: seeds 13,000 to 42,999
+
+12 of 30,000 failed. None was a wrong answer or lost a commit. Each passes with its fix applied to `5f0a32d9`, as does the earlier 12148.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 16515, 20128, 20291, 32879, 33359, 35498 | A node filled its disk | The product: [a leader proposed entries that did not fit](../bugs/fixed/leader-proposes-beyond-free-space.md) |
+| 14175 | A move did not end | The product: [its source was read too slowly](../bugs/fixed/slow-source-never-ends-move.md) |
+| 20740, 27437, 40445 | `WrongErasure`: an outcome kept a value | The checker. One request id was sent with two bundles, and it required the erasure of the one that had not executed |
+| 39134 | `WrongErasure`: an outcome lacked a value | The checker. Two bundles of one id explained an erased check, and it tried only the first |
+| 24831 | An idle database kept its own shard | The workload. A dropped subscriber still waited for an event, so its node polled 3 times a second, with a hot threshold of 12 |
+
+The checker now judges erasures after the replay, when it knows which bundles reproduce each sequence number. It requires an erasure if all of those have it, and
+permits one if any has. Before, it also permitted the erasure of a bundle that cannot have executed. `erasure_with_a_reused_request_id_counts_only_if_it_has_executed` and
+`erased_check_of_a_reused_request_id_needs_an_erasure_for_one_of_its_bundles` cover both directions.
