@@ -383,6 +383,15 @@ fn overload_after_a_variable_delay_is_refused_and_its_queue_shrinks() {
 }
 
 #[test]
+fn variable_delay_does_not_postpone_the_limit_of_many_requests() {
+    let mut model = Model::new(1, 10);
+    [40, 90, 200].into_iter().for_each(|peak_ms| run_latency_peak(&mut model, peak_ms));
+    model.service_per_ms = 5 * CAPACITY_PER_MS;
+    let interval_ms = model.run_load(200, 15 * CAPACITY_PER_MS);
+    assert!(model.iter_completions(&interval_ms).any(|completion| completion.credit_count.is_some()));
+}
+
+#[test]
 fn longer_path_causes_no_refusal() {
     let mut model = Model::new(1, 10);
     model.latency_ms = 300;

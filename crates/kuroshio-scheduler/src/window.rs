@@ -36,6 +36,8 @@ const TARGET_VARIATION_FACTOR: f64 = 2.0;
 /// The bound of the variation, which limits the effect of one stall on a later overload, and the time constant of its decay.
 const MAX_VARIATION_US: f64 = 100_000.0;
 const VARIATION_DECAY_US: f64 = 10_000_000.0;
+/// The variation has no effect on more requests in flight. They can cause it themselves, and saturate a gateway if the limit is late.
+const MAX_VARIATION_REQUEST_COUNT: u32 = 2000;
 /// The bounds on the change of the size per answer.
 const MIN_GAIN: f64 = -0.5;
 const MAX_GAIN: f64 = 1.0;
@@ -283,10 +285,12 @@ impl RequestWindow {
         let round_us = now_us - round.start_us;
         self.variation_us =
             self.variation_us.min(MAX_VARIATION_US) / (1.0 + round_us as f64 / VARIATION_DECAY_US);
+        let variation_us =
+            if round.peak_in_flight_count > MAX_VARIATION_REQUEST_COUNT { 0.0 } else { self.variation_us };
         let start_delay_us =
-            (self.policy.start_delay_us + added_delay_us).max(START_VARIATION_FACTOR * self.variation_us);
+            (self.policy.start_delay_us + added_delay_us).max(START_VARIATION_FACTOR * variation_us);
         let target_delay_us = (self.policy.target_delay_us + TARGET_SCALING_FRACTION * added_delay_us)
-            .max(TARGET_VARIATION_FACTOR * self.variation_us);
+            .max(TARGET_VARIATION_FACTOR * variation_us);
         self.mean_delay_us =
             if round_us < IDLE_TIMEOUT_US { round.total_delay_us / u64::from(round.answer_count) } else { 0 };
         if self.limit.is_none() {
