@@ -24,6 +24,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The reach of tokens and certificates](decisions/credentials.md)
 - [Removing dead members early](decisions/dead-members.md)
 - [Credits that follow the queue delay](decisions/delay-based-credits.md)
+- [Refusals on busy machines](decisions/refusals-on-busy-machines.md)
 - [One disk budget](decisions/disk-budget.md)
 - [Elections on saturated nodes](decisions/elections.md)
 - [The cost of wake-ups, and tail latency on one machine](decisions/event-coalescing.md)
