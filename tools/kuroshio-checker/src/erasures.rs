@@ -98,6 +98,12 @@ pub fn are_equal_except_for_erasures<'a>(
     copy_erasures(first, second) == copy_erasures(second, first)
 }
 
+/// Returns whether `answer` to `bundle` has a value that an erasure in `erasing_bundle` covers.
+pub fn has_covered_value(answer: &Outcome, bundle: &Bundle, erasing_bundle: &Bundle) -> bool {
+    let is_covered = |_, key: &Key| iter_erased_ranges(erasing_bundle).any(|range| covers_key(range, key));
+    erase_values(answer, bundle, is_covered) != *answer
+}
+
 /// For each sequence number, the bundles that reproduce its outcome and its event, each with the model's outcome.
 pub(crate) type Explanations<'a> = BTreeMap<u64, Vec<(&'a Bundle, Outcome)>>;
 
@@ -115,7 +121,7 @@ struct SentErasure<'a> {
 pub(crate) struct ErasureIndex<'a>(Vec<SentErasure<'a>>);
 
 impl<'a> ErasureIndex<'a> {
-    /// Any candidate of a request may have executed, unless `explanations` has its sequence number.
+    /// Any candidate of an unresolved request may have executed.
     pub fn new(requests: &RequestIndex<'a>, explanations: &Explanations) -> Self {
         let mut erasures = Vec::new();
         for request in requests.resolved.values().chain(&requests.unresolved) {

@@ -43,7 +43,7 @@ mod tests;
 mod timeline;
 
 pub use application::{ApplicationCall, Exchange, WriteResult};
-pub use erasures::are_equal_except_for_erasures;
+pub use erasures::{are_equal_except_for_erasures, has_covered_value};
 pub use generator::{Generator, GeneratorOptions};
 pub use history::{Call, ClockBounds, History, HistoryOptions, build_full_read};
 pub use model::Model;

@@ -30,6 +30,14 @@ use crate::{Call, ClockBounds, History, Summary, Violation, WriteResult};
 /// Checks every promise, and returns the first violation. `history` must hold a final read and the feed up to
 /// its last sequence number, which [`History::plan_closing_operations`] provides.
 pub fn check_history(history: &History) -> Result<Summary, Violation> {
+    replay_history(history, |_, _| Ok(()))
+}
+
+/// Like [`check_history`], and then passes the erasures and the model's outcomes to `check_outcomes`.
+pub(crate) fn replay_history(
+    history: &History,
+    check_outcomes: impl FnOnce(&ErasureIndex, &Explanations) -> Result<(), Violation>,
+) -> Result<Summary, Violation> {
     let mut summary = Summary { call_count: history.calls.len() as u64, ..Summary::default() };
     let timeline = Timeline::new(history);
     let mut requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
@@ -152,7 +160,8 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         return Err(build_violation!(SequenceGap, "the feed has no event for {:?}", write.call));
     }
     replay.observations.check_assigned_before(u64::MAX)?;
-    position_result.map(|()| replay.summary)
+    position_result?;
+    check_outcomes(&erasures, &replay.explanations).map(|()| replay.summary)
 }
 
 fn check_read_freshness(

@@ -2,13 +2,12 @@
 
 use kuroshio_proto::{Entry, Key, KeyRange, Operation, Outcome, ReadResponse};
 
-use crate::erasures::{ErasureIndex, erase_values, lacks_value};
+use crate::erasures::{ErasureIndex, Explanations};
 use crate::feed::merge_feed_pages;
 use crate::model::Model;
 use crate::purges::index_marked_purges;
+use crate::replay::replay_history;
 use crate::report::require;
-use crate::requests::RequestIndex;
-use crate::timeline::Timeline;
 use crate::{Call, History, Summary, Violation};
 
 /// Checks `restored`, the answer to [`build_full_read`](crate::build_full_read) on a database that was restored to
@@ -51,28 +50,30 @@ pub fn check_restored_state(
 
 /// Checks the answers of a database that was restored to `sequence`. Each of `retries` has the answered commit of `history`
 /// that it repeats. A backup reads a record after its commit, so the record may reflect erasures after `sequence` too.
+/// `history` must have passed [`check_history`](crate::check_history).
 pub fn check_restored_outcomes(
     history: &History,
     sequence: u64,
     retries: &[(&Call, Outcome)],
 ) -> Result<(), Violation> {
-    let requests = RequestIndex::build_checked(history, &Timeline::new(history), &mut Summary::default())?;
-    let erasures = ErasureIndex::new(&requests, &Default::default());
-    for (call, answer) in retries {
-        let (Operation::Commit { bundle, .. }, Some(commit_sequence)) =
-            (&call.operation, call.get_observed_sequence())
-        else {
-            panic!("{call:?} is not an answered commit")
-        };
-        let original = requests.resolved[&commit_sequence].outcome.expect("the request is resolved");
-        // No answer of the source has shown these values.
-        let known_part = erase_values(answer, bundle, |index, key| lacks_value(original, index, key));
-        let expected = erasures.build_expected_answer(answer, bundle, original, sequence, u64::MAX);
-        require!(
-            known_part == expected,
-            WrongRestore,
-            "the restore to sequence {sequence} answered the retry of {call:?} with {answer:?}, expected {expected:?}"
-        );
-    }
-    Ok(())
+    let check_retries = |erasures: &ErasureIndex, explanations: &Explanations| {
+        for (call, answer) in retries {
+            let (Operation::Commit { bundle, .. }, Some(commit_sequence)) =
+                (&call.operation, call.get_observed_sequence())
+            else {
+                panic!("{call:?} is not an answered commit")
+            };
+            let build_expected = |(_, original): &(_, Outcome)| {
+                erasures.build_expected_answer(answer, bundle, original, sequence, u64::MAX)
+            };
+            let expected = Vec::from_iter(explanations[&commit_sequence].iter().map(build_expected));
+            require!(
+                expected.contains(answer),
+                WrongRestore,
+                "the restore to sequence {sequence} answered the retry of {call:?} with {answer:?}, expected one of {expected:?}"
+            );
+        }
+        Ok(())
+    };
+    replay_history(history, check_retries).map(drop)
 }

@@ -3,7 +3,7 @@
 use kuroshio_sim::{Counter, RarePath, run_campaign, run_seed};
 
 /// About 1,480 of them run the full fault schedule. The others are the special runs of `run.rs`, or fill a disk.
-const SEED_COUNT: u64 = 1_900;
+const SEED_COUNT: u64 = 1_920;
 const MAX_THREAD_COUNT: usize = 8;
 
 #[test]

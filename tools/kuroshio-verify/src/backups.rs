@@ -82,7 +82,7 @@ pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Resul
     let name = &restore.await.with_context(|| format!("cannot restore database {}", source.get_name()))?;
     let commits = source.sample_recorded_commits(sequence);
     let retries = retry_commits(run, name, &commits).await?;
-    check_restored_outcomes(&source.lock_history(), sequence, &retries)
+    tokio::task::block_in_place(|| check_restored_outcomes(&source.lock_history(), sequence, &retries))
         .with_context(|| format!("database {name}"))?;
     retries.iter().for_each(|_| run.count_event("restored outcomes"));
     let read =

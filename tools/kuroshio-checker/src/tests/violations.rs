@@ -5,7 +5,10 @@ use kuroshio_proto::*;
 use super::server::*;
 use crate::ViolationKind::{self, *};
 use crate::erasures::erase_values;
-use crate::{Call, ClockBounds, Generator, GeneratorOptions, History, check_history, check_restored_state};
+use crate::{
+    Call, ClockBounds, Generator, GeneratorOptions, History, check_history, check_restored_outcomes,
+    check_restored_state,
+};
 
 #[track_caller]
 fn assert_violation(history: &History, expected: ViolationKind) {
@@ -373,6 +376,31 @@ fn restore_must_hold_exactly_the_keys_of_its_sequence_with_new_versionstamps() {
     assert_eq!(get_violation(3, &ReadResponse { time_ms: 0, ..restored.clone() }), Some(WrongRestore));
     restored.ranges[0].entries.pop();
     assert_eq!(get_violation(3, &restored), Some(WrongRestore));
+}
+
+#[test]
+fn restored_value_is_compared_even_if_every_answer_of_the_source_lacks_it() {
+    let mut server = SerialServer::new();
+    commit_add(&mut server, "a", key!["k", 1]);
+    let original = server.records[&"a".parse().unwrap()].1.clone();
+    lose_last_reply(&mut server);
+    let erasure = Bundle::from_erased_range(KeyRange::from_prefix(&key!["k"]));
+    server.commit_bundle("b", vec![], erasure.mutations);
+    commit_add(&mut server, "a", key!["k", 1]);
+    let erased = server.records[&"a".parse().unwrap()].1.clone();
+    let history = server.close_history(true);
+    let mut wrong = original.clone();
+    let Outcome::Committed(commit) = &mut wrong else { panic!("{original:?} is not a commit") };
+    commit.results[0] = MutationResult::Value(7.into());
+    let get_violation = |sequence, answer: &Outcome| {
+        let result = check_restored_outcomes(&history, sequence, &[(&history.calls[2], answer.clone())]);
+        result.err().map(|violation| violation.kind)
+    };
+    assert_eq!(
+        [&original, &erased, &wrong].map(|answer| get_violation(1, answer)),
+        [None, None, Some(WrongRestore)]
+    );
+    assert_eq!([&original, &erased].map(|answer| get_violation(2, answer)), [Some(WrongRestore), None]);
 }
 
 #[test]

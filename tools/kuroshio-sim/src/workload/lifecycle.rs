@@ -2,7 +2,7 @@
 //!
 //! The history checker models neither deletion nor quotas. This workload checks that sequence numbers continue, that
 //! no key outlives a deletion, that no outcome outlives a creation, and that the outcome of a request
-//! changes only by an erasure, or if its id is permanent and a deletion lies in between.
+//! changes only by an erasure, or if its id is permanent and a deletion lies in between. No value outlives its erasure.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use kuroshio_checker::{Generator, GeneratorOptions, are_equal_except_for_erasures};
+use kuroshio_checker::{Generator, GeneratorOptions, are_equal_except_for_erasures, has_covered_value};
 use kuroshio_proto::{
     Bundle, Consistency, DatabaseSettings, Operation, OperationResult, Outcome, RequestId, Response, Route,
 };
@@ -40,6 +40,8 @@ struct Lifecycle {
     creation_sequence: Cell<u64>,
     outcomes: RefCell<BTreeMap<RequestId, Outcome>>,
     sent_commits: RefCell<Vec<(RequestId, Bundle)>>,
+    /// The acknowledged commits, each with its sequence number.
+    committed_bundles: RefCell<Vec<(u64, Bundle)>>,
 }
 
 impl LifecycleWorkload {
@@ -56,6 +58,7 @@ impl LifecycleWorkload {
             creation_sequence: Cell::new(0),
             outcomes: RefCell::default(),
             sent_commits: RefCell::default(),
+            committed_bundles: RefCell::default(),
         };
         Self { task: simulation.spawn_task(None, lifecycle.run_cycles(is_stopped.clone())), is_stopped }
     }
@@ -130,7 +133,29 @@ impl Lifecycle {
             }
             _ => {}
         }
+        if let Some(outcome) = result.as_ref().ok().and_then(Response::get_outcome) {
+            self.check_erased_values(&operation, outcome, min_sequence);
+            if let (Operation::Commit { bundle, .. }, Outcome::Committed(_)) = (operation, outcome) {
+                self.committed_bundles.borrow_mut().push((outcome.get_sequence(), bundle));
+            }
+        }
         self.generator.borrow_mut().observe_result(&result);
+    }
+
+    /// Requires that `outcome` has no value that a later erasure up to `durable_sequence` covers.
+    fn check_erased_values(&self, operation: &Operation, outcome: &Outcome, durable_sequence: u64) {
+        // The bundle of a cancellation is unknown. Without it, only failed checks are examined.
+        let bundle = match operation {
+            Operation::Commit { bundle, .. } => bundle,
+            _ => &Bundle::default(),
+        };
+        for (sequence, later_bundle) in self.committed_bundles.borrow().iter() {
+            assert!(
+                !(outcome.get_sequence() + 1..=durable_sequence).contains(sequence)
+                    || !has_covered_value(outcome, bundle, later_bundle),
+                "lifecycle: {operation:?} returned {outcome:?} after the erasure at sequence {sequence}"
+            );
+        }
     }
 
     fn check_outcome(&self, request_id: &RequestId, result: &OperationResult, creation_sequence: u64) {
