@@ -126,3 +126,33 @@ The reviewer wrote none of them.
 
 The review of the code found that `ListHeads` checked its token only before the first page, so a revocation did not end the stream. It now checks each page.
 `scripts/check-upgrade.py` passed from `08ba9a9b` with the new record format.
+
+## Review of the tests that changed after `d7c1071d`
+
+This model-run review read the changed tests, simulator and checker rules and planted bugs, also those of `762c8386` and `d7c1071d`.
+The reviewer wrote none of them. No test was removed.
+
+| Test | What it had lost | Restored form |
+|---|---|---|
+| Restored retries in `kuroshio verify` | A value that no answer of the source showed was not compared. Since `bd907bde`, an erasure under a reused id was not required either | They are compared with the outcomes of the replay. A unit test has a wrong value that only the model reveals |
+| The lifecycle workload | It did not notice that an erased value reappears | An answer must lack the values of each acknowledged erasure. With erasures disabled, it fails 2 of 1,500 seeds, and the history checker about 500 |
+| The fixed seeds | 15 ran large outcomes instead of the full fault schedule | 1,920 seeds. All pass |
+
+| Still weaker | Reason |
+|---|---|
+| The erasure checker, if several bundles of one request id explain the same outcome and event | The history does not show which one executed. An erasure is required only if all of them have it, and each other request may assume another bundle |
+| The revocation workload | Half of its revocations are now imports, with the same checks afterwards |
+| Restored retries | They may lack values that a later erasure covers, because a backup reads a record after its commit |
+| `page_whose_position_is_not_in_the_feed_is_refused` | An exact comparison needs the position of each event, which is a change of the product |
+| `requests_to_silent_shards_leave_memory_for_large_requests` | The gateway's tests have no router, and the simulator has no gateway |
+
+| Verdict | Tests |
+|---|---|
+| As strict | The placement tests with halved rates give the planner the same costs, because `hot_requests_per_s` was halved too. The default itself changed: a shard is balanced from about 420 requests/s instead of 830 |
+| As strict | `status_page.mjs` has the same assertions, and its later route holds every status request. The socket's test still compares every byte, and its ticks now run concurrently with the writes |
+| As strict | The simulated subscriber ends when it is dropped, like a real one. `callers_with_a_fixed_concurrency_…` keeps its seed and fails on any error. The two planted bugs of heads changed only their context lines |
+| As strict | The comparison with `h2` omits the blocks that `PseudoTable` itself finds too large, but `requests_of_the_h2_encoder_are_unchanged` omits none. The benchmark's subscribers compare a digest of every byte of an event |
+| Changed with the behavior | The two backlog tests need two turns of 10 ms instead of one of 20 ms, because a longer wait counts as one period |
+| Stricter | An erasure under a reused id excuses a missing value only if its bundle explains the outcome. Half of the slow leaders have followers that were slow recently; seed 7159 keeps its schedule. The benchmark verifies that an expired refused bundle has no effect. The restore between two passes is no longer an expected failure |
+
+The two new tests with real processes or sockets, of the restore between two passes and of unread gRPC replies, passed 3 of 3 runs on a fifth of one core.
