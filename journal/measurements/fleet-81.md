@@ -119,3 +119,11 @@ What remains:
 - Each worker sent the owner its own copy of the season counter's 37 million feed events. That nearly filled three nodes' disks, took 8 minutes, and exceeded the owner's 24 GiB.
   The workers now compare digests of blocks, and send each block once. That is tested, and not yet measured at this size.
 - A bundle that was refused early in the run could not be cancelled after it, so its database's verification ended at the next gap. The replay now requires that it had no effect.
+
+## Third attempt
+
+The question is the same, after the fixes of [a starved leader](../decisions/slow-nodes.md) and of the [refusals on busy machines](../decisions/refusals-on-busy-machines.md).
+They were reproduced with competing processes, and only VMs can show whether those were the causes. It also tests the benchmark's exchange of histories at this size.
+
+The scaled-down form passed at `4ff9e562`: 12 nodes and three workers at 36,000/s for 75 s, with a kill, a slow node, a pause and the loss of a zone with its repair.
+None of 2.7 million transactions was unanswered or wrong. The classes' p99 was 37 to 43 ms, and their p99.9 165 to 203.
