@@ -6,7 +6,7 @@ time; the [manual](../README.md#documentation) describes the present. Many entri
 ## Bugs
 
 [`bugs/open`](bugs/open) has the cause of each [known issue](../docs/operating/known-issues.md), and [`bugs/fixed`](bugs/fixed) one file per
-fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md) and the [leads](bugs/leads.md).
+fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs that the first tests found](bugs/found-by-tests.md) and the [leads](bugs/leads.md).
 
 ## Decisions
 
@@ -116,7 +116,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
-- [Performance on one machine and on 81 VMs, up to `93b4879b`](measurements/earlier-performance.md)
+- [Performance on one machine and on 81 VMs, up to `93b4879b`](measurements/earlier-performance.md), with its [plot of latencies](measurements/latency.png)
 - [Results on separate machines, up to `46e4bfa`](measurements/earlier-scale.md)
 - [Performance of the client interfaces](measurements/interface-performance.md)
 - [The method of the comparison with other databases](measurements/peer-comparison.md)
@@ -130,7 +130,8 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The peak on 81 small machines](measurements/fleet-81.md)
 - [Node count, and the cost of an idle node](measurements/node-count.md)
 - [Comparing with etcd, PostgreSQL and Valkey](measurements/peers.md)
-- [Measuring the targets against the baseline](measurements/performance.md)
+- [Measuring the targets against the baseline](measurements/performance.md), with the output of its runs: [baseline](measurements/performance-baseline.txt),
+  [current](measurements/performance-current.txt), [earlier baseline](measurements/performance-earlier-baseline.txt), [earlier](measurements/performance-earlier.txt) and [quiet](measurements/performance-quiet.txt)
 - [CPU per transaction in a flat profile](measurements/profile-guided-build.md)
 - [Read scaling, hot leaders and the cost of a transaction](measurements/read-scaling-and-cost.md)
 - [One popular title, many subscribers and a large ranked set](measurements/popular-title.md)
@@ -139,6 +140,7 @@ fixed bug. See also the [bugs that the first tests found](bugs/found-by-tests.md
 - [The cost of `rewards.toml` by node role, and what remains of `arcade.toml`](measurements/cost-by-node-role.md)
 - [Scale on separate machines](measurements/scale.md)
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
+- [Limiters, disk mechanisms and production lines, before and after](measurements/mechanism-counts.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)
 - [Long runs of the simulator](measurements/simulator-seeds.md)
 - [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)

@@ -12,6 +12,16 @@ CI took 47 minutes on 32 cores, because its stages and about 50 test binaries ra
 
 The exclusive tests run last and alone. No test is retried.
 
+On a fresh 32-core machine, the whole CI took 756 s at `5f0a32d9`, within the target of 15 minutes. The stages overlap:
+
+| Stage | Seconds |
+|---|---|
+| Build | 210 |
+| Planted bugs | 646 |
+| Lint | 533 |
+| Rust tests | 403 |
+| Exclusive tests | 61 |
+
 ## Property tests
 
 `connection/fuzz_tests.rs` of the gateway uses proptest, which runs on stable Rust but has no coverage guidance. It found two differences from `h2`:

@@ -7,7 +7,7 @@ A reading of the code found four leaks under default settings. None needs a fail
 | Clients sent a token to any `http://` URL. A node with TLS refuses the connection, but only after the token has crossed the network | Trust an `http://` URL in `cluster.json`, because only a plaintext plan generates one: a file edited by hand would then leak | Refuse unless the caller or the file opts in. `import` tests the source's announced endpoint too, and bypasses `HTTP_PROXY` |
 | Applications trust the client authority for every connection, so `founding.json` could impersonate any server to them | The exact hosts: every replacement machine needs an authority rotation. Each host's parent domain: `db1.example.com` would permit `www.example.com`, and a cloud's host name all of its customers | Exact names and public addresses, whole private networks, and `permitted_hosts`. `add-node` verifies a trial certificate with the TLS library before it registers the node, which also handles old authorities without constraints |
 | A node with an empty disk and the founding `spec.json` knows of no removal, and relayed a removed node's requests | Gossip the removed set: a removed node can connect first, or revoke everyone. Gate only a node with a new disk id: a fresh copy of `nodes/NAME` has the founding id | Serve no peer's request before the first copy of the catalog. Direct requests to the catalog's own replica are exempt, because founding starts there |
-| `Debug` printed tokens (`ClusterFile`, the generated `IssuedToken`) | | Written by hand |
+| `Debug` printed tokens (`ClusterFile`, the generated `IssuedToken`) | | `Debug` is implemented, not derived |
 
 A constraint list with only addresses leaves DNS names unconstrained, and the reverse. So every list starts with `invalid` and
 `0.0.0.0/32`.

@@ -14,7 +14,7 @@ Unless stated, figures are single runs on an 8-core VM whose host withheld up to
 | A short loss of capacity counted as an overload | Refusals at 55,000/s, with a capacity of about 80,000/s | The backlog must also need `overload_timeout` to drain | No refusal in the next 8 runs, then one; its rate is now a decaying peak |
 | A start at 50 ms limited a busy leader that was not overloaded | On 81 VMs at 250,000/s, its remote p99 rose from about 110 to 198 to 426 ms, with refusals | Remote flows start at 3 baselines, with a target of about 30 ms + RTT / 6 | Those VMs [still have refusals](tick.md#vm-81-with-50-s-at-the-peak). In the model, a remote client's first refusal now takes 1.1 to 1.3 s |
 
-Three alternating runs of `scripts/measure-overload.py` on a 32-core host, before the last round, which does not change local flows, with three nodes of two cores.
+Three alternating runs of `scripts/measure-overload.py` on a 32-core host, before the table's last change, which does not change local flows, with three nodes of two cores.
 Steal was 0 to 72 s per run, and at most 1 s in the third pair. Times are in ms.
 
 | Measure | 450,000 commits/s: before | After | 50,000 scans/s: before | After |

@@ -26,7 +26,7 @@ A row with a reference takes about 64 bytes: a key of 32, the row's 16, and 16 f
 | Rows in 690 GB | 644 million | 6.9 million | 12 billion |
 | Their references | 41 GB | 0.44 GB | No gain |
 | Largest database, remote values | **300 GB**, 14 times today's | **28 TB** | 22 GB |
-| The customer's databases that still do not fit | 2 | 0 | 31 |
+| The target platform's databases that still do not fit | 2 | 0 | 31 |
 | Largest database, key ranges | The region's disks | The region's disks | The region's disks |
 | Further space of remote values (reference, and the value's own key and row) | 13% | 0.1% | |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A design review found five ways to wait for memory: for large reads, unary outcomes and batched outcomes in the gateway, and for expanded bundles and
+A model-run design review found five ways to wait for memory: for large reads, unary outcomes and batched outcomes in the gateway, and for expanded bundles and
 recorded outcomes in the pipeline. Each had its own order, and polled every 2, 10 or 50 ms. Whatever had none of them was refused.
 
 ## Decision
@@ -25,7 +25,7 @@ A `MemoryClaim` of `kuroshio-budget` is a position in the queue of a `ByteBudget
 
 ## Counts
 
-Limiters are counted by hand, as the review did: one for each mechanism that can delay or refuse a commit or a read, and one for all byte budgets of the gateway.
+Limiters are model-counted from the source, as in the review: one for each mechanism that can delay or refuse a commit or a read, and one for all byte budgets of the gateway.
 
 | | `08ba9a9b` | `230ec7ec` | With this change alone |
 |---|---|---|---|

@@ -23,7 +23,7 @@ Both misses affect only latency.
 ## Review of the tests that changed after `08ba9a9b`
 
 This model-run review read the changed and removed tests, simulator, checker and verify rules, planted bugs and promises up to `0c78f151`.
-The reviewer wrote none of them.
+The reviewing model wrote none of them.
 
 | Test | What it had lost | Restored form |
 |---|---|---|
@@ -69,7 +69,7 @@ After the review, `stale-read-after-pause.patch` was planted again, because a re
 ## Review of the tests that changed after `562d3b98`
 
 This model-run review read the changed and removed tests, simulator, checker and verify rules and planted bugs up to `6d822f2c`.
-The reviewer wrote none of them, and ran only the replica's scenarios and the restored transport test.
+The reviewing model wrote none of them, and ran only the replica's scenarios and the restored transport test.
 
 | Test | What it had lost | Restored form |
 |---|---|---|
@@ -103,7 +103,7 @@ The slow failover after a saturation remains a known issue, without a test, for 
 ## Review of the tests that changed after `230ec7ec`
 
 This model-run review read the changed and removed tests, and the simulator, checker and verify rules. No existing planted bug changed.
-The reviewer wrote none of them.
+The reviewing model wrote none of them.
 
 | Test | What it had lost | Restored form |
 |---|---|---|
@@ -130,7 +130,7 @@ The review of the code found that `ListHeads` checked its token only before the 
 ## Review of the tests that changed after `d7c1071d`
 
 This model-run review read the changed tests, simulator and checker rules and planted bugs, also those of `762c8386` and `d7c1071d`.
-The reviewer wrote none of them. No test was removed.
+The reviewing model wrote none of them. No test was removed.
 
 | Test | What it had lost | Restored form |
 |---|---|---|

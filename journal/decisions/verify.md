@@ -76,7 +76,7 @@ The retest pins all nine nodes to two cores with `taskset`, and offers 15,000 ca
 
 ## Independent review
 
-A reviewer who wrote none of the code read every change to a fault test, the checker or the simulator that followed a failure.
+A model that wrote none of the code read every change to a fault test, the checker or the simulator that followed a failure.
 
 | Change | Verdict |
 |---|---|
@@ -161,7 +161,7 @@ loss, and a nearly idle cluster. All passed. KV Connect is still in no recorded 
 
 ## Review of the tests changed from `50089dd6` to `3a31e51f`
 
-The reviewer wrote none of these changes. `78122119` and the adaptation of the simulator's `placement.rs` to it are not covered.
+The reviewing model wrote none of these changes. `78122119` and the adaptation of the simulator's `placement.rs` to it are not covered.
 
 | Changed test | Verdict |
 |---|---|

@@ -1,0 +1,400 @@
+# Bugs
+
+Each file has one bug with its cause. The lists are in the order of the file names.
+
+## Open
+
+- [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
+- [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
+- [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
+- [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
+- [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
+- [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
+- [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
+- [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
+- [A saturation delays the failover of a region-survivable database](open/remote-failover-is-slow-after-saturation.md)
+- [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
+- [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
+- [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
+- [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
+- [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
+
+## Fixed
+
+- [Abandoning a snapshot flushes the store without space](fixed/abandoned-snapshot-flushes-full-disk.md)
+- [`--accept-data-loss` could not resume old disks after a rolling restart](fixed/accept-data-loss-cannot-resume.md)
+- [An activated target stayed unreachable while its source was down](fixed/activated-move-needs-source.md)
+- [An extreme round-trip time kept nodes from starting](fixed/add-region-rtt-crash-loop.md)
+- [Compressed header lists took over 2 GiB without a token](fixed/anonymous-header-lists-memory.md)
+- [HTTP/2 streams without a token exhausted a node](fixed/anonymous-http2-streams-memory.md)
+- [An entry that reached a log before a revocation was confirmed could commit after it](fixed/appended-commit-outlasts-revocation.md)
+- [A follower never caught up when its apply threshold exceeded its permitted lag](fixed/apply-threshold-exceeds-lag.md)
+- [A follower's catch-up counts as removals](fixed/backlog-refuses-deletes.md)
+- [A backup joined the lost history of its source with the new one](fixed/backup-joins-two-histories.md)
+- [`backup` to a directory without hard links failed after the whole scan](fixed/backup-needs-hard-links.md)
+- [A backup omitted the purges of its feed](fixed/backup-omits-purges.md)
+- [A followed backup wrote below the mount point of its volume](fixed/backup-volume-remount.md)
+- [An optional balance move pushes a node below its reserve, so a healthy database refuses writes again and again](fixed/balance-fills-node-repeatedly.md)
+- [One tenant's bigint sums delayed other databases](fixed/bigint-sums-stall-node.md)
+- [A node with one blocked task or job never ended](fixed/blocked-task-or-job.md)
+- [An oversized body got `not_committed`, although another copy of its bundle committed](fixed/body-limit-not-committed.md)
+- [`client-authority-boringssl.crt` did not constrain IP addresses](fixed/boringssl-authority-permits-any-address.md)
+- [With one broken link inside a region, a gateway could not reach that leader's databases](fixed/broken-link-hides-leader.md)
+- [Bulk creations took a node beyond `memory_mib`](fixed/bulk-creations-exceed-memory.md)
+- [On Bun, an unavailable database or idle feed iterators delayed all other calls](fixed/bun-outage-blocks-other-databases.md)
+- [A burst of single calls beyond a gateway's memory share was refused](fixed/burst-beyond-gateway-memory.md)
+- [A gateway alternated between two ingresses that were cut off from their region](fixed/bypassed-ingresses-alternate.md)
+- [A cancellation got the quota refusal of the commit that it cancelled](fixed/cancel-shares-refusal.md)
+- [Cancelled HTTP/2 replies exhausted their token's share](fixed/cancelled-replies-exhaust-share.md)
+- [The catalog resumed from an image of a whole machine from when that was its only voter](fixed/catalog-resumes-from-sole-voter-image.md)
+- [Changes that preceded the reconciliation of a resumed catalog gave wrong results](fixed/change-precedes-reconciliation.md)
+- [The checker reported the early expiry of a key that was never written](fixed/checker-assumes-unseen-deadline.md)
+- [The checker expected `key_exists` for a rejection by a new leader](fixed/checker-guesses-term-of-rejection.md)
+- [`kuroshio commit` reported `not_committed` for an empty or truncated argument](fixed/cli-empty-argument-not-committed.md)
+- [`kuroshio commit` reported `not_committed` for empty input](fixed/cli-empty-input-not-committed.md)
+- [A node on a cloned disk became a second leader](fixed/cloned-node-loses-commits.md)
+- [A commit to the target of a move was lost if the catalog and the source resumed from before that move](fixed/commit-reaches-copy-of-lost-move.md)
+- [RocksDB's own compaction stopped nodes whose reserve a foreign file had used](fixed/compaction-fills-low-disk.md)
+- [Concurrent balance moves took a node below its reserve](fixed/concurrent-balance-moves-fill-node.md)
+- [A concurrent `cluster` command undid a rotation](fixed/concurrent-command-undoes-rotation.md)
+- [Concurrent bulk creations of one token took all database names](fixed/concurrent-creations-take-all-names.md)
+- [On a limited link, eight concurrent moves all aborted](fixed/concurrent-moves-abort-on-limited-link.md)
+- [`cluster confirm` succeeded after an interrupted rotation](fixed/confirm-after-interrupted-rotation.md)
+- [A power loss undid a confirmed rotation](fixed/confirmed-rotation-not-durable.md)
+- [A control shard grew and shrank through four voters, so the loss of one zone ended it](fixed/control-shard-resizes-through-four-voters.md)
+- [Commits were refused after wrong clocks were corrected](fixed/corrected-clocks-refuse-commits.md)
+- [On Deno, one `createToken` call issued two tokens](fixed/create-token-resent-on-deno.md)
+- [Starting the current disk beside two old ones ended every shard](fixed/current-disk-ends-old-voters.md)
+- [A busy gateway kept an ingress that was cut off from its own region](fixed/cut-off-ingress.md)
+- [Every node of a cut-off region failed `/readyz` while it committed](fixed/cut-off-region-fails-readiness.md)
+- [A flipped bit in `CURRENT` made every start fail](fixed/damaged-current-file-crash-loop.md)
+- [A damaged footer was taken for a newer format](fixed/damaged-footer-crash-loop.md)
+- [A flipped bit in the `MANIFEST` deleted the data files](fixed/damaged-manifest-deletes-files.md)
+- [A flipped bit in the `MANIFEST` made the start loop](fixed/damaged-manifest-hangs-start.md)
+- [Two databases could share a counter of a gateway's memory](fixed/databases-share-gateway-partition.md)
+- [Moves to a dead target delayed all other moves of their node](fixed/dead-target-holds-move-slots.md)
+- [A drain beside a dead node left two voters for as long as that node was dead](fixed/death-during-drain-keeps-two-voters.md)
+- [Two request heads excluded the large reads of other tenants](fixed/declared-bodies-exclude-large-reads.md)
+- [Waiting writes took 10 to 30 times their reservations](fixed/decoded-writes-exceed-memory.md)
+- [One token's large bodies delay another token in the decoding limiter](fixed/decoding-limiter-starves-other-token.md)
+- [The controller's move of a large database filled the disks repeatedly](fixed/dedicated-shard-move-fills-disks.md)
+- [RocksDB's default column family accumulated files](fixed/default-family-is-never-compacted.md)
+- [A deleted database answered retries with their outcomes](fixed/deleted-database-returns-outcome.md)
+- [The history of a deleted database stayed on the disk if it was under an eighth of the node's history](fixed/deleted-database-space-stays.md)
+- [Deleting a small database below the disk reserve stopped every node](fixed/deletion-fills-low-disk.md)
+- [On a nearly full disk, deleting a quarter of the data returned no space](fixed/deletion-frees-nothing-on-low-disk.md)
+- [A deletion did not ask a former replica](fixed/deletion-omits-former-replica.md)
+- [Sequential calls from Deno over HTTP/2 took 45 ms](fixed/deno-delayed-acknowledgment.md)
+- [Deno's `sum` took a further round trip between regions](fixed/deno-sum-crosses-regions-twice.md)
+- [A recreated database was described with the revision and settings of the deleted one](fixed/description-of-deleted-database.md)
+- [A refused `kuroshio dev` deleted the `cluster.json` of a deployed cluster](fixed/dev-deletes-cluster-file.md)
+- [A distant subscriber of a busy feed falls behind](fixed/distant-subscriber-falls-behind.md)
+- [A leader with a slow clock returned an expired key if the third voter was distant](fixed/distant-voter-misses-read-clock-timeout.md)
+- [While DNS failed, connected nodes timed out on every commit and read above 128 KiB](fixed/dns-outage-blocks-large-messages.md)
+- [While DNS failed, a region did not resume after a partition of 5 s](fixed/dns-outage-prevents-reconnection.md)
+- [While DNS was silent, an open status page stalled the databases that its node led](fixed/dns-timeouts-block-job-threads.md)
+- [The loss of one failure domain during a replacement ended the shard](fixed/domain-loss-with-four-voters.md)
+- [On a limited link the leader sent each large entry many times](fixed/duplicate-appends-stall-shard.md)
+- [A gateway repeated a feed poll while its page was in transit](fixed/duplicate-results-stall-remote-feed.md)
+- [A node that restarted while another still drained voided that node's stop record](fixed/early-restart-voids-stop-record.md)
+- [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
+- [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
+- [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)
+- [An error reply left a healthy shard marked as silent](fixed/error-reply-marks-shard-silent.md)
+- [A busy gateway discards an outcome that grows in JSON](fixed/escaped-outcome-is-discarded.md)
+- [A commit that waited in its connection executed in the next database of the name](fixed/exchange-commit-reaches-successor.md)
+- [Blocked `Exchange` streams held input outside the budgets](fixed/exchange-input-exceeds-memory.md)
+- [Long polls over gRPC excluded the large requests of other tokens](fixed/exchange-polls-exclude-large-requests.md)
+- [Unread refusals made a node refuse every token](fixed/exchange-refusals-exhaust-budget.md)
+- [The `Exchange` streams of one token stalled a node's event loops](fixed/exchange-streams-starve-event-loops.md)
+- [One large `delete_range` on a slow link stops another shard's database for 20 s](fixed/expansion-budget-blocks-other-database.md)
+- [Expired keys kept a low disk full, and `delete_range` did not remove them](fixed/expired-keys-cannot-be-deleted.md)
+- [Keys that expired at the disk reserve stopped all replicas](fixed/expiry-fills-low-disk.md)
+- [A backup was extended from another cluster's database](fixed/extend-foreign-database.md)
+- [One rejected bundle under a string id exceeds the margin of permanent ids almost six times](fixed/failed-checks-exceed-id-margin.md)
+- [A token whose deletion was refused reached the next tenant's database](fixed/failed-deletion-grants-recreation.md)
+- [A failed `force-recovery --confirm-current-disks` took effect later](fixed/failed-override-acts-later.md)
+- [A failed `force-recovery --accept-data-loss` took effect later, and discarded commits](fixed/failed-override-loses-commits-later.md)
+- [A founding that kept failing abandoned a shard every 30 s](fixed/failing-founding-abandons-shards.md)
+- [A fast clock on the backup machine made `restore --time` omit commits](fixed/fast-backup-clock-omits-commits.md)
+- [After a deletion through a node with a fast clock, a restarting gateway refuses later retries](fixed/fast-deletion-time-refuses-later-calls.md)
+- [The simulator destroyed two of a new shard's three disks](fixed/fault-model-damages-future-founders.md)
+- [Two readers of one feed event took a gateway to 935 MiB of 512](fixed/feed-json-exceeds-memory.md)
+- [After a loss of commits, a feed position skipped the events that replace the lost ones](fixed/feed-position-survives-lost-commits.md)
+- [A node that was paused during a deletion refused a later call with `conflict`](fixed/fence-refuses-call-after-creation.md)
+- [Callers with a fixed concurrency were refused as `overloaded`](fixed/fixed-concurrency-refused.md)
+- [A flush aborted nodes whose reserve a foreign file had used](fixed/flush-fills-low-disk.md)
+- [A followed backup stayed with a lost region](fixed/follow-pinned-to-region.md)
+- [A followed backup kept the settings of its start](fixed/follow-stale-settings.md)
+- [After a rotation of the authority and a restart, `backup --follow` silently stored nothing](fixed/follow-stalls-after-authority-rotation.md)
+- [A followed backup did not read the feed before its first report](fixed/follow-start-not-buffered.md)
+- [A followed backup of a moving database stopped during an outage of the catalog](fixed/follow-stops-without-catalog.md)
+- [`force-recovery` reported success, but the survivor of two voters waited for an absent learner](fixed/force-recovery-ignores-absent-learner.md)
+- [The snapshot that replaced a withheld backlog erased an intact voter and filled its disk](fixed/forced-snapshot-fills-low-disk.md)
+- [A foreign file on one disk made its shards refuse all removals](fixed/foreign-file-refuses-removals.md)
+- [A burst, stall or failover that filled a leader's memory was refused](fixed/full-leader-queue-refuses.md)
+- [A full node never gives up replicas whose home is another region, so their databases refuse writes for ever](fixed/full-node-keeps-remote-replica.md)
+- [A full node kept another region's replica if the nodes with space were farther away](fixed/full-region-blocks-remote-writes.md)
+- [A gateway answered retries with `unavailable` behind unread large outcomes](fixed/gateway-refuses-large-retries.md)
+- [A busy node closed connections between bursts, which failed writes on Node.js 26](fixed/goaway-fails-node26-writes.md)
+- [gRPC's `CreateDatabases` refused more than 16,384 definitions](fixed/grpc-bulk-creation-limit.md)
+- [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
+- [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
+- [One node's hung disk made the logs of the two healthy nodes grow until they answered `disk_full`](fixed/hung-disk-pins-other-logs.md)
+- [An idle `Exchange` stream kept the memory of its last burst](fixed/idle-exchanges-retain-memory.md)
+- [Idle connections to the peer port kept a node from rejoining](fixed/idle-peer-connections-block-restart.md)
+- [On an idle shard, two clocks that were fast up to 2.6 s apart formed a quorum](fixed/idle-shard-joins-fast-clocks.md)
+- [A token's idle streams excluded its commits](fixed/idle-streams-refuse-commits.md)
+- [Idle streams excluded large gRPC commits](fixed/idle-streams-refuse-large-grpc-commits.md)
+- [An import accepted stale replies of KV Connect](fixed/import-accepts-stale-source.md)
+- [`import` gave up on a URL after 6 s](fixed/import-gives-up-on-short-outage.md)
+- [A resumed import did not fence the earlier run](fixed/import-mixed-snapshots.md)
+- [Incomplete request heads took a node beyond `memory_mib`](fixed/incomplete-heads.md)
+- [A host with a trailing dot founded a cluster that no command could reach](fixed/init-accepts-trailing-dot.md)
+- [A snapshot waited for minutes because earlier ones had not fitted on the disk](fixed/install-backoff-never-resets.md)
+- [An installation adopted the data of another cluster](fixed/installation-adopts-foreign-data.md)
+- [The cluster's own copy of a commit executed in the next database of the name](fixed/internal-copy-writes-successor.md)
+- [The databases of an interrupted bulk creation keep appearing for minutes, not after 3 s](fixed/interrupted-bulk-creation-is-slow.md)
+- [Three commands failed when they were repeated after an interruption](fixed/interrupted-command-cannot-be-repeated.md)
+- [One token's concurrent requests delayed another token on the event loops](fixed/json-flood-delays-other-token.md)
+- [Two voters with an empty and an old disk lost commits silently](fixed/kb1-two-voters-empty-and-old-disk.md)
+- [A delayed `PUT` changed the next database, and a delayed rotation replaced the next secret](fixed/kb10-delayed-administration.md)
+- [A node that was cut off served a database after its confirmed deletion](fixed/kb11-read-of-deleted-database.md)
+- [The status page showed false health and false commits](fixed/kb13-status-page.md)
+- [A Deno KV retry with `expireIn` conflicted, and a type error read "Writes are disabled"](fixed/kb14-deno-errors.md)
+- [A removed node formed a quorum with an erased one](fixed/kb15-removed-node-forms-quorum.md)
+- [A token worked again after its revocation had returned 200](fixed/kb17-revoked-token-returns.md)
+- [After the upgrade, an earlier tenant's token read the next tenant's database](fixed/kb19-old-token-after-upgrade.md)
+- [A former sole voter led again on an old disk](fixed/kb2-former-sole-voter.md)
+- [Retries of refused requests cut a gateway's goodput to a few percent](fixed/kb21-retry-storm.md)
+- [A survivor with every commit waited forever, and the override had no effect](fixed/kb24-survivor-waits-for-lost-member.md)
+- [A failed creation blocks its name while its shard is down](fixed/kb29-pending-creation.md)
+- [The override accepted an old disk, and did not fence the absent node](fixed/kb3-forced-recovery.md)
+- [A node with one blocked shard loop never ended](fixed/kb30-blocked-shard-loop.md)
+- [A node with a new disk cannot find the cluster after the other founders have left](fixed/kb35-new-disk-cannot-find-cluster.md)
+- [An overloaded database got its token's other databases refused](fixed/kb37-neighbor-refused.md)
+- [A disk stall of 3 s made the SDK refuse half of the calls of that time](fixed/kb38-refusals-after-pause.md)
+- [Two damaged disks in turn revived a former membership](fixed/kb4-outdated-membership.md)
+- [Types that were generated from docs/openapi.yaml lacked fields](fixed/kb46-openapi-drops-fields.md)
+- [A fast leader clock expired a lock early](fixed/kb5-fast-leader-clock.md)
+- [An attempt that waited at a paused gateway committed in the next database](fixed/kb9-string-id-after-recreation.md)
+- [After a commit while a majority's clocks were ahead, nothing in that database expired until real time caught up](fixed/keys-outlive-corrected-clocks.md)
+- [Deno KV clients lost a proxy's path prefix](fixed/kv-proxy-path-prefix.md)
+- [The retry of an identical Deno KV write got `request_id_conflict`](fixed/kv-retry-conflict.md)
+- [Three lagging `kv.watch` consumers blocked every KV call of a Deno process](fixed/kv-watch-blocks-connection.md)
+- [One commit ended the nodes that had its watches](fixed/kv-watch-ends-node.md)
+- [Deno KV watches did not leave a failed node or a full connection](fixed/kv-watch-stays-on-failed-connection.md)
+- [The native retry of a KV Connect write got `request_id_conflict`](fixed/kv-write-native-retry-conflict.md)
+- [One `delete_range` over long keys can cause an election on a busy machine](fixed/large-range-deletion-causes-election.md)
+- [Reads of 64 MB took a small node beyond `memory_mib`](fixed/large-reads-exceed-memory.md)
+- [After one large `delete_range`, a snapshot over a slow link started again and again](fixed/large-record-restarts-snapshot.md)
+- [gRPC and KV Connect decoded up to 8 MiB on an event loop](fixed/large-requests-block-event-loops.md)
+- [Reads of 64 MB beside a bulk load took a small node beyond `memory_mib`](fixed/largest-reads-exceed-memory.md)
+- [A retry under a string id that reaches the cluster only after its database was deleted and created again executes in the new one](fixed/late-string-id-reaches-successor.md)
+- [A later restore started below an earlier one](fixed/later-restore-has-lower-sequence.md)
+- [A change of the leader restarted the timeout of a silent member](fixed/leader-change-restarts-silence-timeout.md)
+- [One node that was cut off from its own region made its region-survivable databases unavailable](fixed/leader-cut-off-from-own-region.md)
+- [A leader proposed entries that did not fit on its disk](fixed/leader-proposes-beyond-free-space.md)
+- [A leader without a copy of the catalog dropped all requests](fixed/leader-without-catalog-copy.md)
+- [One uncommitted entry of a shard without a quorum made the node's log grow until healthy shards got `disk_full`](fixed/leaderless-shard-pins-log.md)
+- [A returning member's catch-up filled its disk](fixed/log-catch-up-fills-low-disk.md)
+- [A node aborted or hung when its log output failed](fixed/log-output-failure.md)
+- [A long poll confirmed its empty page at the former home of a moved database](fixed/long-poll-confirms-at-former-home.md)
+- [A cut-off or stopping gateway answered long polls with an empty page](fixed/long-poll-false-empty-page.md)
+- [After several failovers, a long poll overran `wait_ms` and ended as `timeout`](fixed/long-poll-times-out-after-failovers.md)
+- [An incomplete database answered lookups](fixed/lookup-during-restore.md)
+- [The TypeScript SDK could not look up the ids `.` and `..`](fixed/lookup-refuses-dot-id.md)
+- [`force-recovery` lost commits without an error if the survivor ran on an old image of its whole machine](fixed/machine-image-passes-override.md)
+- [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
+- [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
+- [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
+- [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
+- [The chunks of moves were outside `memory_mib`](fixed/move-chunks-outside-memory-limit.md)
+- [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
+- [A move filled the disks of its target](fixed/move-log-fills-target-disks.md)
+- [A name that was created again had the deleted rows, after its shard resumed from old disks](fixed/new-database-has-deleted-rows.md)
+- [A new machine beside an old image of a whole machine lost commits](fixed/new-machine-beside-machine-image.md)
+- [A new region is stuck for ever if its first node never runs on its original `data/`](fixed/new-region-stuck-without-first-node.md)
+- [Transfers did not wait for a cluster that was down at their start](fixed/no-retry-at-start.md)
+- [A voter on an old disk ignored a later shard](fixed/old-disk-ignores-later-shard.md)
+- [A node on an old disk was ready without a later shard](fixed/old-disk-ready-without-later-shard.md)
+- [A link that failed in one direction hid the leader](fixed/one-way-link-hides-leader.md)
+- [SDK calls that got only refusals ended at the total timeout](fixed/only-refusals-wait-for-total-timeout.md)
+- [A silent outage of S3 raised the upload timeout to 10 minutes](fixed/outage-raises-upload-timeout.md)
+- [While two regions were dead, a gateway of 512 MiB refused every large read of a healthy database](fixed/outage-refuses-large-requests.md)
+- [At the start of a region's outage, a gateway refuses large requests to healthy databases](fixed/outage-start-refuses-large-requests.md)
+- [Callers that retried at once blocked the event loop during an overload](fixed/overloaded-callers-block-event-loop.md)
+- [A batched commit got `overloaded` after it had committed](fixed/overloaded-commit-has-effect.md)
+- [After the replacement of a node, the override could not resume earlier disks](fixed/override-cannot-name-removed-node.md)
+- [`force-recovery` chose a restarted learner as the survivor, and overrode no replica](fixed/override-chooses-restarted-learner.md)
+- [`force-recovery --accept-data-loss` elected two leaders of every shard](fixed/override-elects-two-leaders.md)
+- [The override discarded the commits of a node that only the operator could not reach](fixed/override-ignores-connected-node.md)
+- [A running gateway ignored a shard that the override had resumed in a lower term](fixed/override-lowers-term-for-gateways.md)
+- [An early `force-recovery` reported success and resumed only one shard](fixed/override-omits-later-shards.md)
+- [`--accept-data-loss` failed if a voter's old catalog lacked the survivor's name](fixed/override-omits-needed-voter.md)
+- [The runbook's step after `force-recovery` destroyed the databases that only the absent nodes held](fixed/override-procedure-erases-other-shards.md)
+- [After `--accept-data-loss` had reached only one old disk, no later override resumed the shard](fixed/override-reaches-one-voter.md)
+- [A token that recreated its database got a final 403 from a lagging node](fixed/own-recreation-denied.md)
+- [A saturated gateway could delay a timeout by another 10 s](fixed/pacer-delays-timeout.md)
+- [Past bursts on connections with a watch filled their token's share](fixed/past-bursts-fill-request-share.md)
+- [After 10 s of a pause, a gateway failed Deno KV writes that it had admitted](fixed/pause-fails-kv-writes.md)
+- [A learner whose snapshot is paused blocks every placement change of its shard, also a drain](fixed/paused-learner-blocks-placement.md)
+- [A retry that waited at a paused node executed in a later database](fixed/paused-node-passes-string-id-fence.md)
+- [A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing](fixed/paused-snapshot-pins-deleted-data.md)
+- [Past bursts on connections with an event stream fill their token's share](fixed/permanent-streams-keep-tables.md)
+- [A read token with several databases filled a node's router](fixed/polls-exhaust-router.md)
+- [A `pop` with `into` was refused at the disk reserve](fixed/pop-into-refused-on-full-disk.md)
+- [One pop over a long run of deleted keys deposes the shard's leader](fixed/pop-over-tombstones-deposes-leader.md)
+- [Concurrent pops with `into` at the disk reserve stopped all replicas](fixed/pops-with-into-fill-all-disks.md)
+- [A Deno KV write without a request id applied twice behind a proxy that a setting admitted](fixed/proxied-kv-write-applies-twice.md)
+- [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
+- [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
+- [Raft states filled the last of a disk](fixed/raft-states-fill-disk.md)
+- [A few concurrent `delete_range` bundles over long keys take nodes beyond `memory_mib`](fixed/range-deletes-exceed-memory.md)
+- [The JSON text of a range was reserved only after it was written](fixed/range-escapes-unreserved.md)
+- [One rate-limited database kept the TypeScript SDK's other calls from failing over](fixed/rate-limited-tenant-blocks-failover.md)
+- [A document with the field `$serde_json::private::RawValue` could not be written again](fixed/raw-value-field-name.md)
+- [Strong reads of expiring keys wrote to a disk that refuses all bundles](fixed/reads-fill-exhausted-disk.md)
+- [A voter that returned during its removal reported that it was ready](fixed/ready-during-removal.md)
+- [A node on a new disk was ready without one of its replicas](fixed/readyz-true-without-replica.md)
+- [A region whose time was an hour behind the catalog's could not write to it](fixed/region-behind-catalog-cannot-write.md)
+- [Calls to a dead region cost healthy databases their connections](fixed/region-outage-fills-connections.md)
+- [During one region's outage, a gateway refused half of the same token's commits to healthy databases](fixed/region-outage-fills-token-share.md)
+- [During one region's outage, gateways of another refused their own healthy databases](fixed/region-outage-refuses-local.md)
+- [Rejected deletes used up the disk reserve](fixed/rejected-deletes-fill-reserve.md)
+- [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
+- [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
+- [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
+- [Two removed nodes that reached no other peer supplied a trusted copy of the catalog](fixed/removed-nodes-supply-catalog-copy.md)
+- [A repeated creation of 20,000 databases took 41 s while a region with 1% of them was down](fixed/repeated-bulk-creation-waits.md)
+- [A repeated creation deleted confirmed rows, after the catalog resumed from old disks](fixed/repeated-creation-deletes-rows.md)
+- [Repeating an unconfirmed deletion deleted the next database](fixed/repeated-deletion-removes-successor.md)
+- [A second long pause ended SDK calls as `overloaded`](fixed/repeated-pause-ends-sdk-calls-as-overloaded.md)
+- [The old admin token changed the cluster after its rotation was confirmed](fixed/replaced-admin-token-changes-cluster.md)
+- [A replaced machine was accepted by a peer that could not resolve the node's address](fixed/replaced-machine-accepted-without-dns.md)
+- [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
+- [A replaced machine confirmed a revocation through a peer that never reached its successor](fixed/replaced-machine-hides-successor.md)
+- [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
+- [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
+- [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
+- [A backlog that commits needed filled the disk of a voter below its reserve](fixed/required-backlog-fills-low-disk.md)
+- [A commit got `overloaded` for a retransmission while its first transmission committed](fixed/resent-commit-refused-after-effect.md)
+- [A restart just after the deletion of a database kept its rows on the disk](fixed/restart-forgets-deleted-database.md)
+- [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
+- [A replaced machine that started again confirmed a revocation for its paused successor](fixed/restarted-replaced-machine-confirms-revocation.md)
+- [After one commit under fast clocks, backups could not be restored, and a restore under that name refused every UUIDv7](fixed/restore-fails-after-corrected-clocks.md)
+- [A backup near sequence 2^62 could not be restored](fixed/restore-high-initial-sequence.md)
+- [`restore --all --time` included a later database](fixed/restore-includes-later-database.md)
+- [A restore after corrected clocks executed an included UUIDv7 again](fixed/restore-repeats-fast-request.md)
+- [Restores failed with a false error while one node was cut off](fixed/restore-stale-description.md)
+- [A restore starts below a source that has skipped sequence numbers](fixed/restore-starts-below-skipped-source.md)
+- [A restore to a time omitted a commit before that time](fixed/restore-time-omits-commits.md)
+- [`restore` and `import` depended on the clock of their machine](fixed/restore-uses-local-clock.md)
+- [A token worked after its confirmed revocation, once the catalog had resumed from old disks](fixed/resumed-catalog-diverges-from-copies.md)
+- [A new database had another tenant's rows after the catalog resumed from old disks](fixed/resumed-catalog-reuses-database-id.md)
+- [A resumed catalog issued a node id again](fixed/resumed-catalog-reuses-node-id.md)
+- [A resumed catalog issued the id of a shard or region again](fixed/resumed-catalog-reuses-shard-id.md)
+- [A resumed shard acknowledged commits and answered reads with 404](fixed/resumed-shard-denies-existing-databases.md)
+- [A shard that had lost commits issued their versionstamps again](fixed/resumed-shard-repeats-versionstamps.md)
+- [The planner retained a departing voter of the wrong zone](fixed/retained-voter-shares-zone.md)
+- [`retire-region` retired a region whose nodes answered it with 401](fixed/retire-region-ignores-refusing-nodes.md)
+- [`retire-region` listed intact databases as lost](fixed/retire-region-lists-intact-database.md)
+- [A database that was moving to a retired region hung for ever](fixed/retire-region-omits-sealed-database.md)
+- [`retire-region` retired a region whose nodes ran](fixed/retire-region-while-running.md)
+- [A change after `retire-region` never reached the target of a move](fixed/retired-source-skips-deletion.md)
+- [One batch of retries loads all recorded outcomes at once, and takes a node to over twice `memory_mib`](fixed/retried-outcomes-exceed-memory.md)
+- [On Deno with TLS, every retry used the same silent connection](fixed/retries-reuse-silent-connection.md)
+- [Retries for one unavailable database kept other calls from leaving a dead gateway](fixed/retry-budget-starves-other-databases.md)
+- [A retry with a large outcome was refused as `overloaded`](fixed/retry-refused-as-overloaded.md)
+- [A node that was down while its peers were replaced never rejoins, even with a current spec.json](fixed/returning-node-ignores-current-spec.md)
+- [The streams of an unreachable shard were silent for 15 s, and outlived a revocation by 10 s](fixed/revoked-stream-outlives-bound.md)
+- [A revoked token kept working in a region that was cut off, and nothing could end it](fixed/revoked-token-in-isolated-region.md)
+- [A revoked token committed a KV Connect write at a time of its choice](fixed/revoked-token-kv-write.md)
+- [A graceful stop answered waiting long polls with 503](fixed/rolling-restart-fails-long-polls.md)
+- [The connections of a replaced secret stayed protected](fixed/rotated-secret-keeps-connections.md)
+- [After a certificate rotation, the next restart of a node stalled gateways of other regions for 8 s](fixed/rotation-disables-stateless-reset.md)
+- [Nodes reloaded a certificate that was not valid yet, and every new client connection failed](fixed/rotation-installs-future-certificate.md)
+- [A rotation from an earlier copy of the directory skipped a node](fixed/rotation-skips-unlisted-node.md)
+- [Administration calls of the Rust SDK did not leave a silent gateway](fixed/rust-admin-no-failover.md)
+- [Behind a load balancer, a Rust client stayed on a node that had lost its peers](fixed/rust-balancer-pins-cut-off-node.md)
+- [The Rust SDK sent a commit after its future was dropped](fixed/rust-dropped-commit-sent.md)
+- [One cut-off node stalled Rust `watch_changes` streams until `FeedTrimmed`](fixed/rust-feed-pinned-to-cut-off-gateway.md)
+- [One node without peers reduced a sequential Rust caller to one commit per second](fixed/rust-keeps-using-cut-off-gateway.md)
+- [In Rust, `key![-0.0]` was another key than `key![0.0]`](fixed/rust-negative-zero-key.md)
+- [An unavailable region stalled a Rust client's calls to healthy databases](fixed/rust-outage-blocks-other-databases.md)
+- [Behind an HTTP/2 proxy, a Rust client with steady load stayed on a paused node](fixed/rust-proxy-frames-hide-silence.md)
+- [Behind an HTTP/2 proxy, a Rust client stayed on a removed or partly cut-off node](fixed/rust-proxy-pins-busy-stream.md)
+- [The Rust client aborted a slow unary upload until the total timeout](fixed/rust-replaces-uploading-connection.md)
+- [The Rust SDK copied a slow upload to every gateway](fixed/rust-sdk-copies-slow-upload.md)
+- [The Rust SDK waited for ever in a TLS handshake](fixed/rust-tls-handshake-never-ends.md)
+- [Idle `watch_changes` streams stalled all other calls of a Rust client](fixed/rust-watchers-block-commits.md)
+- [Below about 9 Mbit/s to S3, `restore` and `backup` transferred the same objects repeatedly](fixed/s3-timeout-livelock.md)
+- [A scoped token's list showed a deleted database and old settings](fixed/scoped-list-stale-copy.md)
+- [A resumed move could seal an idle database toward a target without a quorum](fixed/seal-without-target-quorum.md)
+- [Another token's idle streams excluded a token's commits](fixed/second-token-streams-refuse-commits.md)
+- [On workerd, the recipe `SettingsCache` kept returning a stale value](fixed/settings-cache-stale-in-edge-runtime.md)
+- [A silent first node added 30 s to each request of a `cluster` command](fixed/silent-first-node-delays-commands.md)
+- [With `fetch`, calls failed after a balancer had lost its idle connections](fixed/silent-pool-stalls-bun-and-workerd.md)
+- [After a balancer lost its connections, a TypeScript call waited for 30 s](fixed/silent-pooled-sockets-stall-call.md)
+- [Creations that started together exceeded a token's share of database names](fixed/simultaneous-creations-exceed-name-share.md)
+- [A slow clock and a restart expired a new lock](fixed/slow-clock-expires-lock-early.md)
+- [After a saturation, a silent leader is replaced only after more than a second](fixed/slow-failover-after-saturation.md)
+- [A leader that needed longer than the request timeout for 256 bundles collapsed under overload](fixed/slow-leader-collapses.md)
+- [A leader with a slow clock returned an expired key to a strong read](fixed/slow-leader-reads-expired-key.md)
+- [A leader with slow id lookups spent them on requests whose callers had timed out](fixed/slow-leader-serves-expired-requests.md)
+- [Slow eventual reads of one database make the range reads of all other databases time out](fixed/slow-reads-starve-other-databases.md)
+- [A move from a slow source never reached the end of its log](fixed/slow-source-never-ends-move.md)
+- [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
+- [A resumed leader used a past commit time](fixed/stale-commit-time.md)
+- [An earlier copy of the cluster directory was accepted if half of the nodes had missed the rotation](fixed/stale-directory-passes-on-a-tie.md)
+- [A cluster directory from before a rotation of the authority made the retired secrets valid again](fixed/stale-directory-revives-retired-secrets.md)
+- [A replaced machine confirmed a revocation through a stale DNS record](fixed/stale-dns-record-confirms-revocation.md)
+- [An idle router accepted a leader of an earlier term](fixed/stale-leader-query.md)
+- [A member with a stalled disk was never removed, so a restart of another node stopped all their shards](fixed/stalled-disk-blocks-restart.md)
+- [When a move's target failed, the source's node refused all other databases for 16 s](fixed/stalled-move-fills-router.md)
+- [While one region's disks stalled, gateways of another refused healthy databases](fixed/stalled-region-fills-router.md)
+- [A node without replicas that reached no other node was ready and healthy](fixed/status-healthy-with-isolated-node.md)
+- [`status` was healthy while links within a region were down](fixed/status-healthy-with-local-link-down.md)
+- [`status` was healthy while a listed database was missing from its shard](fixed/status-omits-missing-database.md)
+- [A node that had just accepted an invitation became a voter during its graceful stop](fixed/stop-during-promotion.md)
+- [A node became a voter during its graceful stop, and its restart then needed the operator](fixed/stopping-node-becomes-voter.md)
+- [A superseded load retried silently](fixed/superseded-restore-hangs.md)
+- [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
+- [A token command succeeded when its output was a broken pipe](fixed/token-command-broken-pipe.md)
+- [A power loss during a flush quarantined intact data](fixed/torn-manifest-after-power-loss.md)
+- [`transact` failed within its documented limits](fixed/transact-hidden-limits.md)
+- [A list that waited for a validation saw later writes of its run](fixed/transact-list-sees-later-writes.md)
+- [A large read-only transaction could see one of two keys that expire together](fixed/transact-misses-expiry-between-parts.md)
+- [A failed read in `transact` ended the Node.js process](fixed/transact-read-failure-ends-process.md)
+- [`transact` read some numbers differently from `getEntry`](fixed/transact-reencodes-documents.md)
+- [A stale cache caused 20 conflicts on an idle database](fixed/transact-stale-cache-conflicts.md)
+- [A stale cache made a correct transaction loop for ever](fixed/transact-stale-cache-hang.md)
+- [While commits were refused, a stale cache made a transaction fail that needed no write](fixed/transact-stale-cache-refused-commit.md)
+- [A restore or first backup that ran across a loss of commits reported success with wrong data](fixed/transfer-spans-accepted-loss.md)
+- [A backup reported a trimmed feed as lost commits](fixed/trimmed-feed-reported-as-loss.md)
+- [`@deno/kv`'s `list` ended early without an error](fixed/truncated-kv-list-succeeds.md)
+- [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
+- [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
+- [A node that the catalog had lost served reads, although no revocation waited for it](fixed/unlisted-node-serves-tokens.md)
+- [A large database without space for its move blocked the balance](fixed/unmovable-database-blocks-balance.md)
+- [One unreadable sector in an owner, identity or watermark file ended every start](fixed/unreadable-metadata-crash-loop.md)
+- [An unreadable sector was never repaired](fixed/unreadable-sector-crash-loop.md)
+- [Unsent outcomes counted toward no budget](fixed/unreserved-outcome-memory.md)
+- [One read token took unlimited memory on one connection](fixed/unreserved-stream-memory.md)
+- [A power loss soon after the installation lost every commit](fixed/unsynced-identity-loses-commits.md)
+- [A restarted node never rejoined if the peers' names also had a silent address](fixed/unused-address-splits-region.md)
+- [The first start after the upgrade accepted a truncated `MANIFEST`](fixed/upgrade-accepts-truncated-manifest.md)
+- [The first start after the upgrade adopted another cluster's replicas if their catalog was gone](fixed/upgrade-adopts-foreign-replicas.md)
+- [A future UUIDv7 executed again after a restore by the first release](fixed/upgrade-future-id-executes-again.md)
+- [After an upgrade, nodes reported that the catalog had lost changes](fixed/upgrade-reports-lost-changes.md)
+- [Behind a balancer, large TypeScript commits waited up to 20 s for a silent node](fixed/upload-probes-delay-failover.md)
+- [An import from a URL succeeded beside a writer that only deletes](fixed/url-import-accepts-deleting-writer.md)
+- [An import from a URL never finished while keys of the source expired](fixed/url-import-never-verifies-expiring-keys.md)
+- [A variable commit latency shrank a gateway's window to a small part of the capacity](fixed/variable-latency-collapses-window.md)
+- [A voter's snapshot fills its disk](fixed/voter-snapshot-fills-disk.md)
+- [One waiting call retained its whole `Exchange` message](fixed/waiting-call-retains-message.md)
+- [`watchChanges` never caught up over a limited link](fixed/watch-slow-link-livelock.md)
+- [A gateway's window stayed nearly empty for 30 s after a stall](fixed/window-collapses-after-stall.md)
+- [A voter whose backlog is withheld gets no deletion while its shard stays large](fixed/withheld-log-blocks-deletion-on-voter.md)
+- [A follower whose backlog was withheld never got the deletion that freed its disk](fixed/withheld-log-blocks-deletion.md)
+- [The loss of one zone, or the registration of six nodes, cut a gateway off from a region for 35 s](fixed/zone-loss-removes-all-ingresses.md)
