@@ -2,7 +2,7 @@
 
 The disk and memory budgets were meant to replace separate checks, and thereby shrink the code.
 
-| | `08ba9a9b` | `ee935914` | Target |
+| | `08ba9a9b` | `cb015e0d` | Target |
 |---|---|---|---|
 | Limiters on the request path | 50 | 54 | At most 30: **missed** |
 | Ways to wait for memory | 5 | 1 | 1 |
@@ -22,4 +22,4 @@ definition and the count of 53, and [the disk budget](../decisions/disk-budget.m
 - The leader's check that an entry fits replaced its check for the last free space, and reads the same budget.
 
 Production lines are those of `crates/*/src` and `sdk/typescript/src`, with comments and empty lines. They exclude `tools/`, files of tests, and inline test modules.
-Most of the growth is features: game operations, read replicas, feed relays, the path table and the backup of all databases.
+The crates `pipeline`, `proto`, `routing`, `client`, `backup` and the new `feed` grew most.
