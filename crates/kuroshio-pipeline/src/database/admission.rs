@@ -24,6 +24,7 @@ use crate::budget::{estimate_cost_bytes, estimate_read_cost_bytes};
 use crate::commit_read::PendingRead;
 use crate::context::Context;
 use crate::evaluator::Work;
+use crate::format::descriptor::DatabaseState;
 use crate::format::erasure::ErasureFilter;
 use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
@@ -135,6 +136,9 @@ impl Database {
         let kind = bundle_hash.map_or(WaiterKind::Cancellation, WaiterKind::Commit);
         if let Some(request) = self.requests.find_request(&id) {
             context.metrics.duplicate_count += 1;
+            if request.record.is_some() && self.committed.header.state == DatabaseState::Deleted {
+                return context.gate.hold_reply(self.id, waiter, encode_database_not_found());
+            }
             return request.join_waiter(
                 self.id,
                 waiter,
@@ -253,6 +257,10 @@ impl Database {
                 continue;
             };
             match record {
+                // The deletion has discarded the unfinished erasures, and a creation may precede the reply's barrier.
+                Some(_) if self.committed.header.state == DatabaseState::Deleted => {
+                    self.refuse_request(index, Refusal::DatabaseNotFound, context)
+                }
                 Some(record) => {
                     context.metrics.duplicate_count += 1;
                     self.remove_request(index, context).publish_record(self.id, record, &mut context.gate);

@@ -164,3 +164,38 @@ fn sweep_is_paced_and_outlasts_a_failover_and_a_full_disk() {
         assert_eq!(request_bytes, stored_bytes);
     }
 }
+
+#[test]
+fn retry_between_a_deletion_and_a_creation_returns_no_erased_value() {
+    for is_record_applied in [true, false] {
+        let mut host = start_host_with_player(PipelineConfig::default());
+        let id = host.generate_id();
+        host.send_request(DATABASE, build_failing_commit(id.clone()));
+        if is_record_applied {
+            host.run_until_idle()
+        } else {
+            commit_without_apply(&mut host)
+        }
+        host.send_mutations(DATABASE, build_erasure());
+        host.send_request(DATABASE, Operation::Delete { revision: 2 });
+        commit_without_apply(&mut host);
+
+        // The creation commits before the read barrier of the retry.
+        let token = host.send_request(DATABASE, build_failing_commit(id));
+        let creation =
+            host.send_request(DATABASE, Operation::Configure { revision: 3, settings: Default::default() });
+        for _ in 0..3 {
+            host.run_evaluation();
+            while host.commit_entry().is_some() {}
+            host.write_entries(host.committed.len());
+            host.report_applied_entries();
+        }
+        assert!(host.replies[&creation].is_ok() && !host.replies.contains_key(&token));
+        host.run_until_idle();
+        let result = &host.replies[&token];
+        assert!(
+            matches!(result, Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound),
+            "{result:?}"
+        );
+    }
+}
