@@ -184,13 +184,14 @@ impl DatabaseClient {
 
     /// Checks that the leader of each listed head has kept to its time bound, within what a majority's clocks may have stepped back.
     fn check_heads(&self, positions: &[FeedPosition], bounds: ClockBounds) {
+        // A quorum that disproves the confirmed time replaces it by its lowest reading, which may be that of the slowest clock.
+        let has_wrong_majority = bounds.max_majority_lead_ms + bounds.max_majority_lag_ms > 0;
+        let max_step_ms = if has_wrong_majority { bounds.max_skew_ms } else { 0 };
         for head @ &DatabaseHead { position, min_next_time_ms, .. } in self.0.heads.borrow().iter() {
             let early_position = positions.iter().find(|later| {
                 later.sequence > position.sequence
                     && later.history_id.epoch_id == position.history_id.epoch_id
-                    && (1..min_next_time_ms
-                        .saturating_sub(bounds.max_majority_lead_ms + bounds.max_majority_lag_ms))
-                        .contains(&later.history_id.time_ms)
+                    && (1..min_next_time_ms.saturating_sub(max_step_ms)).contains(&later.history_id.time_ms)
             });
             assert!(
                 early_position.is_none(),
