@@ -117,7 +117,7 @@ What remains:
 ### What the run changed in the benchmark
 
 - Each worker sent the owner its own copy of the season counter's 37 million feed events. That nearly filled three nodes' disks, took 8 minutes, and exceeded the owner's 24 GiB.
-  The workers now compare digests of blocks, and send each block once. That is tested, and not yet measured at this size.
+  The workers now compare digests of blocks, and send each block once. In the third attempt, the exchange and the verification took about 2 minutes.
 - A bundle that was refused early in the run could not be cancelled after it, so its database's verification ended at the next gap. The replay now requires that it had no effect.
 
 ## Third attempt
@@ -127,3 +127,44 @@ They were reproduced with competing processes, and only VMs can show whether tho
 
 The scaled-down form passed at `4ff9e562`: 12 nodes and three workers at 36,000/s for 75 s, with a kill, a slow node, a pause and the loss of a zone with its repair.
 None of 2.7 million transactions was unanswered or wrong. The classes' p99 was 37 to 43 ms, and their p99.9 165 to 203.
+
+The build was a release build of `c396909a`, on new VMs with 8 GiB of disk for data. The faults were those of the second attempt.
+
+**It missed: 373,635 of 300 million transactions were unanswered (0.12%), and the p99 of the median second was 126 to 172 ms.** All nine workers reported.
+Of 753 million answers none was wrong. The verification of 59 databases is incomplete, because the outcomes of unanswered requests had passed their retention.
+Two subscribers lagged. The nodes used 46.3 cores, or 185 µs per transaction. The median VM spent 0.57 cores on its node and 0.75 on the tunnel and the kernel, and lost 0.18 to steal.
+
+| Tenant | Unanswered | Commit p50 | p99 | p99.9 | p99 of the median second |
+|---|---|---|---|---|---|
+| `inventory` | 357,888 | 53 | 608 | Unanswered | 159 |
+| `leaderboard` | 11,355 | 56 | 267 | 1,098 | 154 |
+| `matchmaking` | 254 | 51 | 234 | 1,560 | 147 |
+| `rate_limiter` | 4,138 | 63 | 234 | 1,482 | 172 |
+| `season_counter` | 0 | 56 | 220 | 694 | 126 |
+
+| Second | Fault | Per-second p99 of `inventory`, ms |
+|---|---|---|
+| 207 | A node is killed for 10 s | Up to 293 |
+| 287 | A node runs in alternate 100 ms for 20 s | Up to 162, and once 255 |
+| 387, 467, 547 | A cut node, a late node, and a cut between two regions | Hidden by the move below |
+| 662 | A node loses its power for 10 s | 623, then normal |
+| 802 | A zone of singapore is cut off for 60 s | 150 to 440 for 40 s. During the repair 400 to 2,600, with over 0.1% unanswered in 11 seconds, and over 1% of `inventory` in none |
+
+| Seconds | Refusals by routers | By leaders |
+|---|---|---|
+| Before 355 | 18,059 | 1,248 |
+| 355 to 580 | 493,298 | 227,344 |
+| 580 to 800 | 0 | 0 |
+| 800 to 880, the zone | 70,462 | 0 |
+| The rest | 8,449 | 0 |
+
+A refusal is one attempt, which the SDK may repeat.
+
+1. **The two fixes hold.** The season counter lost no transaction, against 1.55 million, and had a hot leader throughout. The zone's loss caused 70,000 refusals, against 0.9 million.
+2. **88% of the refusals came from one move.** The hottest `inventory` database began to move to a shard of its own in second 226. A node with replicas of both shards reached its disk reserve,
+   because the feed was still growing toward its retention. The move ended only in second 560. The second attempt had moved the same database without that.
+   It is a [known issue](../../docs/operating/known-issues.md), and it made `inventory` worse than before.
+3. **The median second has not improved.** It was 110 to 136 ms in the first 200 s. By the estimate above, these VMs leave the product 10 of the target's 60 ms.
+4. Nodes were called slow 1,361 times, and leaders changed about 1,500 times. Whether those transfers lower or raise the p99 is not measured.
+
+The two later questions, one title at 177,000/s and 972 VMs, were not asked, because this one failed.
