@@ -145,3 +145,4 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Long runs of the simulator](measurements/simulator-seeds.md)
 - [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)
 - [Fault tests of `backup --all`, hedging, erasures and the wait queue](measurements/backup-and-hedging-fault-runs.md)
+- [The promise check of `cb015e0d`](measurements/promise-check.md)
