@@ -4,6 +4,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Open
 
+- [Balance prolongs the move of a hot database until a disk reaches its reserve](open/balance-prolongs-move-until-disk-fills.md)
 - [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)

@@ -3,12 +3,13 @@
 mod disk_space;
 mod drains;
 mod hot_shards;
+mod unfinished_moves;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_catalog::fixtures::{build_record, build_topology};
-use kuroshio_catalog::{DatabaseRecord, DatabaseState, MembershipChange, NodeDefinition};
+use kuroshio_catalog::{DatabaseRecord, DatabaseState, MembershipChange, MoveTarget, NodeDefinition};
 use kuroshio_proto::{DatabaseId, DiskId, Route};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -43,6 +44,8 @@ struct Model {
     request_cpu_us: u64,
     random: StdRng,
     aborts_moves: bool,
+    /// Whether moves begin and never end.
+    stalls_moves: bool,
     move_count: usize,
     /// The number of replicas that have been copied.
     transfer_count: usize,
@@ -68,6 +71,7 @@ impl Model {
             request_cpu_us: 0,
             random: StdRng::seed_from_u64(0),
             aborts_moves: false,
+            stalls_moves: false,
             move_count: 0,
             transfer_count: 0,
         };
@@ -133,6 +137,9 @@ impl Model {
             samples.get_mut(&shard).unwrap().push(sample);
             *inventory.counts.entry(shard).or_default() += 1;
             inventory.records.insert(database, Arc::new(record.clone()));
+            inventory
+                .moving_shards
+                .extend(record.move_target.iter().flat_map(|target| [shard, target.shard]));
         }
         for (shard, databases) in samples {
             let size_bytes = databases.iter().map(|sample| sample.size_bytes).sum();
@@ -280,7 +287,11 @@ impl Model {
         for (name, source, target) in &plan.moves {
             let (record, ..) = self.databases.iter_mut().find(|(record, ..)| record.name == *name).unwrap();
             assert!(record.route.shard == *source && self.topology.shards[target].is_founded());
-            record.route.shard = if self.aborts_moves { *source } else { *target };
+            if self.stalls_moves {
+                record.move_target = Some(MoveTarget { shard: *target, survive: record.survive });
+            } else if !self.aborts_moves {
+                record.route.shard = *target;
+            }
             self.move_count += 1;
         }
         let keys: BTreeSet<_> = plan.records.iter().map(Record::build_key).collect();
