@@ -71,8 +71,10 @@ impl<'a> Planner<'a> {
             let is_full = |node| observation.is_node_full(node);
             // A full node gives one replica at a time, because that may free enough space.
             sources.retain(|&node| !is_full(node) || !self.departing_nodes.contains(&node));
+            // The catch-up of a new member would prolong the move of a database, and its use of disk space.
+            let may_balance = is_local && !observation.databases.moving_shards.contains(&shard.id);
             sources.retain(|&node| {
-                is_full(node) || (is_local && min_target_load < MAX_LOAD_RATIO * get_load(node))
+                is_full(node) || (may_balance && min_target_load < MAX_LOAD_RATIO * get_load(node))
             });
             sources.sort_by(|&a, &b| {
                 get_load(b).total_cmp(&get_load(a)).then((a == status.leader).cmp(&(b == status.leader)))

@@ -2,9 +2,7 @@
 
 use super::*;
 
-/// An open bug: see `journal/bugs/open/balance-prolongs-move-until-disk-fills.md`.
 #[test]
-#[should_panic(expected = "balance replaced a member of the target")]
 fn balance_keeps_the_members_of_the_target_of_a_move() {
     let mut model = Model::new(&[9]);
     model.stalls_moves = true;
