@@ -4,7 +4,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Open
 
-- [Balance prolongs the move of a hot database until a disk reaches its reserve](open/balance-prolongs-move-until-disk-fills.md)
 - [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
@@ -36,6 +35,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A backup omitted the purges of its feed](fixed/backup-omits-purges.md)
 - [A followed backup wrote below the mount point of its volume](fixed/backup-volume-remount.md)
 - [An optional balance move pushes a node below its reserve, so a healthy database refuses writes again and again](fixed/balance-fills-node-repeatedly.md)
+- [Balance prolongs the move of a hot database until a disk reaches its reserve](fixed/balance-prolongs-move-until-disk-fills.md)
 - [One tenant's bigint sums delayed other databases](fixed/bigint-sums-stall-node.md)
 - [A node with one blocked task or job never ended](fixed/blocked-task-or-job.md)
 - [An oversized body got `not_committed`, although another copy of its bundle committed](fixed/body-limit-not-committed.md)

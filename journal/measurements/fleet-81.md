@@ -163,8 +163,10 @@ A refusal is one attempt, which the SDK may repeat.
 1. **The two fixes hold.** The season counter lost no transaction, against 1.55 million, and had a hot leader throughout. The zone's loss caused 70,000 refusals, against 0.9 million.
 2. **88% of the refusals came from one move.** The hottest `inventory` database began to move to a shard of its own in second 226. A node with replicas of both shards reached its disk reserve,
    because the feed was still growing toward its retention. The move ended only in second 560. The second attempt had moved the same database without that.
-   It is a [known issue](../../docs/operating/known-issues.md), and it made `inventory` worse than before.
+   [Balance had replaced a member of its target](../bugs/fixed/balance-prolongs-move-until-disk-fills.md), which made `inventory` worse than before.
 3. **The median second has not improved.** It was 110 to 136 ms in the first 200 s. By the estimate above, these VMs leave the product 10 of the target's 60 ms.
 4. Nodes were called slow 1,361 times, and leaders changed about 1,500 times. Whether those transfers lower or raise the p99 is not measured.
 
-The two later questions, one title at 177,000/s and 972 VMs, were not asked, because this one failed.
+## Fourth attempt
+
+Does the fix of that move remove the refusals? One host has no disk that fills at this rate. The set-up and the faults are unchanged.

@@ -1,9 +1,9 @@
 # Balance prolongs the move of a hot database until a disk reaches its reserve
 
-**Open.** Found in the [third attempt on 81 machines](../../measurements/fleet-81.md#third-attempt) at `c396909a`, where it caused 88% of the refusals and most of the
+Found in the [third attempt on 81 machines](../../measurements/fleet-81.md#third-attempt) at `c396909a`, where it caused 88% of the refusals and most of the
 373,635 transactions without an outcome. No answer was wrong. The nodes had 8 GiB of disk, and the database took 11,000 bundles/s.
 
-**Cause.** `balance_replicas` ignores `moving_shards`. `start_moves` only restarts its delay once, so a move that lasts longer than `balance_delay_ms` can lose a member of its target.
+**Cause.** `balance_replicas` ignored `moving_shards`. `start_moves` only restarts its delay once, so a move that lasts longer than `balance_delay_ms` can lose a member of its target.
 The catch-up of the new member then limits the move, while the old member keeps its copy. The planner checks a move's space only at its start, without the growth of the feed
 or the move log, and nothing aborts a move that fills a disk of its source.
 
@@ -46,12 +46,13 @@ Its move of this database began about 100 s earlier in the run, when the feed wa
 
 It is not proven that the move would have ended before the reserve without the replacement.
 
-## Possible fix
+## Fix
 
-1. Exclude `moving_shards` from the optional transfers of `balance_replicas`. With that one condition the test below passes, as do the planner's other tests. It has not run on real processes.
-2. Abort an unsealed move that the planner began once a member of both shards has no spare space. That frees the copy and the move log, and the backoff of moves already exists.
-3. Prefer founders outside the source, and add the feed's remaining growth to `estimate_stored_bytes`.
+`balance_replicas` excludes `moving_shards` from its optional transfers. Two further changes are not built:
+
+1. Abort an unsealed move that the planner began once a member of both shards has no spare space. That frees the copy and the move log, and the backoff of moves already exists.
+2. Prefer founders outside the source, and add the feed's remaining growth to `estimate_stored_bytes`.
 
 Larger disks avoid the refusals, but not the slow move.
 
-**Test.** `balance_keeps_the_members_of_the_target_of_a_move` in the planner's `unfinished_moves.rs` is expected to fail. It is model-run, and covers the replacement, not the refusals.
+**Test.** `balance_keeps_the_members_of_the_target_of_a_move` in the planner's `unfinished_moves.rs` failed before the fix. It is model-run, and covers the replacement, not the refusals.
