@@ -183,10 +183,10 @@ impl DatabaseClient {
     }
 
     /// Checks that the leader of each listed head has kept to its time bound, within what a majority's clocks may have stepped back.
-    fn check_heads(&self, positions: &[FeedPosition], bounds: ClockBounds) {
+    fn check_heads(&self, positions: &[FeedPosition], bounds: ClockBounds, highest_lag_ms: u64) {
         // A quorum that disproves the confirmed time replaces it by its lowest reading, which may be that of the slowest clock.
         let has_wrong_majority = bounds.max_majority_lead_ms + bounds.max_majority_lag_ms > 0;
-        let max_step_ms = if has_wrong_majority { bounds.max_skew_ms } else { 0 };
+        let max_step_ms = if has_wrong_majority { bounds.max_majority_lead_ms + highest_lag_ms } else { 0 };
         for head @ &DatabaseHead { position, min_next_time_ms, .. } in self.0.heads.borrow().iter() {
             let early_position = positions.iter().find(|later| {
                 later.sequence > position.sequence
@@ -257,13 +257,13 @@ impl DatabaseClient {
             }
         }
         // The closing calls take numbers too, and a shard can shrink to one voter or move while they run.
-        let bounds = measure_clock_bounds(simulation, &self.0.routes.borrow());
+        let (bounds, highest_lag_ms) = measure_clock_bounds(simulation, &self.0.routes.borrow());
         assert!(
             !self.0.has_refused_ttl.get()
                 || bounds.max_lead_ms + bounds.max_majority_lag_ms > MAX_TIME_LEAD_MS,
             "history: a TTL was refused as late, although the clocks were within {bounds:?}"
         );
-        self.check_heads(&positions, bounds);
+        self.check_heads(&positions, bounds, highest_lag_ms);
         history.set_clock_bounds(bounds);
         check_history(&history)
             .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
@@ -291,8 +291,8 @@ fn bound_clock_errors(clocks: &[(ClockErrors, bool)], max_slew_us: u64) -> [u64;
 }
 
 /// One wrong clock must neither advance the commit time nor shorten a lifetime, unless its node was the only voter. Nor
-/// must a step of any number of wall clocks.
-fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockBounds {
+/// must a step of any number of wall clocks. It also returns the highest lag of any clock, in milliseconds.
+fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> (ClockBounds, u64) {
     let (mut leads, mut lags, mut max_rate) = (Vec::new(), Vec::new(), NOMINAL_RATE);
     for node in simulation.nodes.values() {
         let mut clock = node.clock.lock();
@@ -315,7 +315,7 @@ fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockB
     let excess_us = max_age_us - max_age_us * NOMINAL_RATE / max_rate;
     let max_skew_ms = highest_lead_ms + highest_lag_ms;
     let max_reading_delay_us = timing.retransmit_timeout_us + timing.round_trip_us;
-    ClockBounds {
+    let bounds = ClockBounds {
         origin_unix_ms: START_WALL_MS,
         max_lead_ms: max_majority_lead_ms + excess_us.div_ceil(1000),
         // Readings and their ages are rounded to milliseconds.
@@ -323,5 +323,6 @@ fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockB
         max_majority_lead_ms,
         max_majority_lag_ms,
         max_skew_ms,
-    }
+    };
+    (bounds, highest_lag_ms)
 }
