@@ -156,3 +156,10 @@ The reviewing model wrote none of them. No test was removed.
 | Stricter | An erasure under a reused id excuses a missing value only if its bundle explains the outcome. Half of the slow leaders have followers that were slow recently; seed 7159 keeps its schedule. The benchmark verifies that an expired refused bundle has no effect. The restore between two passes is no longer an expected failure |
 
 The two new tests with real processes or sockets, of the restore between two passes and of unread gRPC replies, passed 3 of 3 runs on a fifth of one core.
+
+### Changes after the promise check
+
+| Check | Verdict |
+|---|---|
+| The simulator's time bound of listed heads | The earlier rule was wrong: a quorum that disproves its time adopts its lowest reading, as in seed 1011654. `7b9ecde2` then also tolerated the lead of the fastest clock. The bound is now the majority's lead plus the slowest clock's lag, and still 0 with a correct majority. That seed and the fixed ones pass |
+| The [promise check](../measurements/promise-check.md#findings) accepts a lease that ends up to 100 ms late | Weaker than its first form, which required more than the manual's *at least* `lease_ms`. It still refuses an early end and a short lease, and compares the whole outcome. The repository's checker has the same rule, with a bound from the injected clock errors. Accepted |
