@@ -50,6 +50,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The catalog resumed from an image of a whole machine from when that was its only voter](fixed/catalog-resumes-from-sole-voter-image.md)
 - [Changes that preceded the reconciliation of a resumed catalog gave wrong results](fixed/change-precedes-reconciliation.md)
 - [The checker reported the early expiry of a key that was never written](fixed/checker-assumes-unseen-deadline.md)
+- [The checker gave one counter's deadline to another](fixed/checker-confuses-kept-deadline.md)
 - [The checker expected `key_exists` for a rejection by a new leader](fixed/checker-guesses-term-of-rejection.md)
 - [`kuroshio commit` reported `not_committed` for an empty or truncated argument](fixed/cli-empty-argument-not-committed.md)
 - [`kuroshio commit` reported `not_committed` for empty input](fixed/cli-empty-input-not-committed.md)

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{
-    Bundle, Entry, Expiry, FeedEvent, Mutation, MutationResult, Outcome, Response, Versionstamp,
+    Bundle, Entry, Expiry, FeedEvent, Key, Mutation, MutationResult, Outcome, Response, Versionstamp,
 };
 
 use crate::model::claim::parse_lease_key;
@@ -26,6 +26,10 @@ pub(crate) struct Lifetimes {
     clock: Option<ClockBounds>,
     /// The deadlines that each sequence number is known to have written.
     written_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
+    /// Those of [`History::record_written_deadline`], which have no key.
+    recorded_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
+    /// The deadlines that answers show for each key. A counter keeps its deadline through later sequence numbers.
+    shown_deadlines_ms: BTreeMap<Key, BTreeSet<u64>>,
 }
 
 pub(crate) fn list_outcome_entries(outcome: &Outcome) -> Vec<&Entry> {
@@ -48,6 +52,7 @@ pub(crate) fn list_outcome_entries(outcome: &Outcome) -> Vec<&Entry> {
 impl Lifetimes {
     pub fn new(history: &History, events: &BTreeMap<u64, &FeedEvent>) -> Self {
         let mut written_deadlines_ms = history.written_deadlines_ms.clone();
+        let mut shown_deadlines_ms = BTreeMap::<Key, BTreeSet<u64>>::new();
         let entries = history.calls.iter().flat_map(|call| match &call.result {
             Ok(Response::Outcome(outcome)) => list_outcome_entries(outcome),
             Ok(Response::Read(read)) => read
@@ -64,13 +69,27 @@ impl Lifetimes {
         for (versionstamp, key, expires_at_ms) in
             changes.chain(entries.map(|entry| (entry.versionstamp, &entry.key, entry.expires_at_ms)))
         {
+            if let Some(deadline_ms) = expires_at_ms {
+                shown_deadlines_ms.entry(key.clone()).or_default().insert(deadline_ms);
+            }
             for deadline_ms in
                 expires_at_ms.into_iter().chain(parse_lease_key(key).map(|(deadline_ms, _)| deadline_ms))
             {
                 written_deadlines_ms.entry(versionstamp.sequence).or_default().insert(deadline_ms);
             }
         }
-        Self { clock: history.options.clock, written_deadlines_ms }
+        let recorded_deadlines_ms = history.written_deadlines_ms.clone();
+        Self { clock: history.options.clock, written_deadlines_ms, recorded_deadlines_ms, shown_deadlines_ms }
+    }
+
+    /// Returns whether `entry` has a deadline that is neither shown for its key nor recorded for its sequence number.
+    fn has_unknown_deadline(&self, entry: &Entry) -> bool {
+        let known_sets = [
+            self.shown_deadlines_ms.get(&entry.key),
+            self.recorded_deadlines_ms.get(&entry.versionstamp.sequence),
+        ];
+        (entry.expires_at_ms)
+            .is_some_and(|deadline_ms| !known_sets.iter().flatten().any(|set| set.contains(&deadline_ms)))
     }
 
     /// Returns the permitted results of `bundle`, which was first sent at `start_us`. Those that explain the most known
@@ -137,11 +156,9 @@ impl Lifetimes {
                             .is_some_and(|(lease_end_ms, _)| lease_end_ms == deadline_ms)
                 })
             };
-            let unknown_deadlines_ms = (writes.values().flatten().filter_map(|entry| entry.expires_at_ms))
-                .filter(|deadline_ms| !known_deadlines_ms.clone().any(|known_ms| known_ms == deadline_ms));
             (
                 known_deadlines_ms.clone().filter(|&&deadline_ms| !is_written(deadline_ms)).count(),
-                unknown_deadlines_ms.count(),
+                writes.values().flatten().filter(|entry| self.has_unknown_deadline(entry)).count(),
             )
         });
         evaluations

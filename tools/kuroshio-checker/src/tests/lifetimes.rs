@@ -94,3 +94,28 @@ fn deadline_that_nothing_shows_is_not_assumed_to_be_written() {
         );
     }
 }
+
+/// Without its feed event, sequence 2 shows only the deadline that `old` has kept. A later TTL start would give it to `new` too.
+#[test]
+fn deadline_that_one_counter_kept_is_not_assumed_for_another() {
+    let build_addition = |key, ttl_ms| Mutation::Counter {
+        key,
+        operation: CounterOperation::Add(1, Bounds::default()),
+        expiry: Some(Expiry::AfterMs(ttl_ms)),
+    };
+    let mut server = SerialServer::new();
+    server.commit_bundle("a", vec![], vec![build_addition(key!["old"], TTL_MS + 10)]);
+    server.commit_bundle(
+        "b",
+        vec![],
+        vec![build_addition(key!["old"], 1), build_addition(key!["new"], TTL_MS)],
+    );
+    server
+        .run_operation(Operation::Read(ReadRequest { keys: vec![key!["old"]], ..ReadRequest::default() }))
+        .unwrap();
+    server.commit_bundle("c", vec![], vec![build_addition(key!["new"], 1)]);
+    server.record_trimmed_feed();
+    let mut history = server.close_history(true);
+    history.add_clock_skew(100);
+    check_history(&history).unwrap();
+}

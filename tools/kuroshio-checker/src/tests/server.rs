@@ -65,6 +65,27 @@ impl SerialServer {
         self.database.remove_keys(keys, self.get_time_ms());
     }
 
+    /// Records an answer by which every event so far is trimmed.
+    pub(super) fn record_trimmed_feed(&mut self) {
+        let oldest_sequence = Some(self.database.get_sequence() + 1);
+        let request = ChangesRequest {
+            after: Some(0),
+            limit: 1,
+            wait_ms: 0,
+            prefix: None,
+            ..ChangesRequest::default()
+        };
+        self.history.options.feed_retention_ms = 0;
+        self.history.record_call(Call {
+            operation: Operation::Changes(request),
+            start_us: self.now_us + 600,
+            end_us: self.now_us + 700,
+            result: Err(
+                Unknown { oldest_sequence, ..Unknown::new(UnknownReason::FeedTrimmed, "injected") }.into()
+            ),
+        });
+    }
+
     /// Runs the closing operations, except for cancellations if `resolves_requests` is false.
     pub(super) fn close_history(mut self, resolves_requests: bool) -> History {
         let is_unanswered = |call: &mut Call| !resolves_requests && call.result.is_err();

@@ -4,7 +4,7 @@ use kuroshio_proto::*;
 
 use super::server::*;
 use crate::ViolationKind::{self, WrongOutcome};
-use crate::{Call, check_history};
+use crate::check_history;
 
 /// Writes the key that a push generates at sequence 2 in term 1. That push then runs in `term`, before a failing pop.
 fn reject_push(term: u16, expected: RejectionReason) -> SerialServer {
@@ -30,18 +30,7 @@ fn find_violation(mut server: SerialServer, next_term: Option<u16>) -> Option<Vi
         server.database.term = term;
         server.commit_bundle("next", vec![], vec![]);
     }
-    let oldest_sequence = Some(server.database.get_sequence() + 1);
-    let request =
-        ChangesRequest { after: Some(0), limit: 1, wait_ms: 0, prefix: None, ..ChangesRequest::default() };
-    server.history.options.feed_retention_ms = 0;
-    server.history.record_call(Call {
-        operation: Operation::Changes(request),
-        start_us: server.now_us + 600,
-        end_us: server.now_us + 700,
-        result: Err(
-            Unknown { oldest_sequence, ..Unknown::new(UnknownReason::FeedTrimmed, "injected") }.into()
-        ),
-    });
+    server.record_trimmed_feed();
     check_history(&server.close_history(true)).err().map(|violation| violation.kind)
 }
 
