@@ -10,6 +10,7 @@ use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Once;
+use std::time::Duration;
 
 use kuroshio_client::{
     Client, ClientConfig, ClusterFile, ClusterNode, Commit, CommitOutcome, Database, DatabaseDefinition,
@@ -162,6 +163,13 @@ impl TestCluster {
     /// Connects with the admin token to the gateways of `region`.
     pub async fn connect_client(&self, region: &str) -> Client {
         connect_test_client(self.file.build_client_config(region)).await
+    }
+
+    /// Like `connect_client`, but without an `overload_timeout`. A bulk load can overload nodes that lack CPU time, and its calls
+    /// then wait for credits.
+    pub async fn connect_bulk_client(&self, region: &str) -> Client {
+        let config = self.file.build_client_config(region);
+        connect_test_client(ClientConfig { overload_timeout: Duration::MAX, ..config }).await
     }
 
     /// Creates a database, and returns it through a client in its home region.

@@ -98,7 +98,11 @@ async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
     let cluster = &start_cluster().await;
     let nodes = &cluster.file.nodes;
     let names: &Vec<_> = &(0..DATABASE_COUNT).map(|index| format!("rows-{index}")).collect();
-    let databases = &join_all(names.iter().map(|name| cluster.create_database(name, &nodes[0].region))).await;
+    let databases = &join_all(names.iter().map(async |name| {
+        cluster.create_database(name, &nodes[0].region).await;
+        cluster.connect_bulk_client(&nodes[0].region).await.get_database(name)
+    }))
+    .await;
     let get_value_bytes = |index: usize| (index % DATABASE_COUNT + 1) << 10;
 
     let commit_rows = |index: usize| async move {
