@@ -163,3 +163,5 @@ The two new tests with real processes or sockets, of the restore between two pas
 |---|---|
 | The simulator's time bound of listed heads | The earlier rule was wrong: a quorum that disproves its time adopts its lowest reading, as in seed 1011654. `7b9ecde2` then also tolerated the lead of the fastest clock. The bound is now the majority's lead plus the slowest clock's lag, and still 0 with a correct majority. That seed and the fixed ones pass |
 | The [promise check](../measurements/promise-check.md#findings) accepts a lease that ends up to 100 ms late | Weaker than its first form, which required more than the manual's *at least* `lease_ms`. It still refuses an early end and a short lease, and compares the whole outcome. The repository's checker has the same rule, with a bound from the injected clock errors. Accepted |
+| The checker matches a known deadline by its key | As strict. Only the order of the permitted evaluations changed |
+| `bulk_load_and_cold_reads_stay_inside_memory_mib` has no `overload_timeout` | As strict about memory: the load, its concurrency and the bound are the same, and every SDK call must still succeed within `total_timeout`. It no longer fails on 700 ms of refusals, which the [manual](../../docs/internals/overload.md) permits for a bulk load. Accepted |
