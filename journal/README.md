@@ -142,6 +142,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
 - [Limiters, disk mechanisms and production lines, before and after](measurements/mechanism-counts.md)
 - [Runs of `kuroshio verify`](measurements/verify-runs.md)
+- [The release check: upgrades, scenarios and installation](measurements/release-check.md)
 - [Long runs of the simulator](measurements/simulator-seeds.md)
 - [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)
 - [Fault tests of `backup --all`, hedging, erasures and the wait queue](measurements/backup-and-hedging-fault-runs.md)
