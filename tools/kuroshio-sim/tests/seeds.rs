@@ -30,3 +30,10 @@ fn seed_replays_exactly_on_another_thread() {
         assert_ne!(std::mem::replace(&mut previous_digest, report.digest), report.digest);
     }
 }
+
+/// A known issue: see `journal/bugs/open/saturated-leader-is-judged-slow.md`. A change of any message or cost changes this run.
+#[test]
+#[should_panic(expected = "during HotShard")]
+fn leader_that_its_own_load_saturates_keeps_its_shards() {
+    run_seed(1_049_111).unwrap();
+}
