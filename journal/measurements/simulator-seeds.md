@@ -17,3 +17,21 @@ The test suite runs the seeds below 1,900. These model-run campaigns go further.
 The checker now judges erasures after the replay, when it knows which bundles reproduce each sequence number. It requires an erasure if all of those have it, and
 permits one if any has. Before, it also permitted the erasure of a bundle that cannot have executed. `erasure_with_a_reused_request_id_counts_only_if_it_has_executed` and
 `erased_check_of_a_reused_request_id_needs_an_erasure_for_one_of_its_bundles` cover both directions.
+
+## After those fixes
+
+No seed failed among 50,000 to 64,999 at `45d7a683`, or among 65,000 to 94,999 at `b9535cd0`.
+
+## `cb015e0d`: seeds 1,000,000 to 1,080,599
+
+The target was 100,000 seeds. The run was stopped after 80,600, because it had idle priority on a saturated machine. The seeds below 1,004,000 ran at `cb015e0d`, and the others with the
+fix of 1004245, which is the code of `b10c0d68`. Three failed.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 1004245, at `cb015e0d` | A retry returned an erased value | The product, and a wrong answer. [Fixed](../bugs/fixed/recreation-releases-erased-outcome.md) in `b10c0d68` |
+| 1011654 | A commit time preceded the bound of a listed head | The check. Two clocks had stopped during pauses, and those nodes became a quorum. Its time stepped back to the slower clock, and the check allowed only the error of the other |
+| 1049111 | The leadership moved during `HotShard` | The product. [Open](../bugs/open/saturated-leader-is-judged-slow.md); it costs one needless transfer |
+
+With a wrong majority, the check of heads now allows a step of the largest skew, which is wider than before. With at most one wrong clock it still allows none.
+`head-ignores-uncommitted-time` fails 12 of the first 32 seeds.
