@@ -138,6 +138,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [The cost of the request path](measurements/request-path.md)
 - [Cost and latency of `27ef545c` against `08ba9a9b`](measurements/cost-against-the-release.md)
 - [The cost of `rewards.toml` by node role, and what remains of `arcade.toml`](measurements/cost-by-node-role.md)
+- [The final comparison: `cb015e0d` against `08ba9a9b`, the baseline and other databases](measurements/final-comparison.md)
 - [Scale on separate machines](measurements/scale.md)
 - [The p99 through slow nodes and cut links](measurements/slow-nodes.md)
 - [Limiters, disk mechanisms and production lines, before and after](measurements/mechanism-counts.md)

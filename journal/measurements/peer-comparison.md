@@ -27,6 +27,7 @@ peers from conda-forge into `.peers/`. The default CPU lists need at least 16 co
 |---|---|
 | `purchase` | Require a counter to be at least 1, subtract 1, and write a 200-byte item. Zipf 0.99 over 1,000,000 preloaded counters and as many items |
 | `hot-counter` | Add 1 to 100 to one counter |
+| `title` | The mix of `title.toml`, without subscribers. Reads count as commits in the table, and the peers' are not verified. Their purchase subtracts 1, and they do not retry a conflict. Valkey replaces the scan with an `MGET`, and etcd has 512 sessions |
 | `leaderboard` | Only on Valkey, as a sorted set. Half submit a best score, and half read a rank, its neighbors or the top 100. Reads count as commits in the table, and Valkey's are not verified |
 
 | Row | Setup | In flight | Difference from Kuroshio's transaction |
