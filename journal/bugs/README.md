@@ -12,6 +12,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
+- [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
 - [A saturation delays the failover of a region-survivable database](open/remote-failover-is-slow-after-saturation.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)

@@ -37,3 +37,17 @@ fn seed_replays_exactly_on_another_thread() {
 fn leader_that_its_own_load_saturates_keeps_its_shards() {
     run_seed(1_049_111).unwrap();
 }
+
+/// The same known issue, in a region whose nodes are all slow.
+#[test]
+#[should_panic(expected = "during SlowRegion")]
+fn leader_in_a_slow_region_keeps_its_shards() {
+    run_seed(1_089_367).unwrap();
+}
+
+/// A known issue: see `journal/bugs/open/placement-keeps-changing-leaders.md`. A change of any message or cost changes this run.
+#[test]
+#[should_panic(expected = "is not placed")]
+fn placement_settles_with_loads_near_the_hot_threshold() {
+    run_seed(1_109_791).unwrap();
+}
