@@ -4,9 +4,6 @@
 //! limit, and falls in each period whose highest latency exceeds the baseline. The two factors balance when a quarter of the
 //! periods are slow, so the baseline is the same quantile of the periods without a transfer. A latency that stays high at
 //! the lowest rate has another cause, and becomes the new baseline.
-//!
-//! That rule alone fails on a saturated node: overload control holds the latency constant, so a transfer displaces requests
-//! without raising it. A backlog therefore lowers the rate whatever the baseline, also before a transfer starts.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,7 +26,7 @@ const TOLERANCE_PERCENT: u64 = 35;
 const TOLERANCE_US: u64 = 500;
 /// The unused time that a late sender may still use.
 const MAX_BURST_US: u64 = 10_000;
-/// The time without a transfer after which the rate returns to its initial value, unless the node has a backlog.
+/// The time without a transfer after which the rate returns to its initial value.
 const IDLE_TIMEOUT_US: u64 = 10_000_000;
 
 struct State {
@@ -88,7 +85,7 @@ impl BulkRate {
         }
     }
 
-    /// Records that the store does not keep up with its writes, or the event loops with their input, which makes the current period slow.
+    /// Records that the store does not keep up with its writes, which makes the current period slow.
     pub fn record_backlog(&self, now_us: u64) {
         self.advance_period(now_us);
         self.has_backlog.store(true, Relaxed);
@@ -127,13 +124,12 @@ impl State {
             self.baseline_latencies_us.push_front(latency_us);
             self.baseline_latencies_us.truncate(BASELINE_PERIOD_COUNT);
         }
-        let increased_bytes_per_s = self.bytes_per_s * (100 + INCREASE_PERCENT) / 100;
-        if has_backlog || (!is_idle && latency_us > self.compute_max_latency_us()) {
+        if idle_us > IDLE_TIMEOUT_US {
+            self.bytes_per_s = INITIAL_BYTES_PER_S;
+        } else if !is_idle && (has_backlog || latency_us > self.compute_max_latency_us()) {
             self.bytes_per_s = MIN_BYTES_PER_S.max(self.bytes_per_s * (100 - DECREASE_PERCENT) / 100);
-        } else if idle_us > IDLE_TIMEOUT_US {
-            self.bytes_per_s = INITIAL_BYTES_PER_S.min(increased_bytes_per_s);
         } else if used_bytes_per_s >= self.bytes_per_s * 3 / 5 {
-            self.bytes_per_s = MAX_BYTES_PER_S.min(increased_bytes_per_s);
+            self.bytes_per_s = MAX_BYTES_PER_S.min(self.bytes_per_s * (100 + INCREASE_PERCENT) / 100);
         }
     }
 

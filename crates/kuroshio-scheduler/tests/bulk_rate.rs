@@ -70,13 +70,3 @@ fn backlog_of_the_store_leaves_only_the_floor() {
     let mut node = Node { has_backlog: true, ..Node::with_baseline(10_000) };
     assert_eq!(node.measure_rates(|_| 10_000), [4]);
 }
-
-#[test]
-fn transfer_starts_at_the_floor_during_a_backlog_and_accelerates_after_it() {
-    let mut node = Node { has_backlog: true, ..Node::with_baseline(10_000) };
-    node.measure_rates::<0>(|_| 10_000);
-    assert_eq!(node.rate.get_bytes_per_s(), 4 << 20);
-    node.has_backlog = false;
-    node.measure_rates::<0>(|_| 10_000);
-    assert_eq!(node.rate.get_bytes_per_s(), 32 << 20);
-}
