@@ -21,6 +21,9 @@ The SDK and the benchmark were not at fault: in a model, single stalls of 200 an
 3. **Bulk rate.** A sample of the [speed monitor](slow-nodes.md) that is 25 ms late lowers the rate whatever the baseline, also before a transfer starts. The throttle
    is lifted only if a voter lacks committed entries.
 
+**`5120ffbb` removed the first half of change 3, with its two tests.** In [two runs on VMs](../measurements/fleet-81.md#fourth-attempt) the move of a hot database took over 5 minutes instead of 33 s,
+and filled a disk. The figures below for the repair of a zone include the removed rule.
+
 ## Measurements
 
 Real processes ran `arcade.toml` with a twentieth of its databases in one region, each node on one core. Another process took a share of each core in random
@@ -51,6 +54,6 @@ Not built: a floor below 4 MiB/s, and a snapshot without its credit of twice the
 
 ## Limits
 
-- A node that stays late repairs, and moves databases, at 4 MiB/s plus that credit. That includes the move of a hot database off a saturated node.
+- On nodes that are about 80% busy, the snapshots of a repair can displace requests.
 - After a variable delay, an overload of few, expensive requests has a queue of up to 200 ms, which returns to its usual length within 20 s.
 - A leader that lacks capacity for over a second still causes refusals, as `overload_timeout` states. In the model, 62% of the offered rate for 1.5 s did.

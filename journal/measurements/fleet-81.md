@@ -160,7 +160,7 @@ Two subscribers lagged. The nodes used 46.3 cores, or 185 µs per transaction. T
 
 A refusal is one attempt, which the SDK may repeat.
 
-1. **The two fixes hold.** The season counter lost no transaction, against 1.55 million, and had a hot leader throughout. The zone's loss caused 70,000 refusals, against 0.9 million.
+1. **The two fixes held in this run.** The season counter lost no transaction, against 1.55 million, and had a hot leader throughout. The zone's loss caused 70,000 refusals, against 0.9 million.
 2. **88% of the refusals came from one move.** The hottest `inventory` database began to move to a shard of its own in second 226. A node with replicas of both shards reached its disk reserve,
    because the feed was still growing toward its retention. The move ended only in second 560. The second attempt had moved the same database without that.
    [Balance had replaced a member of its target](../bugs/fixed/balance-prolongs-move-until-disk-fills.md), which made `inventory` worse than before.
@@ -170,3 +170,33 @@ A refusal is one attempt, which the SDK may repeat.
 ## Fourth attempt
 
 Does the fix of that move remove the refusals? One host has no disk that fills at this rate. The set-up and the faults are unchanged.
+
+The scaled-down form at `c478712e` answered everything, at a p99 of 77 to 113 ms on a host with a load average of 130. The VMs were new, and ran a release build of `808a6c44`.
+
+**It missed by more: 2,138,723 of 300 million transactions were unanswered (0.71%), and the p99 of the median second was 146 to 258 ms.** Of 639 million answers none was wrong.
+The verification of 3,039 databases is incomplete, and three subscribers lagged. A transaction took 185 µs.
+
+| Tenant | Unanswered | Commit p50 | p99 | p99.9 | p99 of the median second |
+|---|---|---|---|---|---|
+| `inventory` | 1,832,308 | 55 | Unanswered | Unanswered | 258 |
+| `leaderboard` | 37,412 | 59 | 405 | 14,885 | 213 |
+| `matchmaking` | 77,542 | 54 | 1,042 | Unanswered | 187 |
+| `rate_limiter` | 63,933 | 65 | 389 | Unanswered | 229 |
+| `season_counter` | 127,528 | 60 | 494 | Unanswered | 146 |
+
+1. **The replaced member was not the main cause.** The same move began in second 154, and had not caught up when a node reached its disk reserve in second 340.
+   That node kept crossing its reserve until second 634. A second move began in second 704, and took 137 s.
+2. **The zone's loss refused requests again:** about 0.8 million in seconds 800 to 900, which overlap that second move. So the third attempt's gain there did not repeat.
+3. The p99 of the median second was 91 to 115 ms in the first 200 s.
+
+The move took 33 s in the second attempt. In between, late event loops had begun to lower the bulk rate, down to 4 MiB/s. The probable cause is that nodes are late so often on these VMs
+that the move is no faster than its database's writes. The rate was not recorded. `5120ffbb` removes that rule, because a hot database moves in ordinary use, and the rule did not reliably protect
+a repair. **That code has not run on VMs.** A repair at this load can therefore refuse requests, as in the second attempt.
+
+## What remains
+
+- Give a move at least its database's write rate, as a snapshot has, and only then lower the bulk rate of a late node.
+- Abort an automatic move before it takes a node of its source to the disk reserve.
+- A p99 of 60 ms probably needs machines without this tunnel.
+
+The two later questions, one title at 177,000/s and 972 VMs, were not asked, because this one failed.

@@ -11,6 +11,9 @@ serial model written from the API reference. **No record violated a promise.** T
 The clusters had 3 regions of 3 or 5 nodes, 1% loss, and an RTT of 60 ms, or 150 ms in one run of each commit. They had `memory_mib = 1024`, a repair delay of 7 s, and thresholds
 that offload the reads of any database. The builds were optimized, and shared 32 cores with a load average of up to 320. So the runs show neither speed nor peak load.
 
+After two later fixes, one run each passed at `70eb1723` (196,305 calls) and `c478712e` (188,026). In the first, one corruption was not rejected as expected, because it had copied an empty event.
+It now copies an event with a request's marker, and the same record then passed.
+
 ## Promises
 
 | Promise | What the checker requires | Checked |

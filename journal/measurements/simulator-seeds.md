@@ -1,6 +1,6 @@
 # Long runs of the simulator
 
-The test suite runs the seeds below 1,900. These model-run campaigns go further. A seed reproduces only at its commit, because any change of a message's size or time changes its run.
+The test suite runs the seeds below 1,920. These model-run campaigns go further. A seed reproduces only at its commit, because any change of a message's size or time changes its run.
 
 ## `5f0a32d9`: seeds 13,000 to 42,999
 
@@ -35,3 +35,13 @@ fix of 1004245, which is the code of `b10c0d68`. Three failed.
 
 With a wrong majority, the check of heads now allows a step of the largest skew, which is wider than before. With at most one wrong clock it still allows none.
 `head-ignores-uncommitted-time` fails 12 of the first 32 seeds.
+`4f7319ae` then narrowed that step to the majority's own lead.
+
+## `2f58832b`: seeds 1,080,600 to 1,180,599
+
+Three of 100,000 failed. None was a wrong answer or lost a commit. Only `5120ffbb`, which restores the earlier bulk rate, changed the program afterwards.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 1089367, 1120567 | The leadership moved during `SlowRegion(Pauses)` | The product. [Open](../bugs/open/saturated-leader-is-judged-slow.md) |
+| 1109791 | The placement did not settle | Not traced. [Open](../bugs/open/placement-keeps-changing-leaders.md) |

@@ -46,6 +46,8 @@ Its move of this database began about 100 s earlier in the run, when the feed wa
 
 It is not proven that the move would have ended before the reserve without the replacement.
 
+The [fourth attempt](../../measurements/fleet-81.md#fourth-attempt) filled a disk with this fix too, so the slow copy was the larger cause.
+
 ## Fix
 
 `balance_replicas` excludes `moving_shards` from its optional transfers. Two further changes are not built:
