@@ -92,6 +92,7 @@ impl TopologyView {
                 false => self.topology.list_replica_peers(ShardId::CATALOG, None),
             },
             drops_peer_requests: !is_catalog && !self.is_from_catalog,
+            cluster_version: self.topology.cluster_version.active,
         }
     }
 }

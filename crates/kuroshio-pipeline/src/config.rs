@@ -1,8 +1,12 @@
-//! Tuning parameters. None of them changes an outcome.
+//! The cluster version and the tuning parameters. No tuning parameter changes an outcome.
+
+use kuroshio_proto::ProtocolVersion;
 
 /// The tuning parameters of a [`Pipeline`](crate::Pipeline).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PipelineConfig {
+    /// A version that every node supports. It gates each later message and format than [`ProtocolVersion::FIRST`].
+    pub cluster_version: ProtocolVersion,
     /// Whether a database evaluates a batch before its previous batch is durable. Without speculation a
     /// bundle waits for up to two commit latencies; turn it off only to measure that.
     pub speculation: bool,
@@ -31,8 +35,8 @@ pub struct PipelineConfig {
 impl Default for PipelineConfig {
     fn default() -> Self {
         Self {
+            cluster_version: ProtocolVersion::FIRST,
             speculation: true,
-
             max_batch_bundle_count: 1024,
             max_entry_bytes: 1 << 20,
             max_unresolved_batch_count: 32,

@@ -14,8 +14,8 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use kuroshio_budget::{DiskBudget, DiskCredit};
 use kuroshio_proto::{
-    DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now, Operation, ReplyAddress, Route, ShardId,
-    ShardReply,
+    DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now, Operation, ProtocolVersion, ReplyAddress, Route,
+    ShardId, ShardReply,
 };
 use kuroshio_storage::{StateStore, StorageError};
 
@@ -138,6 +138,11 @@ impl Pipeline {
     pub fn with_waker(mut self, waker: Waker) -> Self {
         self.context.memory_waiters = MemoryWaiters::new(waker);
         self
+    }
+
+    /// Permits the messages and formats of `version`.
+    pub fn set_cluster_version(&mut self, version: ProtocolVersion) {
+        self.context.config.cluster_version = version;
     }
 
     /// Accepts an operation on `database`. `address` gets exactly one reply, unless the epoch ends first.

@@ -14,8 +14,10 @@ pub struct ProtocolVersion(pub u16);
 impl ProtocolVersion {
     /// The first version from which a rolling upgrade works, and that of a cluster which has recorded none.
     pub const FIRST: Self = Self(7);
+    /// The successor of [`Self::FIRST`]. `docs/reference/formats.md` lists what it adds.
+    pub const V8: Self = Self(8);
     /// The version of this program.
-    pub const LATEST: Self = Self::FIRST;
+    pub const LATEST: Self = Self::V8;
 
     /// Returns the successor.
     pub const fn get_next(self) -> Self {

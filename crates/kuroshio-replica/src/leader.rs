@@ -256,6 +256,7 @@ impl Leader {
         }
         if let Some(pipeline) = &mut self.pipeline {
             pipeline.set_quorum_time(quorum_time);
+            pipeline.set_cluster_version(context.config.pipeline.cluster_version);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{NodeId, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::entry_log::EntryPosition;
@@ -101,4 +101,6 @@ pub struct CatalogView {
     pub awaited_catalog_nodes: Vec<NodeId>,
     /// Whether the host drops the requests of other nodes for this shard, because it has no copy.
     pub drops_peer_requests: bool,
+    /// A version that every node supports. An old copy has a lower one than the catalog.
+    pub cluster_version: ProtocolVersion,
 }

@@ -102,6 +102,7 @@ impl Simulation {
         generator.key_count = generator.choose_value(&[2, 10, 100]);
         generator.range_probability = generator.choose_value(&[0.0, 0.02, 0.25]);
         let config = PipelineConfig {
+            cluster_version: kuroshio_proto::ProtocolVersion::LATEST,
             speculation: generator.random.random_bool(0.9),
             max_batch_bundle_count: generator.choose_value(&[1, 5, 1024]),
             max_entry_bytes: generator.choose_value(&[200, 5000, 1 << 20]),

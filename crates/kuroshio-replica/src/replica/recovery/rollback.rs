@@ -63,6 +63,8 @@ impl Replica {
         self.rollback_guard.remote_policy = view.remote_watermark_policy;
         self.rollback_guard.awaited_catalog_nodes = view.awaited_catalog_nodes;
         self.set_drops_peer_requests(view.drops_peer_requests);
+        let cluster_version = &mut self.context.config.pipeline.cluster_version;
+        *cluster_version = view.cluster_version.max(*cluster_version);
     }
 
     /// Lets the replica continue although its log lacks committed entries. If it is elected, they are lost.
