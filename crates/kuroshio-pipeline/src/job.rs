@@ -65,6 +65,7 @@ pub(crate) enum Task {
         query: Query,
         id: RequestId,
         initial_sequence: u64,
+        may_be_substitute: bool,
         reservation: Reservation,
         filter: ErasureFilter,
         reply: Result<Bytes, UnreservedOutcome>,
@@ -119,12 +120,14 @@ impl Task {
             Self::ReadFeed { read, reply, .. } => {
                 *reply = read.read_page(view)?.unwrap_or_else(|| read.encode_refusal())
             }
-            Self::Lookup { id, initial_sequence, reservation, filter, reply, .. } => {
+            Self::Lookup { id, initial_sequence, may_be_substitute, reservation, filter, reply, .. } => {
                 match find_records(view, std::slice::from_ref(id), std::slice::from_mut(reservation), filter)?
                     .remove(0)
                 {
                     Ok(record) => {
                         if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {
+                            let record =
+                                if *may_be_substitute { record.hide_substitute(None) } else { record };
                             *reply = Ok(select_reply(id, &record, WaiterKind::Lookup));
                         }
                     }

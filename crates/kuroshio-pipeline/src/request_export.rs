@@ -18,6 +18,7 @@ use kuroshio_storage::{Direction, ReadError, StorageError};
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::erasure::ErasureFilter;
 use crate::format::layout::{Section, StoreView};
+use crate::format::legacy_restore::parse_substitute_status;
 use crate::format::recorded_reply::decode_record_sequence;
 use crate::format::request_record::{
     BUCKET_MS, RequestRecord, decode_permanent_record, export_record, get_bucket_ms, scan_timed_records,
@@ -28,16 +29,6 @@ use crate::requests::Request;
 
 /// The size of the values after which a page ends early. It is built before its memory is reserved.
 const PAGE_VALUE_BYTES: usize = 1 << 20;
-/// A restore by the first release started this far above its backup's last sequence number.
-const LEGACY_RESTORE_GAP: u64 = 1 << 40;
-/// A restore by any later release starts at the Unix time in microseconds, which exceeds this.
-const MAX_LEGACY_INITIAL_SEQUENCE: u64 = 1 << 50;
-
-/// Returns whether the database may include the bundle `sequence` of a deleted database of its name without a record
-/// of its own. A restore by the first release wrote none for a UUIDv7 that the deleted database had recorded.
-fn may_include_deleted_bundle(initial_sequence: u64, sequence: u64) -> bool {
-    (sequence + LEGACY_RESTORE_GAP..=MAX_LEGACY_INITIAL_SEQUENCE).contains(&initial_sequence)
-}
 
 /// Answers `request` from the applied state. Returns `None` if it is an ordinary read.
 pub(crate) fn read_request_ids(
@@ -49,22 +40,23 @@ pub(crate) fn read_request_ids(
     let read = &request.ranges[0];
     let Descriptor { header, contents, .. } = Descriptor::load_record(view)?;
     let filter = &ErasureFilter::from(&contents.erasure_queue);
-    let mut page =
-        Page { filter, first_id, limit: read.limit as usize, entries: BTreeMap::new(), value_bytes: 0 };
+    let mut page = Page {
+        header: &header,
+        filter,
+        first_id,
+        limit: read.limit as usize,
+        entries: BTreeMap::new(),
+        value_bytes: 0,
+    };
     view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
         let (bundle_hash, reply) = decode_permanent_record(record)?;
-        page.insert_entry(
-            id_text,
-            &export_record(bundle_hash, reply, filter)?,
-            decode_record_sequence(reply)?,
-        );
+        page.insert_entry(id_text, &page.export_record(bundle_hash, reply)?, decode_record_sequence(reply)?);
         Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     let min_time_ms = header.time_ms.min(now_ms) + HORIZON_MARGIN_MS;
-    page.insert_timed_ids(view, &header, min_time_ms)?;
+    page.insert_timed_ids(view, min_time_ms)?;
     // Trimmed and restored ids have no record, and `id_time_limit_ms` bounds only the former.
-    let may_be_restored = header.settings.initial_sequence >= LEGACY_RESTORE_GAP;
-    let id_time_limit_ms = if may_be_restored { u64::MAX } else { header.id_time_limit_ms };
+    let id_time_limit_ms = if header.may_be_restored() { u64::MAX } else { header.id_time_limit_ms };
     let horizon_ms = header.horizon_ms.min(id_time_limit_ms).max(min_time_ms);
 
     let next_entry = if page.is_full() { page.entries.pop_last() } else { None };
@@ -140,6 +132,7 @@ fn parse_request_id(id_text: &[u8]) -> Option<RequestId> {
 
 /// The first ids from `first_id`, in the order of their text. The last entry of a full page belongs to the next one.
 struct Page<'a> {
+    header: &'a Header,
     filter: &'a ErasureFilter,
     first_id: &'a [u8],
     limit: usize,
@@ -158,6 +151,17 @@ impl Page<'_> {
             self.entries.values().rev().take(excess_count).map(|entry| entry.value.get_size_bytes());
         self.entries.len() >= self.limit + excess_count
             || self.value_bytes >= PAGE_VALUE_BYTES + excess_sizes.sum::<usize>()
+    }
+
+    fn export_record(
+        &self,
+        bundle_hash: Option<BundleHash>,
+        reply: &[u8],
+    ) -> Result<ExportedOutcome, StorageError> {
+        match parse_substitute_status(reply).filter(|_| self.header.may_have_substitute_records()) {
+            Some((status, _)) => Ok(ExportedOutcome::Status(status)),
+            None => export_record(bundle_hash, reply, self.filter),
+        }
     }
 
     fn insert_entry(&mut self, id_text: &[u8], outcome: &ExportedOutcome, sequence: u64) {
@@ -179,26 +183,21 @@ impl Page<'_> {
         id_text: &[u8],
         bundle_hash: Option<BundleHash>,
         reply: &[u8],
-        initial_sequence: u64,
     ) -> Result<(), StorageError> {
+        let initial_sequence = self.header.settings.initial_sequence;
         // Only the outcomes of a deleted database are purged.
         let sequence = if reply.is_empty() { 0 } else { decode_record_sequence(reply)? };
         if sequence > initial_sequence {
-            self.insert_entry(id_text, &export_record(bundle_hash, reply, self.filter)?, sequence);
-        } else if may_include_deleted_bundle(initial_sequence, sequence) {
+            self.insert_entry(id_text, &self.export_record(bundle_hash, reply)?, sequence);
+        } else if self.header.may_include_deleted_bundle(sequence) {
             self.insert_entry(id_text, &ExportedOutcome::Status(RequestStatus::Unknown), initial_sequence);
         }
         Ok(())
     }
 
     /// The text of UUIDv7s sorts by time, so the scan ends at the first bucket that follows a full page.
-    fn insert_timed_ids(
-        &mut self,
-        view: StoreView<'_>,
-        header: &Header,
-        min_time_ms: u64,
-    ) -> Result<(), ReadError> {
-        let first_id = parse_request_id(self.first_id);
+    fn insert_timed_ids(&mut self, view: StoreView<'_>, min_time_ms: u64) -> Result<(), ReadError> {
+        let (header, first_id) = (self.header, parse_request_id(self.first_id));
         let start_ms = first_id.and_then(|id| id.get_time_ms()).unwrap_or(0).max(min_time_ms);
         let start_ms = start_ms - start_ms % BUCKET_MS;
         if start_ms >= header.id_time_limit_ms {
@@ -214,12 +213,7 @@ impl Page<'_> {
             }
             let id_text = id.to_string();
             if id_text.as_bytes() >= self.first_id {
-                result = self.insert_timed_id(
-                    id_text.as_bytes(),
-                    bundle_hash,
-                    reply,
-                    header.settings.initial_sequence,
-                );
+                result = self.insert_timed_id(id_text.as_bytes(), bundle_hash, reply);
             }
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

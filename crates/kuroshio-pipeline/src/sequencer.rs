@@ -77,7 +77,7 @@ pub(crate) enum FinalEffect {
     None,
     Creation,
     Deletion,
-    /// The database skips sequence numbers, and trims its whole feed.
+    /// The database trims its whole feed, because it skips sequence numbers or ends a load.
     SequenceGap,
     /// Ends a maintenance run. The plan is `None` if the settings changed after it was made.
     Trim(Option<Box<TrimPlan>>),
@@ -112,6 +112,8 @@ pub(crate) enum Refusal {
     LoadMismatch {
         is_loading: bool,
     },
+    /// The bundle of a load would record its own outcome under a restored id.
+    SubstituteBundle,
     RateLimited {
         max_commits_per_s: u32,
     },

@@ -17,6 +17,8 @@
 //! [`ExportedOutcome`] the record of its request id. The encoding is cut into `bytes` values: first those of the keys in its
 //! further checks, which earlier bundles have written if one bundle is too small, and then those of its mutations.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +53,10 @@ pub const REQUEST_KEY_RANGE: KeyRange = KeyRange {
     start: Key(Bytes::from_static(&[REQUEST_KEY_TAG])),
     end: Key(Bytes::from_static(&[REQUEST_KEY_TAG, 0xff])),
 };
+
+/// The `initial_sequence` values of the databases that the first release may have restored. It started 2^40 above the backup,
+/// and later releases start at the Unix time in microseconds.
+pub const FIRST_RELEASE_RESTORE_SEQUENCES: RangeInclusive<u64> = 1 << 40..=1 << 50;
 
 /// The tokens in one message of an export or an import.
 pub const MAX_TOKEN_PAGE_LENGTH: usize = 100;
@@ -289,6 +295,12 @@ impl Bundle {
             Check::Versionstamp { key, .. } => parse_load_key(key),
             _ => None,
         }
+    }
+
+    /// Returns whether the bundle is a substitute: releases up to `08ba9a9b` restored a request id by committing a bundle
+    /// without mutations under it, whose second check passed or failed like the original.
+    pub fn is_substitute(&self) -> bool {
+        self.mutations.is_empty() && self.checks.len() == 2 && self.get_load_id().is_some()
     }
 
     /// Returns whether the bundle is a [record upload](self).

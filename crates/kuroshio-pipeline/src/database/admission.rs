@@ -247,7 +247,10 @@ impl Database {
             };
             let request = &self.requests[index];
             let record = if load_id.is_none() || !self.committed.header.is_active() {
-                hide_deleted_record(&request.id, record, initial_sequence)?
+                let may_be_substitute = self.committed.header.may_have_substitute_records();
+                hide_deleted_record(&request.id, record, initial_sequence)?.map(|record| {
+                    if may_be_substitute { record.hide_substitute(request.bundle_hash) } else { record }
+                })
             } else if request.get_load_id() == load_id {
                 // The restored data includes this id, so it needs a record of its own, which later backups export.
                 discard_deleted_record(record, initial_sequence)?
@@ -295,6 +298,11 @@ impl Database {
             ),
             Refusal::DivergedCopy(shard) => encode_diverged_copy(shard),
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
+            Refusal::SubstituteBundle => encode_unknown(
+                UnknownReason::Conflict,
+                "the restore would record a wrong outcome for a request id; upgrade the command line"
+                    .to_owned(),
+            ),
             Refusal::DiskFull { priority, required_bytes } => {
                 let credit = context.disk.get_credit();
                 let message = if context.has_disk_space(self.id, priority) {

@@ -304,6 +304,7 @@ impl Database {
             query,
             id,
             initial_sequence,
+            may_be_substitute: header.may_have_substitute_records(),
             reservation,
             filter: self.build_erasure_filter(),
             reply: Ok(reply),

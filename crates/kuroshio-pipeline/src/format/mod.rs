@@ -10,6 +10,7 @@ pub(crate) mod erasure;
 pub(crate) mod feed_record;
 pub(crate) mod layout;
 pub(crate) mod legacy_descriptor;
+pub(crate) mod legacy_restore;
 pub(crate) mod purge;
 pub(crate) mod recorded_reply;
 pub(crate) mod request_record;

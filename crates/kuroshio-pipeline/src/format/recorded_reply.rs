@@ -2,7 +2,8 @@
 //!
 //! 1. A restored record has a [`RestoredPrefix`], because its outcome has a sequence number of another database.
 //! 2. An outcome does not name the keys of its counters and scores, by which an erasure finds them. So a tag and those
-//!    *result keys* precede it. The records of release `08ba9a9b` and earlier lack them.
+//!    *result keys* precede it. The records of release `08ba9a9b` and earlier lack them. An outcome that
+//!    [resembles a substitute's](super::legacy_restore) has the tag without keys.
 
 use std::borrow::Cow;
 
@@ -11,6 +12,7 @@ use kuroshio_proto::transfer::RequestStatus;
 use kuroshio_proto::{Bundle, Key, Mutation, OperationResult, Outcome, Response, codec};
 use kuroshio_storage::StorageError;
 
+use super::legacy_restore::find_substitute_status;
 use super::{Reader, append_slice, measure_length, measure_slice};
 
 /// The first byte of a [`RestoredPrefix`]. That of an `OperationResult` is 0 or 1.
@@ -120,7 +122,8 @@ fn iter_result_keys<'a>(
 
 /// Appends the prefix that `outcome` of `bundle` needs, if any.
 pub(crate) fn append_result_keys(bundle: &Bundle, outcome: &Outcome, output: &mut Vec<u8>) {
-    if let key_count @ 1.. = iter_result_keys(bundle, outcome).count() {
+    let key_count = iter_result_keys(bundle, outcome).count();
+    if key_count > 0 || find_substitute_status(outcome).is_some() {
         codec::encode_into(&(KEYS_TAG, key_count), output);
         iter_result_keys(bundle, outcome).for_each(|key| append_slice(&key, output));
     }
@@ -130,7 +133,7 @@ pub(crate) fn append_result_keys(bundle: &Bundle, outcome: &Outcome, output: &mu
 pub(crate) fn measure_result_keys(bundle: &Bundle, outcome: &Outcome) -> usize {
     let add_key = |(count, size_bytes), key: Cow<'_, Key>| (count + 1, size_bytes + measure_slice(key.len()));
     match iter_result_keys(bundle, outcome).fold((0, 0), add_key) {
-        (0, _) => 0,
+        (0, _) if find_substitute_status(outcome).is_none() => 0,
         (key_count, key_bytes) => 1 + measure_length(key_count) + key_bytes,
     }
 }

@@ -115,9 +115,11 @@ impl Sequencer {
         match settings {
             Some(settings) if was_active => {
                 let load_id = self.change_load_id(settings.load_id, is_next_revision, time, epoch_id);
+                let ends_load = self.header.settings.load_id.is_some() && load_id.is_none();
                 let initial_sequence = self.header.settings.initial_sequence;
                 self.header.settings = DatabaseSettings { initial_sequence, load_id, ..settings };
-                FinalEffect::None
+                // The feed of a load has values that the loaded state has overwritten, purged or erased.
+                if ends_load { FinalEffect::SequenceGap } else { FinalEffect::None }
             }
             Some(settings) => {
                 self.header.sequence = self.header.sequence.max(settings.initial_sequence);

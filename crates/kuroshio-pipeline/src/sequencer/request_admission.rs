@@ -54,6 +54,9 @@ impl Sequencer {
         if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
             return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
         }
+        if bundle.is_some_and(Bundle::is_substitute) {
+            return Err(Refusal::SubstituteBundle);
+        }
         if let (Some(bundle), None) = (bundle, load_id) {
             require_timely_expiries(bundle, cut)?;
         }

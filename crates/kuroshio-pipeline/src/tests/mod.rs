@@ -14,6 +14,7 @@ mod full_disk;
 mod generator;
 pub(crate) mod host;
 mod imports;
+mod legacy_restores;
 mod load_ends;
 mod loads;
 mod model;
