@@ -133,6 +133,13 @@ impl Evaluation {
         }
     }
 
+    /// Returns the size of the keys, and of the values, that the evaluation has appended to `batch_writes`.
+    pub fn measure_writes(&self, batch_writes: &[RowWrite]) -> (usize, usize) {
+        let writes = &batch_writes[batch_writes.len() - self.write_count..];
+        let key_bytes = writes.iter().map(|(key, _)| key.len()).sum();
+        (key_bytes, writes.iter().flat_map(|(_, row)| row).map(Row::get_value_bytes).sum())
+    }
+
     /// Replaces the outcome with a rejection, and discards the effects.
     pub fn reject_bundle(&mut self, reason: RejectionReason, batch_writes: &mut Vec<RowWrite>) {
         let (sequence, time_ms) = (self.outcome.get_sequence(), self.outcome.get_time_ms());

@@ -313,9 +313,11 @@ impl CapturedRead {
             }
             let result = match &self.ranks {
                 CapturedRanks::Results(results) => results[index].clone(),
-                _ => rank_reader.read_snapshot(read, view)?,
+                _ => {
+                    execution.slice_bytes += estimate_read_count(read) * ROWS_PER_READ * ROW_COST_BYTES;
+                    rank_reader.read_snapshot(read, view)?
+                }
             };
-            execution.slice_bytes += estimate_read_count(read) * ROWS_PER_READ * ROW_COST_BYTES;
             execution.add_rank_result(result);
         }
         Ok(true)

@@ -38,6 +38,8 @@ pub const MAX_PURGE_BYTES: usize = 16 * 1024;
 pub const MAX_RESULT_BYTES: usize = 1024 * 1024;
 /// The total size of the keys and values that a bundle's failed checks return.
 pub const MAX_FAILED_CHECK_BYTES: usize = 7 * 1024 * 1024;
+/// The total size of the values that a bundle writes, its keys as rows and as deadlines, and the entries that it returns.
+pub const MAX_OUTPUT_BYTES: usize = 64 * 1024 * 1024;
 /// The operations of all patches of a bundle.
 pub const MAX_PATCH_OPERATION_COUNT: usize = 2000;
 /// The total size of the documents that a bundle patches, and of the values that its patches copy or move.

@@ -94,7 +94,7 @@ pub enum RejectionReason {
     TooFewEntries,
     /// The bundle would grow a database that is at its size quota.
     QuotaExceeded,
-    /// The bundle visits, returns or patches too much, or a moved key or patched value exceeds its limit.
+    /// The bundle visits, writes, returns or patches too much, or a moved key or patched value exceeds its limit.
     ResultTooLarge,
     /// A pop with `into`, a push or a versionstamped set would overwrite a live key.
     KeyExists,

@@ -25,6 +25,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use self::node::Branch;
+pub use self::node::MAX_ROW_BYTES;
 pub(crate) use self::update::compute_max_written_bytes;
 use crate::limits::MAX_MUTATION_COUNT;
 use crate::tuple::encode_unsigned;
@@ -35,6 +36,8 @@ const RANK_PART: &[u8] = b"\x02$rank\x00";
 /// The number in the key of the root's node. A node's counts have the next number.
 const ROOT_ROW: u64 = 0;
 const NEXT_ID_ROW: u64 = 2;
+/// The size of a member's row with the longest `order` and `score`.
+const MAX_POSITION_BYTES: usize = r#"{"order":,"score":}"#.len() + 39 + 20;
 
 /// The sort key of a member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -96,7 +99,9 @@ impl<'a, E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankT
         self.key.extend_from_slice(member.as_key());
         match (self.get_value)(&self.key)? {
             None => Ok(None),
-            Some(Value::Json(text)) => Ok(Some(serde_json::from_slice(&text).map_err(|_| DamagedSet)?)),
+            Some(Value::Json(text)) if text.len() <= MAX_POSITION_BYTES => {
+                Ok(Some(serde_json::from_slice(&text).map_err(|_| DamagedSet)?))
+            }
             Some(_) => Err(DamagedSet.into()),
         }
     }
@@ -146,9 +151,14 @@ impl<'a, E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankT
         self.build_row_key(row);
         match (self.get_value)(&self.key)? {
             None => Ok(Bytes::new()),
-            Some(Value::Bytes(bytes)) if bytes.len() <= node::MAX_ROW_BYTES => Ok(bytes),
+            Some(Value::Bytes(bytes)) if bytes.len() <= MAX_ROW_BYTES => Ok(bytes),
             Some(_) => Err(DamagedSet.into()),
         }
+    }
+
+    /// Returns the counts of the branch `node` at `row`.
+    fn load_counts(&mut self, row: u64, node: &[u8]) -> Result<Bytes, E> {
+        Ok(node::require_counts(self.load_row(row + 1)?, node)?)
     }
 
     fn load_root(&mut self) -> Result<Bytes, E> {

@@ -68,7 +68,7 @@ mod tests {
     fn refuses_a_length_above_the_limit_before_its_message_arrives() {
         let header = (MAX_MESSAGE_BYTES as u32 + 1).to_be_bytes();
         let error = FrameDecoder::default().decode_chunk(&header, &mut Vec::new()).unwrap_err();
-        assert_eq!(error.to_string(), "message length is 134217729 bytes, expected at most 134217728");
+        assert_eq!(error.to_string(), "message length is 268435457 bytes, expected at most 268435456");
     }
 
     proptest! {

@@ -40,8 +40,12 @@ pub use name_constraints::GATEWAY_ALIAS;
 pub use peer::LinkStatus;
 pub use transport::{MessageHandler, Priority, Transport};
 
-/// The size limit of one message.
-pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+/// The size limit of one message. It holds every log entry: release `3fea47d4`, which did not limit the output of a bundle,
+/// could append up to 235 MB.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+// An entry holds a key up to three times, of which the output counts two, and at most 2 MiB of other bundles.
+const _: () = assert!(2 * kuroshio_proto::limits::MAX_OUTPUT_BYTES <= MAX_MESSAGE_BYTES);
 
 /// The size limit of a message that is sent redundantly between regions. It holds the largest bundle. A larger
 /// message uses a QUIC stream, on which a lost packet costs a round trip.

@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use kuroshio_budget::DiskPriority;
-use kuroshio_proto::limits::MAX_RANGE_KEY_COUNT;
+use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, Versionstamp};
 use kuroshio_storage::StorageError;
 
@@ -377,8 +377,8 @@ impl Database {
         self.start_fetches(0, missing, true, context)
     }
 
-    /// Rejects `bundle` if its outcome is too large for the size quota. Returns `false`, and discards the writes of
-    /// `evaluation`, if it has to wait for memory.
+    /// Rejects `bundle` if its outcome is too large for the size quota, or its output for a log entry. Returns `false`, and
+    /// discards the writes of `evaluation`, if it has to wait for memory.
     fn admit_output(
         &mut self,
         bundle: &StampedWork,
@@ -400,17 +400,24 @@ impl Database {
         {
             evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
         }
-        let first_index = resolved.row_writes.len() - evaluation.write_count;
-        let writes = &resolved.row_writes[first_index..];
-        let key_bytes: usize = writes.iter().map(|(key, _)| key.len()).sum();
-        let value_bytes: usize =
-            writes.iter().flat_map(|(_, row)| row).map(|row| row.get_value_bytes()).sum();
-        let content_bytes = key_bytes + value_bytes + evaluation.measure_returned_bytes();
+        let (key_bytes, value_bytes) = evaluation.measure_writes(&resolved.row_writes);
+        let returned_bytes = evaluation.measure_returned_bytes();
+        debug_assert!(
+            // A result holds the entries of a move once, and the feed event their old and new keys.
+            key_bytes + value_bytes
+                <= request.cost_bytes + 2 * returned_bytes + bundle.compute_max_feed_bytes(MAX_KEY_BYTES),
+            "key_bytes {key_bytes} and value_bytes {value_bytes} exceed the footprint of the bundle"
+        );
+        let mut content_bytes = key_bytes + value_bytes + returned_bytes;
         // The apply may write each key to the deadline index too.
-        let output_bytes = content_bytes + key_bytes;
+        let mut output_bytes = content_bytes + key_bytes;
+        if output_bytes > MAX_OUTPUT_BYTES {
+            evaluation.reject_bundle(RejectionReason::ResultTooLarge, &mut resolved.row_writes);
+            (content_bytes, output_bytes) = (0, 0);
+        }
         let expansion_bytes = content_bytes.saturating_sub(request.cost_bytes);
         if !self.admit_expansion(expansion_bytes, output_bytes, context) {
-            resolved.row_writes.truncate(first_index);
+            resolved.row_writes.truncate(resolved.row_writes.len() - evaluation.write_count);
             return false;
         }
         self.expansion.finish_bundle(output_bytes);

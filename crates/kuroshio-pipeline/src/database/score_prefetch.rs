@@ -4,10 +4,12 @@
 //! as they are in memory. It sees the evaluated state: earlier batches may still change a path, but they leave what they write in memory.
 
 use indexmap::IndexMap;
-use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree, build_member_key, estimate_entry_bytes};
+use kuroshio_proto::rank_tree::{
+    DamagedSet, MAX_ROW_BYTES, Position, RankTree, build_member_key, estimate_entry_bytes,
+};
 use kuroshio_proto::{Key, Member, Mutation, ScoreMode, Value};
 
-use crate::evaluator::{Work, compute_score};
+use crate::evaluator::{RowSource, Work, compute_score};
 use crate::format::row::Row;
 use crate::overlay::Overlay;
 use crate::sequencer::StampedWork;
@@ -85,6 +87,14 @@ impl ScorePrefetch {
             let _ =
                 RankTree::new(prefix, |key| round.pin_value(key)).visit_new_nodes(start..start + size_bytes);
         }
+        // Evaluation rejects an oversized row without its value.
+        round.missing_keys.retain(|(key, _)| {
+            round
+                .overlay
+                .get_row_metadata(key)
+                .flatten()
+                .is_none_or(|row| row.get_value_bytes() <= MAX_ROW_BYTES)
+        });
         round.missing_keys.sort_unstable();
         round.missing_keys.dedup();
         round.missing_keys

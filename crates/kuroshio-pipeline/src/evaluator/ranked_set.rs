@@ -1,6 +1,6 @@
 //! Evaluates `Mutation::SetScore` and `Mutation::RemoveScore` on the rows of a [`RankTree`].
 
-use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree, build_member_key};
+use kuroshio_proto::rank_tree::{DamagedSet, MAX_ROW_BYTES, Position, RankTree, build_member_key};
 use kuroshio_proto::{Key, Member, RejectionReason, ScoreMode};
 
 use super::{Abort, RowSource, Transaction};
@@ -52,6 +52,10 @@ impl<S: RowSource> Transaction<'_, S> {
     ) -> Result<(), Abort> {
         let mut tree = RankTree::new(prefix, |key| {
             let Some(row) = self.get_live_row(key)? else { return Ok(None) };
+            // The test precedes the fetch of an omitted value, so it also bounds the fetches of the bundle.
+            if row.get_value_bytes() > MAX_ROW_BYTES {
+                return Err(DamagedSet.into());
+            }
             row.get_value().cloned().map(Some).ok_or_else(|| Abort::for_missing_key(key, true))
         });
         let old = tree.get_position(member)?;

@@ -3,6 +3,7 @@
 mod accepted_losses;
 mod backlog;
 mod bounded_memory;
+mod bounded_output;
 mod bounded_work;
 mod cold_reads;
 mod commit_reads;

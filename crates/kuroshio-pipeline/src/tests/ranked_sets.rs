@@ -170,3 +170,22 @@ fn set_without_its_rank_rows_is_reported_as_damaged() {
     let result = read_ranks(&mut host, vec![RankRead::for_member(key!["board"], 1, None)]);
     assert_eq!(get_unknown_reason(&result), Some(UnknownReason::Conflict));
 }
+
+#[test]
+fn read_of_a_cold_key_and_many_ranks_beside_an_unapplied_commit_has_its_result() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    host.send_mutations(DATABASE, (0..1000).map(|member| build_score(member, Some(member.into()))).collect());
+    host.run_evaluation();
+    while host.commit_entry().is_some() {}
+    host.replica.store.set_not_cached_probability(1.0);
+    let request = ReadRequest {
+        keys: vec![key!["profile"]],
+        ranks: (0..1000).map(|member| RankRead::for_member(key!["board"], member, None)).collect(),
+        consistency: Consistency::Eventual,
+        ..ReadRequest::default()
+    };
+    let token = host.send_request(DATABASE, Operation::Read(request));
+    host.run_evaluation();
+    let ranks = &host.replies[&token].as_ref().unwrap().get_read().unwrap().ranks;
+    assert!(ranks.iter().map(|result| result.standing.unwrap().rank).eq((1..=1000).rev()));
+}

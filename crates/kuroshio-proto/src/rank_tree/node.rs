@@ -24,7 +24,8 @@ pub(super) const CHILD_BYTES: usize = 24;
 pub(super) const MAX_COUNT_BYTES: usize = 7;
 /// The score, order and length that precede the name of a member in a leaf.
 const MAX_MEMBER_HEADER_BYTES: usize = 10 + 11 + 2;
-pub(super) const MAX_ROW_BYTES: usize = {
+/// The size of the largest row of a set, which is a leaf.
+pub const MAX_ROW_BYTES: usize = {
     // Each insertion beyond `MAX_LEAF_BYTES` halves the members of a leaf, which are at most 112.
     let excess_member_count = 6 + MIN_SPLIT_MEMBER_COUNT;
     MAX_LEAF_BYTES + excess_member_count * (MAX_MEMBER_HEADER_BYTES + MAX_RANKED_KEY_BYTES)
@@ -155,6 +156,16 @@ pub(super) fn iter_counts(counts: &[u8]) -> impl Iterator<Item = (u64, usize)> {
         }
         None
     })
+}
+
+/// Returns `counts` if it has one count for each child of the branch `node`.
+pub(super) fn require_counts(counts: Bytes, node: &[u8]) -> Result<Bytes, DamagedSet> {
+    let child_count = Branch::new(node)?.0.len();
+    let is_last_byte = |byte: &u8| *byte < 0x80;
+    let is_valid = counts.len() <= child_count * MAX_COUNT_BYTES
+        && counts.last().is_some_and(is_last_byte)
+        && counts.iter().filter(|byte| is_last_byte(byte)).count() == child_count;
+    if is_valid { Ok(counts) } else { Err(DamagedSet) }
 }
 
 /// The count of one child.

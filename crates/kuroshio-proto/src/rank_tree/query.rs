@@ -34,7 +34,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
         for height in (0..get_height(&node)).rev() {
             let branch = Branch::new(&node)?;
             let index = branch.find_child(position);
-            rank += find_count(&self.load_row(row + 1)?, index)?.earlier_count;
+            rank += find_count(&self.load_counts(row, &node)?, index)?.earlier_count;
             row = branch.get_child_row(index);
             node = require_height(self.load_row(row)?, height)?;
         }
@@ -63,7 +63,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
             }
             return Ok(());
         };
-        let (branch, counts) = (Branch::new(node)?, self.load_row(row + 1)?);
+        let (branch, counts) = (Branch::new(node)?, self.load_counts(row, node)?);
         let mut counts = iter_counts(&counts);
         for index in 0..branch.0.len() {
             if ranks.is_empty() {

@@ -88,6 +88,11 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> Update<'_
         self.visit_row(row).map(|visited| visited.written.as_ref().unwrap_or(&visited.stored).clone())
     }
 
+    /// Returns the counts of the branch `node` at `row`.
+    fn read_counts(&mut self, row: u64, node: &[u8]) -> Result<Bytes, E> {
+        Ok(require_counts(self.read_row(row + 1)?, node)?)
+    }
+
     fn write_row(&mut self, row: u64, content: Bytes) -> Result<(), E> {
         self.visit_row(row).map(|visited| visited.written = Some(content))
     }
@@ -96,7 +101,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> Update<'_
     fn take_node(&mut self, row: u64) -> Result<(Bytes, Bytes), E> {
         let (node, mut counts) = (self.read_row(row)?, Bytes::new());
         if get_height(&node) > 0 {
-            counts = self.read_row(row + 1)?;
+            counts = self.read_counts(row, &node)?;
             self.write_row(row + 1, Bytes::new())?;
         }
         self.write_row(row, Bytes::new()).map(|()| (node, counts))
@@ -133,7 +138,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> Update<'_
         let Some(child_height) = get_height(node).checked_sub(1) else {
             return self.insert_in_leaf(row, node, position);
         };
-        let (branch, counts) = (Branch::new(node)?, self.read_row(row + 1)?);
+        let (branch, counts) = (Branch::new(node)?, self.read_counts(row, node)?);
         let index = branch.find_child(position);
         let (child_row, ChildCount { count, range, .. }) =
             (branch.get_child_row(index), find_count(&counts, index)?);
@@ -208,7 +213,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> Update<'_
     /// Returns whether `node` became empty, and was removed.
     fn remove_below(&mut self, row: u64, node: &[u8], position: Position) -> Result<bool, E> {
         let removed_range = if let Some(child_height) = get_height(node).checked_sub(1) {
-            let (branch, counts) = (Branch::new(node)?, self.read_row(row + 1)?);
+            let (branch, counts) = (Branch::new(node)?, self.read_counts(row, node)?);
             let index = branch.find_child(position);
             let (child_row, ChildCount { count, range, .. }) =
                 (branch.get_child_row(index), find_count(&counts, index)?);
