@@ -521,7 +521,12 @@ paths:
   /v1/node/force-recovery:
     post:
       operationId: forceRecovery
-      summary: Stops this node's wait for absent nodes; see runbook.md for the risk. It requires the admin token.
+      summary: Stops this node's wait for absent nodes; see runbook.md for the risk. It requires the admin token, and answers 409 if one of them answers the node.
+      parameters:
+        - name: Kuroshio-Node-Proof
+          in: header
+          description: "Required while the node reaches no shard with a quorum: in hexadecimal, the HMAC-SHA256 of the status's override_nonce followed by the body. The key is the DER form of the node's node.key."
+          schema: {type: string}
       requestBody:
         required: true
         content:

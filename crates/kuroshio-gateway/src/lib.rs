@@ -27,7 +27,10 @@ use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
 
 use crate::connection::{Protocol, RequestHandler};
-pub use crate::http::{DATABASE_RANKING_PATH, HttpError, QueryParameters, reply_with_confirmation};
+pub use crate::http::{
+    DATABASE_RANKING_PATH, FORCE_RECOVERY_PATH, HttpError, NODE_PROOF_HEADER, QueryParameters,
+    reply_with_confirmation,
+};
 pub use crate::kv_connect::KvWritePolicy;
 pub use crate::limits::{GatewayLimits, GatewayMemory};
 pub use crate::readiness::NodeInspector;

@@ -8,32 +8,21 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use kuroshio_catalog::{Finalization, RegionDatabases};
-use kuroshio_core::ShardInput;
-use kuroshio_gateway::{DATABASE_RANKING_PATH, HttpError, QueryParameters, reply_with_confirmation};
+use kuroshio_gateway::{
+    DATABASE_RANKING_PATH, FORCE_RECOVERY_PATH, HttpError, QueryParameters, reply_with_confirmation,
+};
 use kuroshio_json::convert_to_exact_json;
 use kuroshio_proto::{InvalidRequest, NodeId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::database_ranking::{DatabaseRanking, RankingQuery};
+use crate::forced_recovery::force_recovery;
 use crate::node::Node;
 use crate::status::{ClusterStatus, NodeStatus};
 
 type StatusResult = Result<Json<NodeStatus>, HttpError>;
 type TopologyResult = Result<Json<serde_json::Value>, HttpError>;
-
-/// The body of `POST /v1/node/force-recovery`.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ForcedRecovery {
-    /// The names of the nodes for which this node's replicas stop waiting.
-    absent_nodes: Vec<String>,
-    /// Whether replicas continue although they are known to lack commits.
-    #[serde(default)]
-    accept_data_loss: bool,
-    /// The shards to which the override applies, or all.
-    shards: Option<Vec<String>>,
-}
 
 /// The body of `POST /v1/cluster/select-copy`.
 #[derive(Deserialize)]
@@ -46,7 +35,7 @@ struct CopySelection {
 pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
     Router::new()
         .route("/v1/node/status", get(get_status))
-        .route("/v1/node/force-recovery", post(force_recovery))
+        .route(FORCE_RECOVERY_PATH, post(force_recovery))
         .route("/v1/node/faults", put(inject_faults))
         .route("/v1/cluster", get(get_topology).post(change_membership))
         .route("/v1/cluster/confirm", post(confirm_copies))
@@ -58,7 +47,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .with_state(node)
 }
 
-fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, InvalidRequest> {
+pub(crate) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, InvalidRequest> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     serde_json::from_slice(body).map_err(|error| InvalidRequest::new(error.to_string()))
 }
@@ -77,29 +66,6 @@ async fn get_database_ranking(
 ) -> Result<Json<Arc<DatabaseRanking>>, HttpError> {
     query.validate_limits()?;
     Ok(Json(node.survey_databases(query).await))
-}
-
-async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
-    let ForcedRecovery { absent_nodes, accept_data_loss, shards } = parse_body(&body)?;
-    if accept_data_loss && shards.is_none() {
-        return Err(InvalidRequest::new("shards is missing, expected it with accept_data_loss").into());
-    }
-    let absent_ids = node.find_nodes("absent_nodes", &absent_nodes)?;
-    tracing::warn!(?absent_nodes, accept_data_loss, ?shards, "the operator overrides the restart rule");
-    node.broadcast_shard_input(|| {
-        let (absent_ids, shards) = (absent_ids.clone(), shards.clone());
-        ShardInput::from_call(move |replica, now| {
-            if shards.is_some_and(|shards| !shards.contains(&replica.get_shard().to_string())) {
-                return;
-            }
-            if accept_data_loss {
-                replica.accept_data_loss(now, &absent_ids);
-            } else {
-                replica.force_recovery(now, &absent_ids);
-            }
-        })
-    });
-    get_status(node).await
 }
 
 async fn inject_faults(node: State<Arc<Node>>, body: Bytes) -> StatusResult {

@@ -128,6 +128,7 @@ impl Node {
             memory_bytes: read_memory_bytes(),
             disk,
             credentials_digest: self.credentials.get_digest(),
+            override_nonce: self.override_nonce.clone(),
             cluster_shards: self.list_cluster_shards(&topology, &replicas),
             rejections_per_s: window.compute_commit_rate(SampleStatus::Rejected, None),
             refusals_per_s: window.compute_commit_rate(SampleStatus::RefusedCommit, None),

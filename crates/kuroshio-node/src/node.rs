@@ -70,6 +70,8 @@ pub(crate) struct Node {
     /// The monotonic time of the latest message from another node.
     pub peer_contact_s: AtomicU64,
     pub credentials: Arc<Credentials>,
+    /// See [`crate::NodeStatus::override_nonce`].
+    pub override_nonce: String,
     pub activity: Activity,
     pub scan_monitor: Arc<ScanMonitor>,
     /// The latest measurement.
@@ -175,6 +177,7 @@ impl Node {
             peer_contact_s: AtomicU64::default(),
             is_stopping: AtomicBool::new(false),
             credentials,
+            override_nonce: hex::encode(rand::random::<[u8; 16]>()),
             activity: Activity::default(),
             scan_monitor: Arc::default(),
             disk: Mutex::default(),

@@ -57,6 +57,8 @@ pub struct NodeStatus {
     pub disk: DiskReport,
     /// Identifies the files that the node loaded last.
     pub credentials_digest: crate::CredentialsDigest,
+    /// The random value that binds the proof of an override to this process.
+    pub override_nonce: String,
     /// The replicas that the node hosts.
     pub replicas: Vec<ReplicaReport>,
     /// The links to the other nodes of its region, and to its ingresses in other regions.

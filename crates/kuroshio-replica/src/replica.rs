@@ -107,7 +107,9 @@ impl Replica {
         self.lifecycle.record_peer(from);
         self.context.outages.record_message(from, self.context.clock.age_us);
         let sender = Address { node: from, id: header.sender };
-        let is_addressed = header.recipient == self.context.raft.id && sender.id != self.context.raft.id;
+        let is_addressed = header.recipient == self.context.raft.id
+            && sender.id != self.context.raft.id
+            && !self.is_overridden_sender(sender);
         // The sender has restarted, so its silence was a failure and not a delay.
         if matches!(body, Body::Recover(_)) {
             self.context.detector.cancel_watch(from);

@@ -8,7 +8,10 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::RegionSpec;
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_node::{ClusterStatus, DatabaseRanking, NodeAnswer, NodeStatus};
+use kuroshio_node::{
+    ClusterStatus, DatabaseRanking, FORCE_RECOVERY_PATH, ForcedRecovery, NODE_PROOF_HEADER, NodeAnswer,
+    NodeProofKey, NodeStatus,
+};
 use kuroshio_progress::print_notice;
 use reqwest::{Certificate, ClientBuilder, RequestBuilder};
 use serde::Deserialize;
@@ -18,6 +21,8 @@ use serde_json::{Map, Value as Json};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node answers these routes from memory.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The node may first wait for a token lease, and then for the absent nodes.
+const OVERRIDE_REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 /// Below the usual limit on open files.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 
@@ -119,16 +124,19 @@ impl<'a> AdminClient<'a> {
         self.fetch_json(node, request.query(query)).await
     }
 
+    /// Sends `request` to `node`, with a proof if the caller has the node's key and its `override_nonce`.
     pub async fn force_recovery(
         &self,
         node: &ClusterNode,
-        absent_names: &[String],
-        accept_data_loss: bool,
-        shards: &[&String],
+        request: &ForcedRecovery,
+        proof_inputs: Option<(&NodeProofKey, &str)>,
     ) -> Result<()> {
-        let request = self.http.post(format!("{}/v1/node/force-recovery", node.url));
-        let body = serde_json::json!({"absent_nodes": absent_names, "accept_data_loss": accept_data_loss, "shards": shards});
-        self.send_request(node, request.json(&body)).await.map(drop)
+        let body = serde_json::to_vec(request)?;
+        let mut request = self.http.post(format!("{}{FORCE_RECOVERY_PATH}", node.url));
+        if let Some((key, override_nonce)) = proof_inputs {
+            request = request.header(NODE_PROOF_HEADER, key.compute_proof(override_nonce, &body));
+        }
+        self.send_request(node, request.body(body).timeout(OVERRIDE_REQUEST_TIMEOUT)).await.map(drop)
     }
 
     async fn fetch_json<T: DeserializeOwned>(

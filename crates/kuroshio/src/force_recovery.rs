@@ -4,13 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use kuroshio_client::ClusterFile;
-use kuroshio_node::{MissingEvidence, NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use kuroshio_client::{ClusterFile, ClusterNode};
+use kuroshio_node::files::read_text_file;
+use kuroshio_node::{
+    ForcedRecovery, MissingEvidence, NodeAnswer, NodeProofKey, OVERRIDE_LIFETIME, ReplicaReport,
+};
 use kuroshio_progress::print_message;
 use kuroshio_proto::ShardId;
 
 use crate::admin_client::{AdminClient, block_on, load_cluster_file, require_no_refusal};
+use crate::founding::{NODE_KEY_FILE, get_node_directory};
 
 /// The time without a further shard's election after which the command fails.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -22,7 +27,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct ForceRecoveryArguments {
-    /// The cluster file that `init` or `dev` wrote.
+    /// The cluster file that `init` or `dev` wrote. A node without a quorum also needs its nodes/NAME/node.key beside it.
     #[arg(long, value_name = "FILE", env = "KUROSHIO_CLUSTER", default_value = ".kuroshio/cluster.json")]
     cluster: PathBuf,
     /// The nodes for which replicas stop waiting.
@@ -214,6 +219,29 @@ fn describe_lost_routes(answers: &[NodeAnswer], absent: &[String]) -> Option<Str
     })
 }
 
+/// Sends `request` to `node`, with a proof if the directory of the cluster file has the node's key.
+async fn send_override(
+    arguments: &ForceRecoveryArguments,
+    client: &AdminClient<'_>,
+    (node, answer): (&ClusterNode, &NodeAnswer),
+    request: ForcedRecovery,
+) -> Result<()> {
+    let path = get_node_directory(&arguments.cluster.with_file_name(""), &node.name).join(NODE_KEY_FILE);
+    if !path.exists() {
+        return client.force_recovery(node, &request, None).await.with_context(|| {
+            format!(
+                "the override of node {:?} had no proof, which it needs while it reaches no quorum; copy its key to {}",
+                node.name,
+                path.display()
+            )
+        });
+    }
+    let key = NodeProofKey::from_pem(&read_text_file(&path)?)
+        .with_context(|| format!("{} is invalid", path.display()))?;
+    let proof_inputs = answer.status.as_ref().map(|status| (&key, &*status.override_nonce));
+    client.force_recovery(node, &request, proof_inputs).await
+}
+
 /// Sends the override to the waiting nodes until their shards have leaders. A replica may begin to wait, or name a further
 /// absent node, only after the first override. Returns the last answers.
 async fn resume_shards(
@@ -230,6 +258,7 @@ async fn resume_shards(
         let diagnosis = Diagnosis::new(&answers, &arguments.absent);
         // The first choice stays, because that replica may have continued already.
         survivors = diagnosis.survivors.into_iter().chain(survivors).collect();
+        let mut requests = Vec::new();
         for (node, answer) in cluster.nodes.iter().zip(&answers) {
             let Some(shards) = diagnosis.waiting_shards.get(&node.name) else { continue };
             leaderless_shards.extend(shards.iter().cloned());
@@ -242,15 +271,25 @@ async fn resume_shards(
                 for ReplicaReport { shard, .. } in iter_replicas(answer) {
                     if let Some(may_accept) = may_accept_loss(&answers, shard, &node.name, &survivors[shard])
                     {
-                        groups.entry(may_accept && arguments.accept_data_loss).or_default().push(shard);
+                        groups
+                            .entry(may_accept && arguments.accept_data_loss)
+                            .or_default()
+                            .push(shard.clone());
                     }
                 }
-                for (accepts_loss, shards) in groups {
-                    client.force_recovery(node, &names, accepts_loss, &shards).await?;
+                for (accept_data_loss, shards) in groups {
+                    let request = ForcedRecovery {
+                        absent_nodes: names.clone(),
+                        accept_data_loss,
+                        shards: Some(shards),
+                    };
+                    requests.push(send_override(arguments, client, (node, answer), request));
                 }
                 (*sent_names, *sent_time) = (names, Some(Instant::now()));
             }
         }
+        // Each node first waits for an answer of the absent ones, and the overrides of one shard must overlap.
+        join_all(requests).await.into_iter().collect::<Result<()>>()?;
         for shard in diagnosis.led_shards {
             if leaderless_shards.remove(&shard) && resumed_shards.insert(shard) {
                 progress_time = Instant::now();

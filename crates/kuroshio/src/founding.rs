@@ -41,7 +41,7 @@ const CLIENT_AUTHORITY_FILE: &str = "client-authority.crt";
 const BORINGSSL_AUTHORITY_FILE: &str = "client-authority-boringssl.crt";
 const AUTHORITY_FILE: &str = "authority.crt";
 const NODE_CERTIFICATE_FILE: &str = "node.crt";
-const NODE_KEY_FILE: &str = "node.key";
+pub const NODE_KEY_FILE: &str = "node.key";
 const GATEWAY_CERTIFICATE_FILE: &str = "gateway.crt";
 const GATEWAY_KEY_FILE: &str = "gateway.key";
 /// The longest lifetime that Apple's platforms accept from a private authority.

@@ -32,6 +32,10 @@ use self::reply::{HttpResult, reply_with_object};
 use crate::readiness::NodeInspector;
 use crate::service::{Service, Session};
 
+/// The route of an override. It needs a token lease, unless the request has [`NODE_PROOF_HEADER`].
+pub const FORCE_RECOVERY_PATH: &str = "/v1/node/force-recovery";
+/// Proves that the sender of an override has the node's private key.
+pub const NODE_PROOF_HEADER: &str = "kuroshio-node-proof";
 const METRICS_PATH: &str = "/metrics";
 /// The only route of the node that has a query string.
 pub const DATABASE_RANKING_PATH: &str = "/v1/cluster/databases/status";
@@ -97,9 +101,12 @@ async fn run_admin_request(
     let path = request.uri().path();
     let is_monitoring =
         request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status"));
-    // An operator must be able to inspect and recover a node that reaches no quorum.
-    let needs_lease =
-        !(is_monitoring || path.starts_with("/v1/node/")) || session.authorize_cluster_admin().is_err();
+    // An operator must be able to inspect and recover a node that reaches no quorum. The route verifies the proof.
+    let is_local = match path {
+        FORCE_RECOVERY_PATH => request.headers().contains_key(NODE_PROOF_HEADER),
+        _ => is_monitoring || path.starts_with("/v1/node/"),
+    };
+    let needs_lease = !is_local || session.authorize_cluster_admin().is_err();
     if is_monitoring {
         session.authorize_access("*", Access::Monitor)?;
     } else {

@@ -30,6 +30,8 @@ pub(super) struct Reconfiguration {
     joining_replica: Option<(Address, u64)>,
     /// The last replica that was refused because its history has diverged.
     diverged_replica: Option<Address>,
+    /// The version of an override's membership, which this shard's must exceed (`recovery::live_quorum`).
+    imposed_version: u64,
     /// The members at the last review, and the time of the next.
     reviewed_nodes: Vec<NodeId>,
     reviewed_version: u64,
@@ -84,6 +86,15 @@ impl Leader {
             self.reconfiguration.joining_replica = Some((sender, first_version));
             context.outages.record_reply(sender.node, context.clock.age_us);
         }
+    }
+
+    /// Removes `sole_voter`, which an override has separated from the shard, and raises the version above `version`.
+    pub fn supersede_membership(&mut self, context: &Context, sole_voter: Address, version: u64) {
+        if self.reconfiguration.imposed_version < version {
+            tracing::warn!(shard = %context.config.shard, node = %sole_voter.node, "rejecting an override, because the shard has a quorum");
+            self.reconfiguration.imposed_version = version;
+        }
+        self.handle_replica_unavailable(sole_voter, context.raft.term);
     }
 
     pub fn handle_shard_operation(
@@ -246,6 +257,9 @@ impl Leader {
             .find_map(|peer| remove_member(peer.address))
         {
             return Some(next);
+        }
+        if current.version <= self.reconfiguration.imposed_version {
+            return Some(current.clone());
         }
         if let Some((joining_replica, first_version)) = self.reconfiguration.joining_replica
             && first_version == current.version + 1

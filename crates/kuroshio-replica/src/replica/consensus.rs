@@ -89,8 +89,8 @@ impl Replica {
             self.become_follower(self.context.raft.term);
         }
         // A sole voter wrote its membership itself. If the log lacks it, the log is old, and no other voter exists
-        // to tell the restart rule what was lost.
-        let is_log_lost = membership.is_sole_voter(self.context.raft.id)
+        // to tell the restart rule what was lost. If a running sole voter lacks a successor, its log has diverged.
+        let is_log_lost = (membership.is_sole_voter(self.context.raft.id) || self.is_running_sole_voter())
             && membership != *self.context.history.get_latest();
         self.context.history.adopt_committed(membership);
         self.process_raft_changes();

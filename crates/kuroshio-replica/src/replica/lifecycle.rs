@@ -52,6 +52,9 @@ impl Replica {
         membership: Membership,
         is_invitation: bool,
     ) {
+        if self.reject_imposed_membership(&membership) {
+            return;
+        }
         let first_version = membership.version + 1;
         self.adopt_membership(membership);
         self.drop_retired_identity();

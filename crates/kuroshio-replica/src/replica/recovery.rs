@@ -15,6 +15,7 @@
 //! 7. A round that lacks a voter or a local watermark needs further evidence of the disk's age (`evidence`).
 
 mod evidence;
+mod live_quorum;
 mod overrides;
 mod rollback;
 mod survivor;

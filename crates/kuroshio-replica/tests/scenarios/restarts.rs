@@ -172,3 +172,46 @@ fn replica_that_has_applied_lost_commits_is_not_admitted() {
     cluster.start_node(0);
     cluster.assert_convergence(&[0, 1, 2]);
 }
+
+/// Returns a shard with 10 commits, of which node 2 has 5 on an image. It has become a sole voter behind a partition.
+fn override_beside_a_live_quorum(founder_count: usize, partition_us: u64) -> Cluster {
+    let mut cluster = Cluster::start(founder_count, |_| {});
+    cluster.is_checking_history = false;
+    cluster.commit_many(5);
+    let old_disk = cluster.copy_disk(2);
+    cluster.commit_many(5);
+    cluster.isolate_node(2);
+    cluster.restore_disk(2, old_disk);
+    cluster.start_node(2);
+    let absent: Vec<_> = (0..founder_count).filter(|&index| index != 2).map(get_node_id).collect();
+    cluster.call_replica(2, move |replica, now| replica.accept_data_loss(now, &absent));
+    cluster.wait_until(|cluster| cluster.get_status(2).role == Role::Leader);
+    cluster.run_for(partition_us);
+    cluster
+}
+
+#[test]
+fn live_quorum_keeps_its_commits_and_ends_the_history_of_an_override() {
+    // After the longer partition, the quorum has removed the node.
+    for (founder_count, partition_us) in
+        [(3, 0), (3, SECOND), (3, 15 * SECOND), (5, SECOND), (5, 15 * SECOND)]
+    {
+        let mut cluster = override_beside_a_live_quorum(founder_count, partition_us);
+        cluster.blocked_links.clear();
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_status(2).role, Role::Joining, "{founder_count} voters, {partition_us} us");
+        assert_eq!(cluster.commit_once().0.get_sequence(), 11);
+        cluster.erase_disk(2);
+        cluster.start_node(2);
+        cluster.assert_convergence(&Vec::from_iter(0..founder_count));
+    }
+}
+
+#[test]
+fn overridden_leader_without_a_quorum_does_not_end_the_history_of_the_override() {
+    let mut cluster = override_beside_a_live_quorum(3, 0);
+    cluster.power_off(1);
+    cluster.blocked_links.clear();
+    cluster.run_for(10 * SECOND);
+    assert_eq!([0, 2].map(|index| cluster.get_status(index).role), [Role::Joining, Role::Leader]);
+}

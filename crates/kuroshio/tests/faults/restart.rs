@@ -8,6 +8,7 @@ use kuroshio_verify::{copy_directory, flip_bit, list_files, reset_directory};
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::absent_nodes::{load_proof_key, send_override};
 use crate::common::{TestCluster, wait_until};
 use crate::ledger::Ledger;
 
@@ -143,7 +144,9 @@ async fn restart_at_the_time_of_a_death_stops_until_the_operator_overrides() {
     assert!(response.text().await.unwrap().contains(&format!("waits for {dead}")));
 
     let body = json!({"absent_nodes": [dead]});
-    assert_eq!(cluster.send_request(&restarted, "POST", "/v1/node/force-recovery", Some(body)).await.0, 200);
+    let key = load_proof_key(&cluster, &restarted);
+    let compute_proof = |nonce: &str, body: &[u8]| Some(key.compute_proof(nonce, body));
+    assert_eq!(send_override(&cluster, &restarted, &body, compute_proof).await, 200);
     ledger.commit_additions(100).await;
     cluster.restart_node(&dead);
     cluster.wait_until_ready().await;
