@@ -32,10 +32,11 @@ Checks compare only versionstamps, so a cached value must be the stored one. A b
 it. So any mutation that writes keys which it does not name removes the bundle's earlier keys from the cache. Replies overtake each other, but
 a database that is created again may have lower sequence numbers, so those order only the replies to concurrent requests.
 
-## Not covered
+## Later changes
 
-In an edge runtime, the I/O of a call ends with its incoming request, so no call waits for another. `kuroshio verify` gives concurrent
-transactions different clients, because its checker expects one bundle for each.
+[Edge runtimes](../bugs/fixed/kn58-edge-transact-calls-fail-each-other.md) share the claims, [deferrals](../bugs/fixed/transact-exceeds-run-limit.md) are bounded, and
+a call fails only after a [protected turn](../bugs/fixed/transact-calls-fail-each-other.md). Both SDKs run `tests/transact-schedules.jsonl`, whose generator lists the
+results of every serial order. On the SDKs of `3fea47d4` it showed the invalid write, the loop, the missed purge and the calls that fail each other.
 
 ## Rules and parameters at `230ec7ec`
 

@@ -32,7 +32,7 @@ import {
 } from "./read.js";
 import { generateRequestId, isStringId, recordExpiredId } from "./request-id.js";
 import type { ValueCache } from "./transaction/cache.js";
-import type { Submission, TransactionQueues } from "./transaction/queue.js";
+import type { TransactionQueues } from "./transaction/queue.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
 import {
   allowUndefined,
@@ -374,15 +374,7 @@ export class Database {
     const remedy = "it takes no request id or options; use commit(bundle, requestId), or read and set a marker key";
     checkArgumentCount("transact", arguments.length, 1, remedy);
     parseFunction("transactionFunction", transactionFunction);
-    const { cache, queues } = this.#transactions;
-    const submitRun = (submission: Submission) =>
-      queues.submitRun(this, `${this.#incarnation}/${this.name}`, submission);
-    return await runTransaction(
-      this,
-      cache,
-      submitRun,
-      this.#dispatcher.config.maxTransactionRunCount,
-      transactionFunction,
-    );
+    const queueKey = `${this.#incarnation}/${this.name}`;
+    return await runTransaction(this, this.#transactions, queueKey, this.#dispatcher.config, transactionFunction);
   }
 }

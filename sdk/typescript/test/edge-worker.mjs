@@ -11,7 +11,18 @@ export default {
     const startCommits = (key) =>
       Array.from({ length: 10 }, () => database.commit(new BundleBuilder().addToCounter([key], 1)));
     const readEvent = async () => Number((await database.watchChanges({ after: 0 }).next()).value.sequence);
+    const incrementKey = async (transaction) => {
+      const value = ((await transaction.getValue(["total"])) ?? 0n) + 1n;
+      transaction.setValue(["total"], value);
+      return Number(value);
+    };
+    const startTransactions = () => Array.from({ length: 3 }, () => database.transact(incrementKey));
     switch (action) {
+      case "transact":
+        return Response.json((await Promise.all(startTransactions())).map(({ value }) => value));
+      case "abandon transactions":
+        // The request ends while the second call holds its claim, and the third waits.
+        return Response.json([(await startTransactions()[0]).value]);
       case "commit": {
         const outcomes = await Promise.all(startCommits("counter"));
         return Response.json(outcomes.map((outcome) => Number(requireCommitted(outcome).results[0].value)));

@@ -46,6 +46,7 @@ async function startWorker(context: TestContext, totalTimeoutMs = WAIT_TIMEOUT_M
     token: cluster.admin_token,
     attemptTimeoutMs: WAIT_TIMEOUT_MS,
     totalTimeoutMs,
+    maxTransactionRunCount: 1,
   };
   return async (action: string): Promise<unknown> => {
     const init = { method: "POST", body: JSON.stringify({ config, name, action }) };
@@ -63,6 +64,24 @@ test("no commit depends on another incoming request", async (context) => {
     values.sort((left, right) => left - right),
     createRange(500).map((index) => index + 1),
   );
+});
+
+test("the transactions of concurrent requests do not fail each other", async (context) => {
+  const runAction = await startWorker(context);
+  const values = (await Promise.all(createRange(30).map(() => runAction("transact")))).flat() as number[];
+  assert.deepEqual(
+    values.sort((left, right) => left - right),
+    createRange(90).map((index) => index + 1),
+  );
+});
+
+test("no transaction waits for the claim of a finished request", async (context) => {
+  const runAction = await startWorker(context);
+  const values = [];
+  for (const action of ["abandon transactions", "transact", "abandon transactions", "transact"]) {
+    values.push(...((await runAction(action)) as number[]));
+  }
+  assert.equal(new Set(values).size, 8);
 });
 
 test("no feed iterator waits for the poll of a finished request", async (context) => {

@@ -172,3 +172,43 @@ test("a validation in several parts notices an expiry that the feed does not sho
   ]);
   assert.deepEqual(value, [null, null]);
 });
+
+test("a validation in several parts notices a purge that the feed does not show yet", async () => {
+  // Sequence number 1 writes the last key, which the cache has as absent, and sequence number 2 purges all.
+  const keys = listSlotKeys(1001);
+  const versionstamp = "0".repeat(20);
+  const sequences = [0, 0, 1, 2];
+  const sendRequest = (url: string, { body }: RequestInit) => {
+    if (url.includes("/changes"))
+      return { events: [{ sequence: 2, versionstamp, time_ms: 2, changes: [] }], next_after: 2, position: "2-2-0000" };
+    const sequence = sequences.shift() ?? 2;
+    const isPresent = (index: unknown) => (index === 0 && sequence < 2) || (index === 1000 && sequence === 1);
+    const request = JSON.parse(body as string) as { keys: Key[] };
+    const entries = request.keys.map((key) => (isPresent(key[1]) ? { key, value: { int: 1 }, versionstamp } : null));
+    return { sequence, time_ms: sequence, position: `${sequence}-${sequence}-0000`, entries, ranges: [] };
+  };
+  const client = cluster.connectClient({
+    fetch: (url, init) => Promise.resolve(Response.json(sendRequest(url, init))),
+  });
+  const database = client.getDatabase("game");
+  for (const part of [keys.slice(0, 1000), keys.slice(1000)]) await database.read({ keys: part });
+  const { value } = await database.transact((transaction) => transaction.getValues(keys));
+  assert.deepEqual([value[0], value[1000]], [null, null]);
+});
+
+test("reads of more bytes than one result holds are divided", async () => {
+  const { database, otherDatabase } = await cluster.createDatabase();
+  const keys = listSlotKeys(330);
+  for (let start = 0; start < keys.length; start += 3) {
+    const bundle = new BundleBuilder<MutationResult[]>();
+    for (const key of keys.slice(start, start + 3)) bundle.setValue(key, "x".repeat(260_000));
+    requireCommitted(await otherDatabase.commit(bundle));
+  }
+  const { value } = await database.transact(async (transaction) => {
+    const values = await Promise.all(keys.map((key) => transaction.getValue(key)));
+    // After a read of another snapshot, the validation reads all values again.
+    await otherDatabase.commit(new BundleBuilder().addToCounter(["other"], 1));
+    return [...values, await transaction.getValue(["absent"])].filter((value) => value !== null).length;
+  });
+  assert.equal(value, keys.length);
+});

@@ -215,6 +215,7 @@ test("a refused commit of a stale run is repeated only if no copy of it can comm
     ["request_id_quota_exceeded", false, 7n],
     ["permission_denied", false, 7n],
     ["request_id_quota_exceeded", true, "created"],
+    ["permission_denied", true, "created"],
   ] as const) {
     const refuseCommits = async (url: string, init: RequestInit) => {
       if (!url.endsWith("/commit")) return await fetch(url, init);
@@ -261,6 +262,32 @@ test("a counter's bounds reject the whole transaction", async () => {
   };
   await assert.rejects(database.transact(overdrawCounter), { name: "CommitError", message: /out_of_bounds/ });
   assert.deepEqual(await runFunction(database, (transaction) => transaction.getValues([KEY, ["item"]])), [10n, null]);
+});
+
+test("a counter update that fails leaves the run's view unchanged", async () => {
+  const { database } = await cluster.createDatabase();
+  await setCounter(database, 10n);
+  const values: unknown[] = [];
+  const call = database.transact(async (transaction) => {
+    transaction.addToCounter(KEY, -100, { min: 0 });
+    transaction.addToCounter(KEY, 2n ** 63n - 1n);
+    transaction.addToCounter(KEY, 1);
+    transaction.addToCounter(["absent"], -1, { min: 0 });
+    values.push(...(await transaction.getValues([KEY, ["absent"]])));
+  });
+  await assert.rejects(call, /out_of_bounds/);
+  assert.deepEqual(values, [11n, null]);
+});
+
+test("a read-only token gets the result of a run that writes only on stale values", async () => {
+  const { database } = await cluster.createDatabase();
+  const { token } = await cluster.connectClient().createToken({ databases: [database.name], access: "read" });
+  const reader = cluster.connectClient({ token }).getDatabase(database.name);
+  await reader.getEntry(KEY);
+  await setCounter(database, 7n);
+  const readOrCreate = async (transaction: Transaction) =>
+    (await transaction.getValue(KEY)) ?? transaction.setValue(KEY, 1n);
+  assert.equal(await runFunction(reader, readOrCreate), 7n);
 });
 
 test("a run reads the counter that its mutations commit, in every order", async () => {

@@ -44,6 +44,7 @@ pub(super) struct BatchView {
 pub(super) struct RunIndexes {
     /// Whether the bundle has other runs.
     pub(super) is_shared: bool,
+    pub(super) has_only_deletions: bool,
     check_indexes: Vec<usize>,
     /// `None` for a set that a later run has overwritten.
     mutation_indexes: Vec<Option<usize>>,
@@ -152,12 +153,15 @@ impl Batch {
         let (mut bundle, mut indexes) = (Bundle { checks: self.checks, mutations: Vec::new() }, Vec::new());
         let is_shared = self.runs.len() > 1;
         for (check_indexes, mutations) in self.runs {
+            let has_only_deletions = (mutations.iter()).all(|mutation| {
+                matches!(mutation, Some(Mutation::Delete { .. } | Mutation::DeleteRange { .. }))
+            });
             let append_mutation = |mutation: Option<Mutation>| {
                 bundle.mutations.push(mutation?);
                 Some(bundle.mutations.len() - 1)
             };
             let mutation_indexes = mutations.into_iter().map(append_mutation).collect();
-            indexes.push(RunIndexes { is_shared, check_indexes, mutation_indexes });
+            indexes.push(RunIndexes { is_shared, has_only_deletions, check_indexes, mutation_indexes });
         }
         (bundle, indexes)
     }

@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Bundle, Check, Consistency, Entry, Key, Mutation, MutationResult, Outcome, ReadRequest, ReadResponse,
-    Value, Versionstamp,
+    Bundle, Check, Consistency, Entry, InvalidRequest, Key, Mutation, MutationResult, Outcome, ReadRequest,
+    ReadResponse, Value, Versionstamp,
 };
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -25,10 +25,16 @@ pub(crate) fn convert_to_state(entry: Option<Entry>) -> KeyState {
     entry.map(|entry| (entry.value, entry.versionstamp))
 }
 
-/// Returns `value` as a gateway stores it. Invalid JSON stays as it is, and its commit is refused.
-pub(super) fn canonicalize_value(value: Value) -> Value {
-    let Value::Json(text) = &value else { return value };
-    str::from_utf8(text).ok().and_then(|text| Value::from_json_text(text).ok()).unwrap_or(value)
+/// Returns `value` as a gateway stores it, or the reason that a gateway refuses its content.
+pub(super) fn parse_value(value: &Value) -> Result<Value, InvalidRequest> {
+    let decode_text = |text| {
+        str::from_utf8(text).map_err(|error| InvalidRequest::new(format!("the text is not UTF-8: {error}")))
+    };
+    match value {
+        Value::Json(text) => Value::from_json_text(decode_text(text)?),
+        Value::String(text) => decode_text(text).map(|_| value.clone()),
+        _ => Ok(value.clone()),
+    }
 }
 
 /// The name of a database, and a key in it.
@@ -65,7 +71,7 @@ impl ValueCache {
     pub(crate) fn get_state(&self, database_name: &Arc<str>, key: &Key) -> Option<KeyState> {
         let Item { state, is_canonical, .. } = self.0.get(&(database_name.clone(), key.clone()))?;
         Some(state.map(|(value, versionstamp)| {
-            (if is_canonical { value } else { canonicalize_value(value) }, versionstamp)
+            (if is_canonical { value } else { parse_value(&value).unwrap_or(value) }, versionstamp)
         }))
     }
 

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::{Bundle, Check, Key, KeyRange, Mutation};
 
+use super::read_set::CheckedRead;
+
 /// A multiset of keys and non-empty ranges.
 #[derive(Clone, Default)]
-struct KeySet {
+pub(super) struct KeySet {
     keys: BTreeMap<Key, usize>,
     ranges: BTreeMap<(Key, Key), usize>,
 }
@@ -43,13 +45,52 @@ impl KeySet {
             .sum()
     }
 
+    fn count_key_overlaps(&self, key: &Key) -> usize {
+        let ranges = self.ranges.iter().filter(|((start, end), _)| start <= key && key < end);
+        ranges.map(|(_, count)| count).chain(self.keys.get(key)).sum()
+    }
+
     fn count_overlaps(&self, other: &Self) -> usize {
-        let count_key_overlaps = |key: &Key| -> usize {
-            let ranges = self.ranges.iter().filter(|((start, end), _)| start <= key && key < end);
-            ranges.map(|(_, count)| count).chain(self.keys.get(key)).sum()
-        };
         let range_counts = other.ranges.keys().map(|range| self.count_range_overlaps(range));
-        other.keys.keys().map(count_key_overlaps).chain(range_counts).sum()
+        other.keys.keys().map(|key| self.count_key_overlaps(key)).chain(range_counts).sum()
+    }
+
+    pub(super) fn has_key(&self, key: &Key) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    pub(super) fn has_range(&self, range: &KeyRange) -> bool {
+        self.ranges.contains_key(&(range.start.clone(), range.end.clone()))
+    }
+
+    /// Adds the reads of `reader` that `writer` overwrites.
+    pub(super) fn insert_overwritten_reads(&mut self, reader: &Footprint, writer: &Footprint) {
+        let Self { keys, ranges } = reader.reads.select_elements(
+            |key| writer.writes.count_key_overlaps(key) > 0,
+            |range| writer.writes.count_range_overlaps(range) > 0,
+        );
+        self.keys.extend(keys);
+        self.ranges.extend(ranges);
+    }
+
+    /// Returns the keys and ranges that no single element of `other` contains.
+    fn select_uncovered(&self, other: &Self) -> Self {
+        self.select_elements(
+            |key| other.count_key_overlaps(key) == 0,
+            |(start, end)| !other.ranges.keys().any(|outer| outer.0 <= *start && *end <= outer.1),
+        )
+    }
+
+    fn select_elements(
+        &self,
+        accepts_key: impl Fn(&Key) -> bool,
+        accepts_range: impl Fn(&(Key, Key)) -> bool,
+    ) -> Self {
+        let ranges = self.ranges.keys().filter(|range| accepts_range(range));
+        Self {
+            keys: self.keys.keys().filter(|key| accepts_key(key)).map(|key| (key.clone(), 1)).collect(),
+            ranges: ranges.map(|range| (range.clone(), 1)).collect(),
+        }
     }
 }
 
@@ -83,6 +124,29 @@ impl Footprint {
         Self { reads, writes }
     }
 
+    /// It has the whole range of each page, because the next run's page may cover another part of it.
+    pub(super) fn from_reads(reads: &[CheckedRead]) -> Self {
+        let mut footprint = Self::default();
+        for read in reads {
+            match read {
+                CheckedRead::Key(key, _) => footprint.reads.insert_key(key),
+                CheckedRead::Page(read, _) => footprint.reads.insert_range(read.range.clone()),
+            }
+        }
+        footprint
+    }
+
+    /// Returns a footprint that conflicts with every access to the database.
+    pub(super) fn new_exclusive() -> Self {
+        let mut all_keys = KeySet::default();
+        all_keys.insert_range(KeyRange::from_prefix(&Key::default()));
+        Self { reads: all_keys.clone(), writes: all_keys }
+    }
+
+    pub(super) fn has_reads(&self) -> bool {
+        !(self.reads.keys.is_empty() && self.reads.ranges.is_empty())
+    }
+
     pub(super) fn add_footprint(&mut self, other: &Self) {
         self.update_counts(other, 1);
     }
@@ -107,9 +171,11 @@ impl Footprint {
         self.count_conflicts(other) > 0
     }
 
-    /// Iterates over the ranges that this reads and in which `writer` writes.
-    pub(super) fn iter_overwritten_ranges(&self, writer: &Self) -> impl Iterator<Item = KeyRange> {
-        let ranges = self.reads.ranges.keys().filter(|range| writer.writes.count_range_overlaps(range) > 0);
-        ranges.cloned().map(|(start, end)| KeyRange { start, end })
+    /// Returns the reads and the writes that `claim` lacks.
+    pub(super) fn select_uncovered(&self, claim: &Self) -> Self {
+        Self {
+            reads: self.reads.select_uncovered(&claim.reads),
+            writes: self.writes.select_uncovered(&claim.writes),
+        }
     }
 }

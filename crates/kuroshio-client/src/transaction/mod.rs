@@ -8,6 +8,7 @@
 
 mod batch;
 mod cache;
+mod call;
 mod footprint;
 mod queue;
 mod read_set;
@@ -15,30 +16,25 @@ mod write_set;
 
 use std::time::Duration;
 
-use futures::future::{self, AbortHandle, AbortRegistration, Abortable, OptionFuture};
+use futures::future::{self, AbortHandle, AbortRegistration};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
     Bounds, Bundle, Commit, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation, RangeRead,
-    Rejection, RequestError, RequestId, Unknown, Value,
+    RequestError, RequestId, Unknown, Value,
 };
-use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use batch::Run;
-use cache::canonicalize_value;
+use cache::parse_value;
 pub(crate) use cache::{CacheUpdate, ValueCache};
 use footprint::Footprint;
 pub(crate) use queue::TransactionQueues;
-use queue::{RunDecision, Ticket, Turn, request_turn, submit_run};
-use read_set::ReadSet;
+use queue::{Turn, TurnKind};
+use read_set::{CheckedRead, ReadSet};
 use write_set::WriteSet;
 
 use crate::builder::convert_to_expiry;
-use crate::retry::draw_backoff;
-use crate::{CommitOutcome, Database, NotCommitted};
+use crate::{Database, NotCommitted};
 
-/// A stale cache explains the first conflict. Later ones mean contention, which a random delay reduces.
-const UNDELAYED_RUN_COUNT: u32 = 3;
 /// A run's reads are validated after this many, and whenever their number has doubled, because a function may loop for
 /// ever on values that no committed state has.
 const FIRST_VALIDATION_READ_COUNT: u64 = 256;
@@ -81,7 +77,13 @@ pub enum TransactionError<E> {
 pub struct Transaction {
     reads: ReadSet,
     writes: WriteSet,
+    /// Whether `writes` began with those of the earlier runs of a batch.
+    has_earlier_writes: bool,
     mutations: Vec<Mutation>,
+    /// The first set whose value a gateway would refuse. A batch drops an overwritten set, so none might see it.
+    value_error: Option<InvalidRequest>,
+    /// What the run had read at its latest validation.
+    validated_reads: Vec<CheckedRead>,
     /// Whether a counter update fails on the value that the client has last seen.
     expects_rejection: bool,
     /// Ends the transaction even if the function ignores the error.
@@ -92,12 +94,31 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    fn new(database: Database) -> Self {
+        Self {
+            reads: ReadSet::new(database),
+            writes: WriteSet::default(),
+            has_earlier_writes: false,
+            mutations: Vec::new(),
+            value_error: None,
+            validated_reads: Vec::new(),
+            expects_rejection: false,
+            read_error: None,
+            read_count: 0,
+            abort_handle: AbortHandle::new_pair().0,
+        }
+    }
+
     /// Counts a read. It does not return if it discards the run.
     async fn begin_read(&mut self) -> Result<(), RequestError> {
         self.read_count += 1;
-        if self.read_count >= FIRST_VALIDATION_READ_COUNT
-            && self.read_count.is_power_of_two()
-            && !self
+        if self.read_count < FIRST_VALIDATION_READ_COUNT || !self.read_count.is_power_of_two() {
+            return Ok(());
+        }
+        self.validated_reads = self.reads.list_checked_reads();
+        // No read can tell whether the writes of earlier runs will commit, and so whether they form a valid state.
+        if self.has_earlier_writes
+            || !self
                 .reads
                 .validate_reads()
                 .await
@@ -179,7 +200,12 @@ impl Transaction {
     }
 
     fn append_set(&mut self, key: Key, value: Value, expiry: Option<Expiry>) {
-        self.append_mutation(Mutation::Set { key, value: canonicalize_value(value), expiry });
+        let value = parse_value(&value).unwrap_or_else(|error| {
+            let message = format!("mutations[{}].value: {error}", self.mutations.len());
+            self.value_error.get_or_insert(InvalidRequest { message, ..error });
+            value
+        });
+        self.append_mutation(Mutation::Set { key, value, expiry });
     }
 
     fn append_mutation(&mut self, mutation: Mutation) {
@@ -221,9 +247,11 @@ impl Transaction {
     }
 
     fn start_run(&mut self, conflict_count: u32, turn: Option<&Turn>) -> AbortRegistration {
-        self.reads.start_run(conflict_count);
+        self.reads.start_run(conflict_count == 0 && turn.is_none_or(|turn| turn.kind == TurnKind::Shared));
         self.writes = turn.map(|turn| turn.view.writes.clone()).unwrap_or_default();
+        self.has_earlier_writes = !self.writes.is_empty();
         self.mutations.clear();
+        self.value_error = None;
         (self.expects_rejection, self.read_count, self.read_error) = (false, 0, None);
         let registration;
         (self.abort_handle, registration) = AbortHandle::new_pair();
@@ -242,123 +270,9 @@ impl Transaction {
                 )));
             }
             bundle.validate_limits()?;
+            self.value_error.take().map_or(Ok(()), Err)?;
         }
         let (reads, footprint) = (self.reads.list_checked_reads(), Footprint::from_bundle(&bundle));
         Ok(Run { bundle, reads, footprint, expects_rejection: self.expects_rejection })
-    }
-}
-
-impl Database {
-    /// Runs `function` as a strictly serializable transaction, and runs it again after a conflict.
-    ///
-    /// It costs one round trip if the client's cache holds the current value of each key that it reads, and two
-    /// if the cache is cold or stale. A run may see stale or mutually inconsistent values, and is then discarded,
-    /// so `function` must have no other effects. It is never run again while an earlier run can still commit.
-    /// A run that writes may read at most 100 keys and range pages.
-    ///
-    /// Calls of one client that would conflict with each other wait, run in turn, and share one commit.
-    pub async fn transact<T, E>(
-        &self,
-        mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
-    ) -> Result<TransactionOutput<T>, TransactionError<E>> {
-        let max_run_count = self.client.0.config.max_transaction_run_count.max(1);
-        let mut transaction = Transaction {
-            reads: ReadSet::new(self.clone()),
-            writes: WriteSet::default(),
-            mutations: Vec::new(),
-            expects_rejection: false,
-            read_error: None,
-            read_count: 0,
-            abort_handle: AbortHandle::new_pair().0,
-        };
-        let (mut ticket, mut next_turn) = (Ticket::new(), None::<oneshot::Receiver<Turn>>);
-        let (mut conflict_count, mut has_conflicted, mut invalidated_checks) = (0, false, None);
-        let mut had_separate_turn = false;
-        loop {
-            if has_conflicted {
-                conflict_count += 1;
-                if conflict_count == max_run_count {
-                    return Err(TransactionError::TooManyConflicts(max_run_count));
-                }
-                if let Some(failure_count) = conflict_count.checked_sub(UNDELAYED_RUN_COUNT) {
-                    next_turn = None;
-                    sleep(draw_backoff(failure_count)).await;
-                    // What the last rejection carried is stale after the delay.
-                    transaction.reads.refresh_reads().await.map_err(TransactionError::Read)?;
-                }
-            }
-            has_conflicted = true;
-            if let Some(checks) = invalidated_checks.take() {
-                let footprint = Footprint::from_bundle(&Bundle { checks, mutations: Vec::new() });
-                next_turn = Some(request_turn(self, ticket, footprint));
-            }
-            let mut turn = OptionFuture::from(next_turn.take()).await.and_then(Result::ok);
-            if let Some(turn) = &turn {
-                transaction.reads.start_turn(turn);
-                // A later validation of a rejected run would conflict with the next batch.
-                if turn.is_separate {
-                    had_separate_turn = true;
-                    let _ = transaction.reads.refresh_reads().await;
-                }
-            }
-            let registration = transaction.start_run(conflict_count, turn.as_ref());
-            let Ok(result) = Abortable::new(function(&mut transaction), registration).await else { continue };
-            let mut result = match (transaction.read_error.take(), result) {
-                // A stale value can lead to an invalid key.
-                (Some(error @ RequestError::Invalid(_)), _) => Err(TransactionError::Read(error)),
-                (Some(error), _) => return Err(TransactionError::Read(error)),
-                (None, result) => result.map_err(TransactionError::Aborted),
-            };
-            let mut run = None;
-            if result.is_ok() && !transaction.mutations.is_empty() {
-                match transaction.finish_run() {
-                    Ok(valid_run) => run = Some(valid_run),
-                    Err(error) => result = Err(TransactionError::NotCommitted(NotCommitted::Invalid(error))),
-                }
-            }
-            // No read can validate a result that follows from the uncommitted writes of other calls.
-            if run.is_none() && turn.as_ref().is_some_and(|turn| !turn.view.writes.is_empty()) {
-                transaction.mutations.clear();
-                run = transaction.finish_run().ok();
-            }
-            if let Some(run) = run {
-                let is_outdated = transaction.reads.is_outdated();
-                let (outcome, indexes) =
-                    match submit_run(self, &mut ticket, turn.take(), run, is_outdated).await {
-                        RunDecision::Finished(outcome, indexes) => (outcome, indexes),
-                        RunDecision::Repeat { rejection, is_conflict, turn } => {
-                            rejection.inspect(|rejection| transaction.reads.apply_rejection(rejection));
-                            (has_conflicted, next_turn) = (is_conflict, Some(turn));
-                            continue;
-                        }
-                    };
-                let Some(outcome) = transaction.reads.resolve_outcome(outcome).await else { continue };
-                match indexes.select_results(&outcome) {
-                    CommitOutcome::Committed(commit) => {
-                        return result.map(|value| TransactionOutput { value, commit: Some(commit) });
-                    }
-                    CommitOutcome::Unknown { request_id, cause } => {
-                        return Err(TransactionError::Unknown { request_id, cause });
-                    }
-                    // A mutation is evaluated only after all checks have held.
-                    CommitOutcome::NotCommitted(
-                        cause @ NotCommitted::Rejected(Rejection { mutation_index: Some(_), .. }),
-                    ) => return Err(TransactionError::NotCommitted(cause)),
-                    CommitOutcome::NotCommitted(cause) => result = Err(TransactionError::NotCommitted(cause)),
-                }
-            } else if let Some(turn) = turn.take_if(|turn| !turn.is_separate) {
-                turn.share_reads(&mut ticket, transaction.reads.list_checked_reads());
-            }
-            // Only a separate turn excludes the client's own commits, so a call gets one before a validation can fail it.
-            has_conflicted = had_separate_turn || conflict_count + 1 < max_run_count;
-            // A stale cache explains the first failed validation, whose result the next run uses.
-            invalidated_checks =
-                (conflict_count > 0 || !has_conflicted).then(|| transaction.reads.build_checks());
-            let is_valid = transaction.reads.validate_reads().await.map_err(TransactionError::Read)?;
-            turn.into_iter().for_each(|turn| turn.share_reads(&mut ticket, Vec::new()));
-            if is_valid {
-                return result.map(|value| TransactionOutput { value, commit: None });
-            }
-        }
     }
 }

@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join, try_join_all};
 use kuroshio_proto::limits::{
     MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT,
 };
 use kuroshio_proto::{
-    ChangesRequest, Check, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, ReadRequest,
-    Rejection, RequestError, UnknownReason, Value,
+    Change, ChangesRequest, Check, FeedPosition, Key, KeyRange, RangeRead, RangeResult, ReadRequest,
+    ReadResponse, Rejection, RequestError, UnknownReason, Value,
 };
 
 use super::cache::{KeyState, convert_to_state};
@@ -21,6 +22,8 @@ use super::queue::Turn;
 use crate::{CommitOutcome, Database};
 
 const FEED_PAGE_EVENT_COUNT: u64 = 1000;
+/// The size of the known values that one request reads again.
+const MAX_READ_VALUE_BYTES: usize = 16 << 20;
 
 struct Observation<T> {
     content: T,
@@ -62,9 +65,7 @@ pub(super) struct ReadSet {
     pages: Vec<(RangeRead, Observation<Arc<RangeResult>>)>,
     /// After a conflict the cache is suspect, and a function could meet one further stale key in each run.
     uses_cache: bool,
-    /// The earliest expiry of the keys that `read_in_parts` last read.
-    min_expiry_ms: u64,
-    /// The snapshots that it read.
+    /// The snapshots that `read_in_parts` last read.
     positions: BTreeSet<FeedPosition>,
 }
 
@@ -75,7 +76,6 @@ impl ReadSet {
             keys: BTreeMap::new(),
             pages: Vec::new(),
             uses_cache: true,
-            min_expiry_ms: u64::MAX,
             positions: BTreeSet::new(),
         }
     }
@@ -83,16 +83,18 @@ impl ReadSet {
     /// Replaces the observations that the client's other calls have outdated, and adds those of the batch of `turn`.
     pub(super) fn start_turn(&mut self, turn: &Turn) {
         let (cache, name) = (&self.database.client.0.cache, &self.database.name);
-        for (key, observation) in &mut self.keys {
+        self.keys.retain(|key, observation| {
             // The previous run may have read the key from the writes of another call.
             observation.is_used = true;
-            if cache.has_other_version(name, key, &observation.content)
-                && let Some(content) = cache.get_state(name, key)
-            {
-                *observation = Observation::new_unconfirmed(content);
+            if !turn.stale_reads.has_key(key) && !cache.has_other_version(name, key, &observation.content) {
+                return true;
             }
-        }
-        self.pages.retain(|(_, page)| page.is_used && !turn.stale_ranges.contains(&page.content.token.range));
+            cache
+                .get_state(name, key)
+                .map(|content| *observation = Observation::new_unconfirmed(content))
+                .is_some()
+        });
+        self.pages.retain(|(_, page)| page.is_used && !turn.stale_reads.has_range(&page.content.token.range));
         for read in turn.view.reads.iter().cloned() {
             match read {
                 CheckedRead::Key(key, content) => {
@@ -120,8 +122,8 @@ impl ReadSet {
         Some(state.map(|(value, _)| value))
     }
 
-    pub(super) fn start_run(&mut self, conflict_count: u32) {
-        self.uses_cache = conflict_count == 0;
+    pub(super) fn start_run(&mut self, uses_cache: bool) {
+        self.uses_cache = uses_cache;
         self.keys.values_mut().for_each(|observation| observation.is_used = false);
         self.pages.iter_mut().for_each(|(_, observation)| observation.is_used = false);
     }
@@ -150,8 +152,21 @@ impl ReadSet {
         keys: Vec<Key>,
         ranges: Vec<RangeRead>,
     ) -> Result<Vec<(RangeResult, u64)>, RequestError> {
-        let build_request = |keys: &[Key]| ReadRequest { keys: keys.to_vec(), ..ReadRequest::default() };
-        let mut requests: Vec<_> = keys.chunks(MAX_READ_KEY_COUNT).map(build_request).collect();
+        let (mut requests, mut value_bytes) = (Vec::<ReadRequest>::new(), 0);
+        for key in &keys {
+            match requests.last_mut() {
+                Some(request)
+                    if request.keys.len() < MAX_READ_KEY_COUNT && value_bytes <= MAX_READ_VALUE_BYTES =>
+                {
+                    request.keys.push(key.clone())
+                }
+                _ => {
+                    requests.push(ReadRequest { keys: vec![key.clone()], ..ReadRequest::default() });
+                    value_bytes = 0;
+                }
+            }
+            value_bytes += self.get_value(key).map_or(0, |value| value.get_size_bytes());
+        }
         for range in ranges {
             let has_capacity = |request: &&mut ReadRequest| {
                 request.ranges.len() < MAX_READ_RANGE_COUNT
@@ -163,23 +178,18 @@ impl ReadSet {
                 None => requests.push(ReadRequest { ranges: vec![range], ..ReadRequest::default() }),
             }
         }
-        let reads: Vec<_> = requests.into_iter().map(|request| self.database.read(request)).collect();
+        let reads: Vec<_> =
+            requests.into_iter().map(|request| read_dividing(&self.database, request)).collect();
         let (mut keys, mut range_results) = (keys.into_iter(), Vec::new());
-        self.min_expiry_ms = u64::MAX;
         self.positions.clear();
-        for response in try_join_all(reads).await? {
+        for response in try_join_all(reads).await?.into_iter().flatten() {
             self.positions.insert(response.position);
-            self.min_expiry_ms = self.find_min_expiry_ms(response.entries.iter().flatten());
             for (entry, key) in response.entries.into_iter().zip(&mut keys) {
                 self.record_state(key, convert_to_state(entry), response.sequence);
             }
             range_results.extend(response.ranges.into_iter().map(|result| (result, response.sequence)));
         }
         Ok(range_results)
-    }
-
-    fn find_min_expiry_ms<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> u64 {
-        entries.filter_map(|entry| entry.expires_at_ms).fold(self.min_expiry_ms, u64::min)
     }
 
     pub(super) fn get_value(&self, key: &Key) -> Option<Value> {
@@ -270,12 +280,14 @@ impl ReadSet {
         {
             return Some(outcome);
         }
-        // A token that is denied a commit and can still read has never been able to write.
-        if cause.reason == PermissionDenied {
-            return None;
-        }
         match self.database.cancel(request_id.clone()).await {
             CommitOutcome::NotCommitted(_) => None,
+            // A token that is denied a commit and its cancellation, and can still read, has never been able to write.
+            CommitOutcome::Unknown { cause: cancel_cause, .. }
+                if [cause.reason, cancel_cause.reason] == [PermissionDenied; 2] =>
+            {
+                None
+            }
             CommitOutcome::Unknown { .. } => Some(outcome),
             committed => Some(Arc::new(committed)),
         }
@@ -328,7 +340,16 @@ impl ReadSet {
         }
         let checks = self.build_checks();
         self.refresh_reads().await?;
-        Ok(self.build_checks() == checks && !self.has_change_between_reads().await?)
+        let is_unchanged = self.build_checks() == checks;
+        if !is_unchanged || self.positions.len() <= 1 {
+            return Ok(is_unchanged);
+        }
+        // The reads hold at the last of `positions` if nothing was written before it, and nothing is missing after it.
+        // The feed cannot prove the latter, because it shows a purge or an expiry only when the keys are removed.
+        let positions = self.positions.clone();
+        self.refresh_reads().await?;
+        Ok(self.build_checks() == checks
+            && (self.positions.len() == 1 || !self.has_write_between(positions).await?))
     }
 
     fn list_used_sequences(&self) -> BTreeSet<Option<u64>> {
@@ -336,15 +357,11 @@ impl ReadSet {
         key_sequences.chain(self.iter_used_pages().map(|page| page.confirmed_sequence)).collect()
     }
 
-    /// Returns whether a used key or page may have changed between the snapshots of the requests that confirmed them.
-    async fn has_change_between_reads(&self) -> Result<bool, RequestError> {
-        let mut positions = self.positions.clone();
+    /// Returns whether a used key or page may have got a value between the first and the last of `positions`.
+    async fn has_write_between(&self, mut positions: BTreeSet<FeedPosition>) -> Result<bool, RequestError> {
         let (Some(mut after), Some(&last)) = (positions.pop_first(), positions.last()) else {
             return Ok(false);
         };
-        // The feed shows an expiry only when the key is removed, which can be later.
-        let expiry_ms =
-            self.find_min_expiry_ms(self.iter_used_pages().flat_map(|page| &page.content.entries));
         while after.sequence < last.sequence {
             let limit = (last.sequence - after.sequence).min(FEED_PAGE_EVENT_COUNT) as u32;
             let request = ChangesRequest { limit, ..ChangesRequest::default() }.with_position(after);
@@ -358,8 +375,9 @@ impl ReadSet {
                 self.keys.get(key).is_some_and(|observation| observation.is_used)
                     || self.iter_used_pages().any(|page| page.content.token.range.contains_key(key))
             };
-            if page.events.last().is_none_or(|event| event.time_ms >= expiry_ms)
-                || page.events.iter().flat_map(|event| &event.changes).any(|change| is_used(&change.key))
+            let is_used_write = |change: &Change| change.value.is_some() && is_used(&change.key);
+            if page.events.is_empty()
+                || page.events.iter().flat_map(|event| &event.changes).any(is_used_write)
             {
                 return Ok(true);
             }
@@ -389,4 +407,24 @@ impl ReadSet {
         });
         Ok(())
     }
+}
+
+/// Divides a `request` whose values are too large together.
+fn read_dividing(
+    database: &Database,
+    mut request: ReadRequest,
+) -> BoxFuture<'_, Result<Vec<ReadResponse>, RequestError>> {
+    async move {
+        request.validate_limits()?;
+        match database.read(request.clone()).await {
+            Err(RequestError::Invalid(error)) if error.is_too_large && request.keys.len() > 1 => {
+                let keys = request.keys.drain(..request.keys.len() / 2).collect();
+                let first_half = read_dividing(database, ReadRequest { keys, ..ReadRequest::default() });
+                let (first, second) = try_join(first_half, read_dividing(database, request)).await?;
+                Ok(first.into_iter().chain(second).collect())
+            }
+            result => Ok(vec![result?]),
+        }
+    }
+    .boxed()
 }

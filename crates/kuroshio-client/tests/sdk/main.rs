@@ -7,3 +7,5 @@ mod mock_database;
 mod mock_gateway;
 mod transaction;
 mod transaction_queue;
+mod transaction_repetition;
+mod transaction_schedules;

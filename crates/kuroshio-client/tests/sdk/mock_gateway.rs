@@ -241,18 +241,17 @@ fn open_exchange(
         while let Ok(Some(batch)) = requests.try_next().await {
             for encoded_request in batch.requests {
                 let (tag, request) = decode_stream_request(encoded_request).unwrap();
-                let operation = request.unwrap().operation;
-                if operation == Operation::Describe {
-                    let replies = vec![StreamReply::new(tag, Ok(Response::Incarnation(0)))];
-                    let _ = batches.unbounded_send(Ok(ReplyBatch { replies, ..Default::default() }));
-                    continue;
-                }
-                let _ = attempts.unbounded_send(Attempt {
-                    gateway_index,
-                    operation,
-                    tag,
-                    batches: batches.clone(),
-                });
+                let result = match request.map(|request| request.operation) {
+                    Ok(Operation::Describe) => Ok(Response::Incarnation(0)),
+                    Ok(operation) => {
+                        let batches = batches.clone();
+                        let _ = attempts.unbounded_send(Attempt { gateway_index, operation, tag, batches });
+                        continue;
+                    }
+                    Err(error) => Err(error.into()),
+                };
+                let replies = vec![StreamReply::new(tag, result)];
+                let _ = batches.unbounded_send(Ok(ReplyBatch { replies, ..Default::default() }));
             }
         }
         open_stream_count.fetch_sub(1, Ordering::SeqCst);

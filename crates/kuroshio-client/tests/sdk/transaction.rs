@@ -178,6 +178,7 @@ async fn refused_commit_of_a_stale_run_is_repeated_only_if_no_copy_can_commit() 
         (UnknownReason::RequestIdQuotaExceeded, true, Err(TransactionError::Aborted("too little gold"))),
         (UnknownReason::PermissionDenied, true, Err(TransactionError::Aborted("too little gold"))),
         (UnknownReason::RequestIdQuotaExceeded, false, Ok(900)),
+        (UnknownReason::PermissionDenied, false, Ok(900)),
     ] {
         let fixture = Fixture::start(|_| {}).await;
         fixture.set_value(key!["gold"], 1000);

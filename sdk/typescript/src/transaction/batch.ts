@@ -7,17 +7,19 @@
 
 import { BundleBuilder, type BundleElement } from "../bundle.js";
 import type { MutationResult } from "../outcome.js";
+import type { Value } from "../value.js";
 import { KeySet, type Footprint } from "./footprint.js";
 import { MAX_PAGE_ENTRY_COUNT, type CheckedRead } from "./read-set.js";
-import type { KeyText } from "./text.js";
+import type { KeyText, ValueText } from "./text.js";
 import { WriteSet } from "./write-set.js";
 
 /** The limits of a bundle. */
 export const MAX_CHECK_COUNT = 100;
 const MAX_MUTATION_COUNT = 1000;
 const MAX_BUNDLE_BYTES = 1024 * 1024;
-/** Only the gateway can tell whether a value with a longer text is valid. */
 const MAX_VALUE_BYTES = 256 * 1024;
+const MAX_JSON_DEPTH = 64;
+const MAX_TTL_MS = 100 * 365 * 86_400_000;
 /** UTF-8 needs up to this many bytes for a code unit. */
 const MAX_CODE_UNIT_BYTES = 3;
 const MAX_ESTIMATED_LENGTH = 300;
@@ -28,6 +30,8 @@ export interface Run {
   /** One element per check. */
   reads: CheckedRead[];
   mutations: BundleElement[];
+  /** The elements of `mutations` for which `isValidSet` holds. */
+  validSets: ReadonlySet<BundleElement>;
   /** Includes the writes of the earlier runs of its batch. */
   writes: WriteSet;
   pushedRanges: KeySet;
@@ -59,13 +63,24 @@ function measureMaxBytes(elements: BundleElement[]): number {
   return elements.reduce((sum, { text }) => sum + measureText(text), 0);
 }
 
+function hasMaxDepth(part: unknown, maxDepth: number): boolean {
+  if (typeof part !== "object" || part === null) return true;
+  return maxDepth > 0 && Object.values(part).every((child) => hasMaxDepth(child, maxDepth - 1));
+}
+
+/** Returns true only if a gateway accepts a set of `value`, whose `text` is no shorter than its stored form. */
+export function isValidSet(value: Value, text: ValueText, ttlMs = 0): boolean {
+  const document = typeof value === "object" && "json" in value ? value.json : null;
+  return ttlMs <= MAX_TTL_MS && measureText(text) <= MAX_VALUE_BYTES && hasMaxDepth(document, MAX_JSON_DEPTH);
+}
+
 export class Batch {
   view: BatchView = { reads: [], writes: new WriteSet() };
   /** One element per element of `view.reads`, by its text. */
   readonly #checks = new Map<string, BundleElement>();
   readonly #mutations = new Set<BundleElement>();
   readonly #runs: Pick<Run, "checks" | "mutations">[] = [];
-  /** The sets that are the last mutation to name their key. */
+  /** The valid sets that are the last mutation to name their key. Only a gateway can refuse the others. */
   readonly #finalSets = new Map<KeyText | undefined, BundleElement>();
   readonly #pushedRanges = new KeySet();
   #maxSizeBytes = 0;
@@ -108,7 +123,7 @@ export class Batch {
     }
     for (const mutation of mutations) {
       this.#mutations.add(mutation);
-      if (mutation.value && measureText(mutation.value) <= MAX_VALUE_BYTES) this.#finalSets.set(mutation.key, mutation);
+      if (run.validSets.has(mutation)) this.#finalSets.set(mutation.key, mutation);
       else this.#finalSets.delete(mutation.key);
     }
   }

@@ -2,7 +2,7 @@
 
 import { containsKey, encodeRange, type KeyRange } from "../key.js";
 import { parseKey, type KeyText } from "./text.js";
-import { canOverlap } from "./write-set.js";
+import { canOverlap, containsRange } from "./write-set.js";
 
 function formatRange(range: KeyRange): string {
   return JSON.stringify(encodeRange("range", range));
@@ -20,6 +20,14 @@ export class KeySet {
 
   insertRange(range: KeyRange): void {
     this.#ranges.set(formatRange(range), { range, count: 1 });
+  }
+
+  hasKey(key: KeyText): boolean {
+    return this.#keyCounts.has(key);
+  }
+
+  isEmpty(): boolean {
+    return this.#keyCounts.size === 0 && this.#ranges.size === 0;
   }
 
   hasRange(range: KeyRange): boolean {
@@ -50,15 +58,39 @@ export class KeySet {
     return overlapCount;
   }
 
+  #countKeyOverlaps(key: KeyText): number {
+    let overlapCount = this.#keyCounts.get(key) ?? 0;
+    for (const { range, count } of this.#ranges.values()) if (containsKey(range, parseKey(key))) overlapCount += count;
+    return overlapCount;
+  }
+
   countOverlaps(other: KeySet): number {
     let overlapCount = 0;
-    for (const key of other.#keyCounts.keys()) {
-      overlapCount += this.#keyCounts.get(key) ?? 0;
-      for (const { range, count } of this.#ranges.values())
-        if (containsKey(range, parseKey(key))) overlapCount += count;
-    }
+    for (const key of other.#keyCounts.keys()) overlapCount += this.#countKeyOverlaps(key);
     for (const { range } of other.#ranges.values()) overlapCount += this.countRangeOverlaps(range);
     return overlapCount;
+  }
+
+  selectOverlapping(other: KeySet): KeySet {
+    return this.#selectElements(
+      (key) => other.#countKeyOverlaps(key) > 0,
+      (range) => other.countRangeOverlaps(range) > 0,
+    );
+  }
+
+  /** Returns the keys and ranges that no single element of `other` contains. */
+  selectUncovered(other: KeySet): KeySet {
+    return this.#selectElements(
+      (key) => other.#countKeyOverlaps(key) === 0,
+      (range) => !other.hasRange(range) && !other.listRanges().some((outer) => containsRange(outer, range)),
+    );
+  }
+
+  #selectElements(acceptsKey: (key: KeyText) => boolean, acceptsRange: (range: KeyRange) => boolean): KeySet {
+    const selection = new KeySet();
+    for (const key of this.#keyCounts.keys()) if (acceptsKey(key)) selection.insertKey(key);
+    for (const range of this.listRanges()) if (acceptsRange(range)) selection.insertRange(range);
+    return selection;
   }
 }
 
@@ -89,4 +121,19 @@ export class Footprint {
   hasConflict(other: Footprint): boolean {
     return this.countConflicts(other) > 0;
   }
+
+  /** Returns the reads and the writes that `claim` lacks. */
+  selectUncovered(claim: Footprint): Footprint {
+    const selection = new Footprint();
+    selection.reads.updateCounts(this.reads.selectUncovered(claim.reads), 1);
+    selection.writes.updateCounts(this.writes.selectUncovered(claim.writes), 1);
+    return selection;
+  }
+}
+
+/** Returns a footprint that conflicts with every access to the database. */
+export function createExclusiveFootprint(): Footprint {
+  const footprint = new Footprint();
+  for (const set of [footprint.reads, footprint.writes]) set.insertRange({ prefix: [] });
+  return footprint;
 }

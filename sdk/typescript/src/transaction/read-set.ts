@@ -12,8 +12,8 @@ import type { Database } from "../database.js";
 import { RequestError } from "../errors.js";
 import { compareValidKeys, containsKey, RANGE_FIELDS, type Key, type KeyRange } from "../key.js";
 import type { MutationResult, Rejected } from "../outcome.js";
-import { formatReadRequest, type RangeRead } from "../read.js";
-import { formatValue, type Entry } from "../value.js";
+import { formatReadRequest, type RangeRead, type ReadResult } from "../read.js";
+import { formatValue } from "../value.js";
 import { convertToState, type KeyState, type ValueCache } from "./cache.js";
 import type { Turn } from "./queue.js";
 import { formatKey, parseKey, type KeyText, type ValueText } from "./text.js";
@@ -22,6 +22,10 @@ import { formatKey, parseKey, type KeyText, type ValueText } from "./text.js";
 const MAX_READ_KEY_COUNT = 1000;
 const MAX_READ_RANGE_COUNT = 100;
 export const MAX_PAGE_ENTRY_COUNT = 10_000;
+/** The length of the known values that one request reads again. */
+const MAX_READ_VALUE_LENGTH = 16 << 20;
+/** The result of so many keys is within the limit of a read, whatever their values and escapes. */
+const MAX_UNDIVIDED_KEY_COUNT = 48;
 const FEED_PAGE_EVENT_COUNT = 1000;
 
 interface Observation<T> {
@@ -37,11 +41,6 @@ export interface Page {
   values: (readonly [KeyText, ValueText])[];
   cursor: string | null;
   rangeToken: string;
-  minExpiryMs: number;
-}
-
-function findMinExpiryMs(entries: readonly (Entry | null)[]): number {
-  return entries.reduce((minimum, entry) => Math.min(minimum, Number(entry?.expiresAtMs ?? Infinity)), Infinity);
 }
 
 /** The content of an observation on which a run depends. */
@@ -70,9 +69,7 @@ export class ReadSet {
   #batch?: { keys: Set<KeyText>; completion: Promise<void> };
   /** After a conflict the cache is suspect, and a function could meet one further stale key in each run. */
   #usesCache = true;
-  /** The earliest expiry of the keys that `refreshReads` last read. */
-  #minExpiryMs = Infinity;
-  /** The sequence numbers of the snapshots that it read, by position. */
+  /** The sequence numbers of the snapshots that `refreshReads` last read, by position. */
   #snapshots = new Map<string, bigint>();
 
   constructor(
@@ -81,15 +78,18 @@ export class ReadSet {
   ) {}
 
   /** Replaces the observations that the client's other calls have outdated, and adds those of the batch of the turn. */
-  startTurn({ reads, staleRanges }: Turn): void {
+  startTurn({ reads, staleReads }: Turn): void {
     for (const [key, observation] of this.#keys) {
       // The previous run may have read the key from the writes of another call.
       observation.isUsed = true;
-      if (!this.cache.hasOtherVersion(this.database.name, key, observation.content)) continue;
-      this.#keys.set(key, { content: this.cache.getState(this.database.name, key) ?? null, isUsed: true });
+      if (!staleReads.hasKey(key) && !this.cache.hasOtherVersion(this.database.name, key, observation.content))
+        continue;
+      const content = this.cache.getState(this.database.name, key);
+      if (content === undefined) this.#keys.delete(key);
+      else this.#keys.set(key, { content, isUsed: true });
     }
     for (const [readText, { content, isUsed }] of this.#pages) {
-      if (!isUsed || staleRanges.hasRange(getPageRange(content))) this.#pages.delete(readText);
+      if (!isUsed || staleReads.hasRange(getPageRange(content))) this.#pages.delete(readText);
     }
     for (const read of reads) {
       if ("key" in read) this.#keys.set(read.key, { content: read.state, isUsed: true });
@@ -109,8 +109,8 @@ export class ReadSet {
     return state && state.value;
   }
 
-  startRun(conflictCount: number): void {
-    this.#usesCache = conflictCount === 0;
+  startRun(usesCache: boolean): void {
+    this.#usesCache = usesCache;
     for (const observation of [...this.#keys.values(), ...this.#pages.values()]) observation.isUsed = false;
   }
 
@@ -144,8 +144,14 @@ export class ReadSet {
   /** Sends as many concurrent requests as the limits of a read require. Each result has its own sequence number. */
   async #readInParts(keys: KeyText[], ranges: (RangeRead & { limit: number })[]) {
     const requests: { keys: Key[]; ranges: typeof ranges }[] = [];
-    for (let start = 0; start < keys.length; start += MAX_READ_KEY_COUNT) {
-      requests.push({ keys: keys.slice(start, start + MAX_READ_KEY_COUNT).map(parseKey), ranges: [] });
+    let valueLength = Infinity;
+    for (const key of keys) {
+      if (valueLength > MAX_READ_VALUE_LENGTH || requests.at(-1)!.keys.length === MAX_READ_KEY_COUNT) {
+        requests.push({ keys: [], ranges: [] });
+        valueLength = 0;
+      }
+      requests.at(-1)!.keys.push(parseKey(key));
+      valueLength += this.getValue(key)?.length ?? 0;
     }
     for (const range of ranges) {
       const lastRanges = requests.at(-1)?.ranges;
@@ -156,14 +162,26 @@ export class ReadSet {
       if (hasCapacity) lastRanges.push(range);
       else requests.push({ keys: [], ranges: [range] });
     }
-    const results = await Promise.all(requests.map((request) => this.database.read(request)));
+    const results = (await Promise.all(requests.map(({ keys, ranges }) => this.#readDividing(keys, ranges)))).flat();
     const entries = results.flatMap(({ entries, sequence }) => entries.map((entry) => ({ entry, sequence })));
     return {
       states: entries.map(({ entry, sequence }, index) => [keys[index]!, convertToState(entry), sequence] as const),
-      minExpiryMs: findMinExpiryMs(entries.map(({ entry }) => entry)),
       snapshots: new Map(results.map(({ position, sequence }) => [position, sequence])),
       tokens: results.flatMap(({ ranges, sequence }) => ranges.map(({ rangeToken }) => ({ rangeToken, sequence }))),
     };
+  }
+
+  /** Divides a request that is invalid, because its values may be too large together. */
+  async #readDividing(keys: Key[], ranges: RangeRead[]): Promise<ReadResult[]> {
+    try {
+      return [await this.database.read({ keys, ranges })];
+    } catch (error) {
+      const isInvalid = error instanceof RequestError && error.reason === "invalid_request";
+      if (!isInvalid || keys.length <= MAX_UNDIVIDED_KEY_COUNT) throw error;
+      const middle = keys.length >> 1;
+      const halves = [this.#readDividing(keys.slice(0, middle), []), this.#readDividing(keys.slice(middle), ranges)];
+      return (await Promise.all(halves)).flat();
+    }
   }
 
   getValue(key: KeyText): ValueText | null {
@@ -177,7 +195,7 @@ export class ReadSet {
       const { ranges, sequence } = await this.database.read({ ranges: [read] });
       const { entries, cursor, rangeToken } = ranges[0]!;
       const values = entries.map(({ key, value }) => [formatKey(key), formatValue(value, { isParsed: true })] as const);
-      const content = { read, values, cursor, rangeToken, minExpiryMs: findMinExpiryMs(entries) };
+      const content = { read, values, cursor, rangeToken };
       const loaded = { content, confirmedSequence: sequence, isUsed: true };
       this.#pages.set(readText, this.#pages.get(readText) ?? loaded);
     }
@@ -249,7 +267,13 @@ export class ReadSet {
   async validateReads(): Promise<boolean> {
     const sequences = this.#listUsedSequences();
     if (sequences.size <= 1 && !sequences.has(undefined)) return true;
-    return (await this.refreshReads()) && !(await this.#hasChangeBetweenReads());
+    if (!(await this.refreshReads())) return false;
+    const snapshots = this.#snapshots;
+    if (snapshots.size <= 1) return true;
+    // The reads hold at the last of `snapshots` if nothing was written before it, and nothing is missing after it. The
+    // feed cannot prove the latter, because it shows a purge or an expiry only when the keys are removed.
+    if (!(await this.refreshReads())) return false;
+    return this.#snapshots.size === 1 || !(await this.#hasWriteBetween(snapshots));
   }
 
   #listUsedSequences(): Set<bigint | undefined> {
@@ -257,24 +281,18 @@ export class ReadSet {
     return new Set(observations.map(([, observation]) => observation.confirmedSequence));
   }
 
-  /** Returns whether a used key or page may have changed between the snapshots of the requests that confirmed them. */
-  async #hasChangeBetweenReads(): Promise<boolean> {
-    const [first, ...later] = [...this.#snapshots].sort(([, left], [, right]) => Number(left - right));
-    if (!first || later.length === 0) return false;
+  /** Returns whether a used key or page may have got a value between the first and the last of `snapshots`. */
+  async #hasWriteBetween(snapshots: Map<string, bigint>): Promise<boolean> {
+    const [first, ...later] = [...snapshots].sort(([, left], [, right]) => Number(left - right));
     const [pages, lastSequence, unpassedSnapshots] = [listUsed(this.#pages), later.at(-1)![1], new Map(later)];
     const isUsed = (key: Key) =>
       this.#keys.get(formatKey(key))?.isUsed || pages.some(([, { content }]) => isKeyInPage(content, key));
-    // The feed shows an expiry only when the key is removed, which can be later.
-    const expiryMs = pages.reduce(
-      (minimum, [, { content }]) => Math.min(minimum, content.minExpiryMs),
-      this.#minExpiryMs,
-    );
     try {
-      for (let [after, sequence] = first; sequence < lastSequence;) {
+      for (let [after, sequence] = first!; sequence < lastSequence;) {
         const limit = Math.min(Number(lastSequence - sequence), FEED_PAGE_EVENT_COUNT);
         const { events, position, nextAfter } = await this.database.getChanges({ after, limit });
-        if (events.length === 0 || events.some(({ changes }) => changes.some(({ key }) => isUsed(key)))) return true;
-        if (events.at(-1)!.timeMs >= expiryMs) return true;
+        const changes = events.flatMap((event) => event.changes);
+        if (events.length === 0 || changes.some(({ key, value }) => value !== null && isUsed(key))) return true;
         for (const event of events) unpassedSnapshots.delete(event.position);
         [after, sequence] = [position, nextAfter];
       }
@@ -299,7 +317,7 @@ export class ReadSet {
       states.map(([key]) => key),
       ranges,
     );
-    [this.#minExpiryMs, this.#snapshots] = [current.minExpiryMs, current.snapshots];
+    this.#snapshots = current.snapshots;
     for (const state of current.states) this.#recordState(...state);
     const getPageSequence = (index: number, page: Page) =>
       current.tokens[index]?.rangeToken === page.rangeToken ? current.tokens[index].sequence : undefined;

@@ -1,16 +1,16 @@
 /** One run of a transaction function. */
 
-import { BundleBuilder, parseAddOptions, type AddOptions, type CounterBounds, type TtlOptions } from "../bundle.js";
+import { BundleBuilder, parseAddOptions, type AddOptions, type BundleElement, type TtlOptions } from "../bundle.js";
 import { RequestError } from "../errors.js";
 import { compareValidKeys, containsKey, copyRange, encodeKeys, type Key, type KeyRange } from "../key.js";
 import type { MutationResult } from "../outcome.js";
 import { allowUndefined, checkArgumentCount, parseBoolean, parseFields, parseTotalLimit } from "../validation.js";
 import { formatValue, type Integer, type Value } from "../value.js";
-import type { Run } from "./batch.js";
+import { isValidSet, type Run } from "./batch.js";
 import { Footprint, KeySet } from "./footprint.js";
-import { getPageRange, MAX_PAGE_ENTRY_COUNT, type Page, type ReadSet } from "./read-set.js";
+import { getPageRange, MAX_PAGE_ENTRY_COUNT, type CheckedRead, type Page, type ReadSet } from "./read-set.js";
 import { formatKey, parseKey, parseValue, type KeyText } from "./text.js";
-import { applyWrite, createAddition, isReplacement, WriteSet, type CounterUpdate } from "./write-set.js";
+import { applyUpdate, applyWrite, createAddition, isReplacement, WriteSet, type CounterUpdate } from "./write-set.js";
 
 /**
  * A run's reads are validated after this many, and whenever their number has doubled, because a function may loop for
@@ -59,7 +59,9 @@ export class TransactionRun implements Transaction {
   /** Ends the transaction even if the function ignores the error. */
   readError?: RequestError;
   readonly #bundle = new BundleBuilder<MutationResult[]>();
+  readonly #validSets = new Set<BundleElement>();
   readonly #writes: WriteSet;
+  readonly #hasEarlierWrites: boolean;
   readonly #pushedRanges = new KeySet();
   /** Whether a counter update fails on the value that the client has last seen. */
   #expectsRejection = false;
@@ -73,12 +75,14 @@ export class TransactionRun implements Transaction {
   #discardRun!: () => void;
   /** Resolves if a validation discards the run, whose function then never resumes. */
   readonly cancellation = new Promise<void>((resolve) => (this.#discardRun = resolve));
-  isDiscarded = false;
+  /** What the run had read, if a validation has discarded it. */
+  discardedReads?: CheckedRead[];
 
-  constructor(reads: ReadSet, conflictCount: number, earlierWrites: WriteSet | undefined) {
+  constructor(reads: ReadSet, usesCache: boolean, earlierWrites: WriteSet | undefined) {
     this.#reads = reads;
     this.#writes = earlierWrites?.takeSnapshot() ?? new WriteSet();
-    reads.startRun(conflictCount);
+    this.#hasEarlierWrites = !this.#writes.isEmpty();
+    reads.startRun(usesCache);
   }
 
   getValue(key: Key): Promise<Value | null> {
@@ -150,7 +154,10 @@ export class TransactionRun implements Transaction {
     checkArgumentCount("setValue", arguments.length, 3);
     // A getter or `toJSON` is evaluated once, so the cache cannot hold another value than the one that commits.
     const valueText = formatValue(value, { shouldSortFields: true });
-    this.#appendMutation((bundle) => bundle.setValue(key, parseValue(valueText), options));
+    const copiedValue = parseValue(valueText);
+    this.#appendMutation((bundle) => bundle.setValue(key, copiedValue, options));
+    const mutation = this.#bundle.mutations.at(-1)!;
+    if (isValidSet(copiedValue, mutation.value!, options?.ttlMs)) this.#validSets.add(mutation);
     this.#writes.replaceValue(formatKey(key), valueText);
   }
 
@@ -169,8 +176,7 @@ export class TransactionRun implements Transaction {
   addToCounter(key: Key, amount: Integer, options?: AddOptions): void {
     checkArgumentCount("addToCounter", arguments.length, 3);
     this.#appendMutation((bundle) => bundle.addToCounter(key, amount, options));
-    const bounds = parseAddOptions(options);
-    this.#updateCounter(formatKey(key), createAddition(BigInt(amount), bounds), bounds);
+    this.#updateCounter(formatKey(key), createAddition(BigInt(amount), parseAddOptions(options)));
   }
 
   keepMinimum(key: Key, amount: Integer, options?: TtlOptions): void {
@@ -203,10 +209,9 @@ export class TransactionRun implements Transaction {
     return this.#bundle.mutations.length > 0;
   }
 
-  /** Returns a check for each read of the finished run, and its mutations if it `shouldCommit`. */
-  buildRun(shouldCommit: boolean): Run {
-    this.#reads.appendChecks(this.#bundle);
-    const [reads, footprint] = [this.#reads.listCheckedReads(), new Footprint()];
+  /** Returns the footprint of `reads` and of the run's mutations. */
+  buildFootprint(reads: CheckedRead[]): Footprint {
+    const footprint = new Footprint();
     for (const read of reads) {
       if ("key" in read) footprint.reads.insertKey(read.key);
       else footprint.reads.insertRange(getPageRange(read.page));
@@ -216,27 +221,31 @@ export class TransactionRun implements Transaction {
       if (deletedRange) footprint.writes.insertRange(deletedRange);
     }
     footprint.writes.updateCounts(this.#pushedRanges, 1);
+    return footprint;
+  }
+
+  /** Returns a check for each read of the finished run, and its mutations if it `shouldCommit`. */
+  buildRun(shouldCommit: boolean): Run {
+    this.#reads.appendChecks(this.#bundle);
+    const reads = this.#reads.listCheckedReads();
     return {
       checks: this.#bundle.checks,
       reads,
       mutations: shouldCommit ? this.#bundle.mutations : [],
+      validSets: this.#validSets,
       writes: this.#writes,
       pushedRanges: this.#pushedRanges,
-      footprint,
+      footprint: this.buildFootprint(reads),
       expectsRejection: this.#expectsRejection,
     };
   }
 
-  #updateCounter(key: KeyText, update: CounterUpdate, { min, max }: CounterBounds = {}): void {
-    this.#writes.updateCounter(key, update);
+  #updateCounter(key: KeyText, update: CounterUpdate): void {
     const [write, storedValue] = [this.#writes.findWrite(key), this.#reads.guessValue(key)];
-    if (storedValue === undefined && !isReplacement(write)) return;
-    const result = parseValue(applyWrite(write, storedValue ?? null)!);
-    this.#expectsRejection ||=
-      typeof result !== "bigint" ||
-      result !== BigInt.asIntN(64, result) ||
-      result < (min ?? result) ||
-      result > (max ?? result);
+    if (storedValue !== undefined || isReplacement(write)) {
+      this.#expectsRejection ||= applyUpdate(update, applyWrite(write, storedValue ?? null)) === undefined;
+    }
+    this.#writes.updateCounter(key, update);
   }
 
   #appendMutation(appendTo: (bundle: BundleBuilder<MutationResult[]>) => void): void {
@@ -259,8 +268,12 @@ export class TransactionRun implements Transaction {
   async #validateReads(): Promise<void> {
     // A read that is in flight would add observations that the validation has not confirmed.
     await Promise.all(this.#readCompletions.splice(0));
-    this.isDiscarded = !(await this.#reads.validateReads());
-    if (this.isDiscarded) await new Promise(() => this.#discardRun());
+    const checkedReads = this.#reads.listCheckedReads();
+    // No read can tell whether the writes of earlier runs will commit, and so whether they form a valid state.
+    if (this.#hasEarlierWrites || !(await this.#reads.validateReads())) {
+      this.discardedReads = checkedReads;
+      await new Promise(() => this.#discardRun());
+    }
     this.#validation = undefined;
   }
 

@@ -8,19 +8,26 @@ import { parseKey, parseValue, type KeyText, type ValueText } from "./text.js";
 /** The keys by which a first page is extended if it may reach into a deleted range. */
 const ESTIMATED_RANGE_KEY_COUNT = 64;
 
-/** Returns the result of one mutation of a counter, which is `undefined` if the key is absent. */
-export type CounterUpdate = (counter: bigint | undefined) => bigint;
+/** Returns the result of one mutation of a counter, or `undefined` if it fails. An absent `counter` is `undefined`. */
+export type CounterUpdate = (counter: bigint | undefined) => bigint | undefined;
 
 /** The combined effect of a run's mutations on one key. `updates` apply in order to the stored value. */
 export type PendingWrite = { readonly replacement: ValueText | null } | { readonly updates: readonly CounterUpdate[] };
 
-/** Without `clamp`, a sum outside the bounds stays as it is, because it rejects the bundle at its commit. */
 export function createAddition(amount: bigint, { min, max, clamp }: CounterBounds): CounterUpdate {
   return (counter = 0n) => {
     const sum = counter + amount;
-    if (clamp && min !== undefined && sum < min) return min;
-    return clamp && max !== undefined && sum > max ? max : sum;
+    if (min !== undefined && sum < min) return clamp ? min : undefined;
+    if (max !== undefined && sum > max) return clamp ? max : undefined;
+    return sum === BigInt.asIntN(64, sum) ? sum : undefined;
   };
+}
+
+/** Returns the value after `update`, or `undefined` if it fails on `storedValue`. */
+export function applyUpdate(update: CounterUpdate, storedValue: ValueText | null): ValueText | undefined {
+  const value = storedValue === null ? undefined : parseValue(storedValue);
+  const counter = value === undefined || typeof value === "bigint" ? update(value) : undefined;
+  return counter === undefined ? undefined : formatCounter(counter);
 }
 
 /** Returns whether the run's view of a key is independent of the stored value. */
@@ -28,13 +35,11 @@ export function isReplacement(write: PendingWrite | undefined): write is { reado
   return write !== undefined && "replacement" in write;
 }
 
-/** Returns the run's view of a key. An overflow or a value of another type rejects the bundle at its commit. */
+/** Returns the run's view of a key. An update that fails changes nothing here, and rejects the bundle at its commit. */
 export function applyWrite(write: PendingWrite | undefined, storedValue: ValueText | null): ValueText | null {
   if (write === undefined) return storedValue;
   if (isReplacement(write)) return write.replacement;
-  const value = storedValue === null ? undefined : parseValue(storedValue);
-  if (value !== undefined && typeof value !== "bigint") return storedValue;
-  return formatCounter(write.updates.reduce((counter, updateCounter) => updateCounter(counter), value)!);
+  return write.updates.reduce((value, update) => applyUpdate(update, value) ?? value, storedValue);
 }
 
 export class WriteSet {
@@ -136,6 +141,11 @@ function getStart({ prefix, start = [] }: KeyRange): Key {
 function getEnd({ prefix = [], end }: KeyRange): Key | undefined {
   const prefixEnd = computePrefixEnd(prefix);
   return compareBounds(prefixEnd, end) < 0 ? prefixEnd : end;
+}
+
+/** Returns true only if every key of `inner` lies in `outer`. */
+export function containsRange(outer: KeyRange, inner: KeyRange): boolean {
+  return compareBounds(getStart(outer), getStart(inner)) <= 0 && compareBounds(getEnd(inner), getEnd(outer)) <= 0;
 }
 
 /** Returns false only if no key lies in both ranges. */
