@@ -25,6 +25,8 @@ pub struct PipelineConfig {
     pub job_read_count: usize,
     /// The expired rows, or unapplied writes, that one step on the event loop passes or indexes; at least 1.
     pub slice_row_count: usize,
+    /// The estimated work after which a database yields the event loop to others; at least 1. A turn has a few such slices.
+    pub slice_work_ns: u64,
     /// The keys in memory up to which a database also caches large values that were written and never read.
     pub max_small_row_count: usize,
     /// The number of bundles from which a job encodes an entry, or frees applied values, while the event loop resolves
@@ -44,6 +46,7 @@ impl Default for PipelineConfig {
             max_database_job_count: 8,
             job_read_count: 32,
             slice_row_count: 2048,
+            slice_work_ns: 1_024_000,
             max_small_row_count: 16_384,
             parallel_bundle_count: 64,
         }

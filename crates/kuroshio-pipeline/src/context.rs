@@ -17,6 +17,7 @@ use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
+use crate::work::WorkMeter;
 use crate::writer::Writer;
 use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
 
@@ -31,6 +32,8 @@ pub(crate) struct Context {
     pub config: PipelineConfig,
     pub now: Now,
     pub progress_clock: ProgressClock,
+    /// That of the running visit of a database.
+    pub work: WorkMeter,
     /// It decreases when clocks are corrected.
     pub quorum_time: QuorumTime,
     /// The databases whose sequencer waits for a clock round, and the last round that any of their inputs needs.

@@ -21,7 +21,7 @@ use kuroshio_proto::{
 };
 
 use self::claim::Leases;
-pub(crate) use self::claim::parse_lease_key;
+pub(crate) use self::claim::{matches_queue_key, parse_lease_end_ms};
 pub(crate) use self::ranked_set::compute_score;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::purge::PurgeSet;
@@ -31,7 +31,7 @@ use crate::format::stamped_key::build_stamped_key;
 use crate::quorum_time::BatchTime;
 use crate::range_set::RangeSet;
 use crate::read::RangeDigest;
-use crate::record_upload::evaluate_record_upload;
+use crate::work::{OPERATION_NS, RANGE_ROW_NS};
 
 /// Something that takes a sequence number and has a feed event.
 #[derive(Debug)]
@@ -76,7 +76,7 @@ impl Missing {
     }
 }
 
-/// The work of the range operations of one evaluation, whether or not it completes.
+/// The work of one evaluation, whether or not it completes.
 #[derive(Default)]
 pub(crate) struct ScanWork {
     /// The length of `expired_keys` above which the evaluation stops.
@@ -85,6 +85,23 @@ pub(crate) struct ScanWork {
     pub row_count: usize,
     /// The expired and purged rows of the source that were visited. The caller hides them, so that each is visited once.
     pub expired_keys: Vec<Key>,
+    /// The limit of `work_ns`. An evaluation that needs more is rejected.
+    pub max_work_ns: u64,
+    pub work_ns: u64,
+    /// The part that would have exceeded the limit, and was not performed.
+    pub refused_ns: u64,
+}
+
+impl ScanWork {
+    /// Must precede the work, unless that is small.
+    fn charge_work(&mut self, work_ns: u64) -> Result<(), RejectionReason> {
+        if self.work_ns + work_ns > self.max_work_ns {
+            self.refused_ns = work_ns;
+            return Err(RejectionReason::ResultTooLarge);
+        }
+        self.work_ns += work_ns;
+        Ok(())
+    }
 }
 
 /// The rows of a range in key order.
@@ -212,7 +229,7 @@ impl Work {
         }
     }
 
-    /// Evaluates this work at `versionstamp` and `time`. It ignores the size quota.
+    /// Evaluates this work at `versionstamp` and `time`. It ignores the size quota, and takes no record upload.
     /// If the work commits, its writes are appended to `batch_writes`.
     pub fn evaluate_work(
         &self,
@@ -223,11 +240,6 @@ impl Work {
         scan_work: &mut ScanWork,
         batch_writes: &mut Vec<RowWrite>,
     ) -> Result<Evaluation, Missing> {
-        if let Self::Bundle(bundle) = self
-            && bundle.is_record_upload()
-        {
-            return evaluate_record_upload(bundle, source, versionstamp, time.commit_ms);
-        }
         let mut transaction = Transaction {
             source,
             purges,
@@ -325,6 +337,7 @@ impl<S: RowSource> Transaction<'_, S> {
     fn execute_bundle(&mut self, bundle: &Bundle) -> Result<Vec<MutationResult>, Abort> {
         let mut entry_bytes = 0;
         for (index, check) in bundle.checks.iter().enumerate() {
+            self.scan_work.charge_work(OPERATION_NS / 2)?;
             if !self.test_check(check)? {
                 let entry = self.get_checked_entry(check)?;
                 entry_bytes +=
@@ -341,6 +354,7 @@ impl<S: RowSource> Transaction<'_, S> {
         let mut results = Vec::with_capacity(bundle.mutations.len());
         for (index, mutation) in bundle.mutations.iter().enumerate() {
             self.mutation_index = Some(index as u32);
+            self.scan_work.charge_work(OPERATION_NS / 2)?;
             results.push(self.apply_mutation(index, mutation)?);
         }
         Ok(results)
@@ -506,6 +520,7 @@ impl<S: RowSource> Transaction<'_, S> {
         if !self.missing.is_empty() && rows.len() > MAX_POP_COUNT as usize {
             return Ok(());
         }
+        self.scan_work.charge_work(rows.iter().map(|(key, _)| estimate_write_ns(key)).sum())?;
         self.writes.reserve_writes(rows.len());
         for (key, row) in rows {
             self.size_change_bytes -= row.get_quota_bytes(key) as i64;
@@ -580,6 +595,7 @@ impl<S: RowSource> Transaction<'_, S> {
 
         let (mut rows, mut start) = (Vec::new(), range.start.clone());
         'scan: while add_written_rows(&mut rows, &start) && start < range.end {
+            self.scan_work.charge_work(OPERATION_NS + start.len() as u64)?;
             if let Some((_, cleared_end)) = self.cleared_ranges.find_range(&start) {
                 start = cleared_end.min(&range.end).clone();
                 continue;
@@ -600,6 +616,7 @@ impl<S: RowSource> Transaction<'_, S> {
                 if !add_written_rows(&mut rows, key) {
                     break 'scan;
                 }
+                self.scan_work.charge_work(RANGE_ROW_NS + key.len() as u64)?;
                 self.scan_work.row_count += 1;
                 if !row.is_live_at(time_ms) || self.purges.contains_row(key, row) {
                     self.scan_work.expired_keys.push(key.clone());
@@ -634,6 +651,7 @@ impl<S: RowSource> Transaction<'_, S> {
     }
 
     fn write_row(&mut self, key: &Key, row: Option<Row>) -> Result<(), Abort> {
+        self.scan_work.charge_work(estimate_write_ns(key))?;
         let get_quota_bytes = |row: Option<&Row>| row.map_or(0, |row| row.get_quota_bytes(key) as i64);
         let old_row = self.writes.get_row(key).or_else(|| self.source.get_row_metadata(key));
         let old_row = old_row.ok_or_else(|| Abort::for_missing_key(key, false))?;
@@ -650,6 +668,11 @@ impl<S: RowSource> Transaction<'_, S> {
         }
         Ok(())
     }
+}
+
+/// Includes the write to the overlay, which hashes, compares and copies `key`.
+fn estimate_write_ns(key: &Key) -> u64 {
+    OPERATION_NS / 2 + key.len() as u64
 }
 
 fn is_live(row: Option<&Row>, time_ms: u64) -> bool {

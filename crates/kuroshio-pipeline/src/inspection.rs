@@ -9,7 +9,7 @@ use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::applier::visit_writes;
-use crate::evaluator::parse_lease_key;
+use crate::evaluator::parse_lease_end_ms;
 use crate::format::descriptor::{Contents, Descriptor, Header};
 use crate::format::entry::{decode_entry, iter_writes};
 use crate::format::feed_record::FeedRecordReader;
@@ -52,7 +52,7 @@ pub fn list_written_deadlines(entry: &[u8]) -> Result<Vec<(DatabaseId, u64, u64)
             while let Some(versionstamp) = reader.peek_versionstamp() {
                 reader.read_event(|key, row| {
                     let deadline_ms = row.and_then(Row::decode_deadline_ms);
-                    let lease_end_ms = row.and(parse_lease_key(key)).map(|(_, end_ms)| end_ms);
+                    let lease_end_ms = row.and(parse_lease_end_ms(key));
                     deadlines.extend(
                         deadline_ms
                             .into_iter()

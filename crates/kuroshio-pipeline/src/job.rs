@@ -22,6 +22,7 @@ use crate::gate::{Query, encode_result};
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
 use crate::read::{CapturedRead, ReadOutput};
 use crate::recent_ids::SliceLoad;
+use crate::record_upload::{UploadedRecord, decode_chunks};
 use crate::requests::{RequestIndex, WaiterKind, hide_deleted_record, select_reply};
 use crate::writer::{EncodedEntry, EntryDraft};
 
@@ -40,6 +41,11 @@ pub(crate) enum Task {
     Fetch {
         batch_number: u64,
         fetch: Fetch,
+    },
+    DecodeUpload {
+        chunks: Vec<Bytes>,
+        sequence: u64,
+        record: UploadedRecord,
     },
     EncodeEntry {
         number: u64,
@@ -97,6 +103,15 @@ impl Task {
         }
     }
 
+    /// Returns the size of the result that a read has built so far.
+    pub fn measure_result(&self) -> usize {
+        match self {
+            Self::Read { read, output, .. } => output.reply.len() + read.measure_suspended_result(),
+            Self::ReadFeed { reply, .. } | Self::Lookup { reply: Ok(reply), .. } => reply.len(),
+            _ => 0,
+        }
+    }
+
     /// A task that was tried inline may be executed again after `ReadError::NotCached`.
     pub fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         match self {
@@ -111,6 +126,9 @@ impl Task {
                 *records = find_records(view, ids, reservations, filter)?
             }
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
+            Self::DecodeUpload { chunks, sequence, record } => {
+                *record = decode_chunks(std::mem::take(chunks), *sequence)
+            }
             Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
             Self::FreeValues(values) => *values = Box::new(()),
             Self::Read { request, read, output, .. } => {
@@ -172,7 +190,9 @@ impl PipelineJob {
     /// Returns the flow whose requests wait for the job, if they are those of one tenant. All reads count as strong ones.
     pub fn get_flow(&self) -> Option<Flow> {
         let class = match *self.task {
-            Task::FindRequests { .. } | Task::Fetch { .. } => RequestClass::Commit,
+            Task::FindRequests { .. } | Task::Fetch { .. } | Task::DecodeUpload { .. } => {
+                RequestClass::Commit
+            }
             Task::Read { .. } | Task::ReadGroup(_) | Task::Lookup { .. } => RequestClass::Read,
             Task::ReadFeed { .. } => RequestClass::Feed,
             _ => return None,
@@ -189,6 +209,7 @@ impl PipelineJob {
             Task::Read { request, .. } => !request.has_only_keys(),
             Task::FindRequests { .. }
             | Task::Lookup { .. }
+            | Task::DecodeUpload { .. }
             | Task::LoadSlice(_)
             | Task::ScanForMaintenance(_)
             | Task::ReadChunk { .. } => true,

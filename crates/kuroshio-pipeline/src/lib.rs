@@ -33,6 +33,7 @@ mod format;
 mod gate;
 mod history_writes;
 mod id_hash;
+mod inline_snapshot;
 mod inspection;
 mod job;
 mod key_map;
@@ -57,6 +58,7 @@ mod state_reader;
 mod tests;
 mod unapplied_index;
 mod usage;
+mod work;
 mod write_set;
 mod writer;
 

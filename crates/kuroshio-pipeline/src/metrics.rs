@@ -19,6 +19,8 @@ pub struct PipelineMetrics {
     pub fetched_key_count: u64,
     /// Counter: rows in memory, live or not, that range operations and range reads visited on the event loop.
     pub scanned_row_count: u64,
+    /// Counter: the estimated work of the turns on the event loop.
+    pub work_ns: u64,
     /// Counter: evaluated batches.
     pub batch_count: u64,
     /// Counter: batches that a job encoded, concurrently with the resolution of later ones.
@@ -62,6 +64,7 @@ impl PipelineMetrics {
             id_lookup_count: self.id_lookup_count + earlier.id_lookup_count,
             fetched_key_count: self.fetched_key_count + earlier.fetched_key_count,
             scanned_row_count: self.scanned_row_count + earlier.scanned_row_count,
+            work_ns: self.work_ns + earlier.work_ns,
             batch_count: self.batch_count + earlier.batch_count,
             parallel_batch_count: self.parallel_batch_count + earlier.parallel_batch_count,
             entry_count: self.entry_count + earlier.entry_count,

@@ -1,9 +1,10 @@
-//! The leader's pipeline for one epoch: it routes inputs to databases and gives each ready one a turn.
+//! The leader's pipeline for one epoch: it routes inputs to databases and divides each turn among the ready ones.
 //!
 //! All speculative state lives in this value and nothing of it is in the store, so dropping the value is the
 //! complete discard.
 
 mod heads;
+mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use kuroshio_proto::{
 use kuroshio_storage::{StateStore, StorageError};
 
 use self::heads::HeadQuery;
+use self::turns::ReadyDatabases;
 use crate::budget::BudgetShare;
 use crate::context::Context;
 use crate::database::Database;
@@ -53,7 +55,7 @@ const MAX_INLINE_FREED_BYTES: usize = 4 << 20;
 pub struct Pipeline {
     context: Context,
     databases: IndexMap<DatabaseId, Box<Database>, foldhash::fast::RandomState>,
-    ready_databases: VecDeque<DatabaseId>,
+    ready_databases: ReadyDatabases,
     /// The start of the next page of the descriptor scan that fills the maintenance schedule.
     next_schedule_page: Option<DatabaseId>,
     is_schedule_complete: bool,
@@ -97,6 +99,7 @@ impl Pipeline {
             released_overlays: Vec::new(),
             schedule: Schedule::default(),
             progress_clock: Default::default(),
+            work: Default::default(),
             next_purge_us: 0,
             early_trims: Default::default(),
             poll_timers: BTreeSet::new(),
@@ -111,7 +114,7 @@ impl Pipeline {
         Self {
             context,
             databases: IndexMap::default(),
-            ready_databases: VecDeque::new(),
+            ready_databases: ReadyDatabases::default(),
             next_schedule_page: Some(DatabaseId(0)),
             is_schedule_complete: false,
             loads: IndexMap::default(),
@@ -211,7 +214,7 @@ impl Pipeline {
         self.context.disk.can_propose_growth()
     }
 
-    /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
+    /// Runs timers, cuts batches and performs a bounded amount of work whose data is cached. It never blocks.
     pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
         self.context.progress_clock.start_turn(now.monotonic_us);
@@ -219,14 +222,7 @@ impl Pipeline {
         self.run_timers();
         self.answer_head_queries();
         self.queue_commit_reads();
-        for _ in 0..self.ready_databases.len() {
-            let id = self.ready_databases.pop_front().expect("the loop is bounded by the length");
-            let database = &mut self.databases[&id];
-            database.is_ready = database.advance_stages(&mut self.context)?;
-            if database.is_ready {
-                self.ready_databases.push_back(id);
-            }
-        }
+        self.visit_ready_databases()?;
         self.queue_commit_reads();
         self.start_parallel_jobs();
         self.context.snapshot = None;
@@ -239,7 +235,7 @@ impl Pipeline {
     /// if there is work to do.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let Context { now, quorum_time, schedule, poll_timers, .. } = &self.context;
-        if !self.ready_databases.is_empty()
+        if self.ready_databases.count_databases() > 0
             || !self.head_queries.is_empty()
             || self.next_schedule_page.is_some()
         {
@@ -419,7 +415,7 @@ impl Pipeline {
     fn wake_database(&mut self, id: DatabaseId) -> (&mut Database, &mut Context) {
         let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(id)));
         if !std::mem::replace(&mut database.is_ready, true) {
-            self.ready_databases.push_back(id);
+            self.ready_databases.push_woken(id);
         }
         (database, &mut self.context)
     }

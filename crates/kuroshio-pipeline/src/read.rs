@@ -12,8 +12,8 @@ use bytes::Bytes;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::rank_tree::DamagedSet;
 use kuroshio_proto::{
-    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken, RankResult,
-    ReadRequest, ReadResponse, Response, Unknown, UnknownReason, Versionstamp,
+    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken, RankRead,
+    RankResult, ReadRequest, ReadResponse, Response, Unknown, UnknownReason, Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode};
 use xxhash_rust::xxh3::xxh3_128;
@@ -25,9 +25,11 @@ use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{ScanAllowance, StoreView};
 use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
+use crate::inline_snapshot::MAX_INLINE_BYTES;
 use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
 use crate::result_meter::{ResultLimit, ResultMeter};
+use crate::work::{OPERATION_NS, estimate_copy_ns};
 
 /// The interruptions after which each attempt of a read gets one more slice. The read then ends even if the store
 /// cannot remember what it has passed.
@@ -147,7 +149,6 @@ impl CapturedRead {
         if !request.ranks.is_empty() && !overlay.is_applied(committed.sequence) {
             let reader = RankReader { time_ms: committed.time_ms, purges: &self.purges };
             self.ranks = reader.read_overlay(&request.ranks, overlay, committed.sequence);
-            cost.live_row_count += request.ranks.iter().map(estimate_read_count).sum::<usize>();
             if let CapturedRanks::Load(_) = self.ranks {
                 return (self.attempt.rank_load_count < MAX_RANK_LOAD_COUNT).then_some(self);
             }
@@ -201,6 +202,10 @@ impl CapturedRead {
     /// Returns whether the last call of [`Self::execute_read`] ended without an output.
     pub fn is_suspended(&self) -> bool {
         self.suspended.is_some()
+    }
+
+    pub fn measure_suspended_result(&self) -> usize {
+        self.suspended.as_ref().map_or(0, |execution| execution.meter.get_size_bytes())
     }
 
     /// Reads one slice. It continues after the last completed row, if an earlier call with the same snapshot was suspended.
@@ -282,6 +287,9 @@ impl CapturedRead {
         execution: &mut Execution,
     ) -> Result<bool, ReadError> {
         for (key, captured) in request.keys.iter().zip(&self.key_rows).skip(execution.entries.len()) {
+            if view.mode == ReadMode::CachedOnly && execution.meter.get_size_bytes() > MAX_INLINE_BYTES {
+                return Err(ReadError::NotCached);
+            }
             let stored = if captured.is_none() { Row::load_record(view, key)? } else { None };
             let row = captured.as_ref().unwrap_or(&stored).as_ref();
             let mut entry =
@@ -322,6 +330,14 @@ impl CapturedRead {
         }
         Ok(true)
     }
+}
+
+/// Returns the work of [`CapturedRead::capture_overlay`] for the keys and rank queries of `request`.
+pub(crate) fn estimate_capture_ns(request: &ReadRequest) -> u64 {
+    let measure_query =
+        |read: &RankRead| estimate_read_count(read) as u64 * (OPERATION_NS + read.prefix.len() as u64);
+    let measure_key = |key: &Key| OPERATION_NS / 4 + estimate_copy_ns(key.len());
+    request.ranks.iter().map(measure_query).chain(request.keys.iter().map(measure_key)).sum()
 }
 
 fn measure_entry(entry: &Entry) -> usize {

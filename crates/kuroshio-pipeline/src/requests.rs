@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::ops::{Index, IndexMut};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -23,12 +24,15 @@ use crate::format::recorded_reply::decode_record_sequence;
 use crate::format::request_record::{RequestRecord, export_record};
 use crate::gate::{Gate, Waiter, encode_full_queue, encode_unknown};
 use crate::id_hash::localize_hash;
+use crate::work::OPERATION_NS;
 
 /// The copies of one request that wait at the same time.
 const MAX_WAITER_COUNT: usize = 64;
 /// The capacity above which an empty table frees its memory.
 const MAX_IDLE_CAPACITY: usize = 16;
 const MIN_PREFETCHED_COUNT: usize = 8;
+/// The size of a restored record up to which it may stand for an unknown outcome.
+const MAX_UNKNOWN_RECORD_BYTES: usize = 4096;
 
 /// A request's handle in its [`RequestTable`].
 #[derive(Debug, Clone, Copy)]
@@ -60,6 +64,42 @@ pub(crate) struct Request {
     pub waiters: SmallVec<[(Waiter, WaiterKind); 1]>,
     /// Set only when the record is durable.
     pub record: Option<RequestRecord>,
+    /// `record` under the erasures that the latest copy has met.
+    pub erased_record: Option<Arc<ErasedRecord>>,
+}
+
+/// An unapplied record under the unfinished erasures of one time. All copies until the next erasure share its filtering.
+pub(crate) struct ErasedRecord {
+    id: RequestId,
+    original: RequestRecord,
+    filter: ErasureFilter,
+    filtered: OnceLock<RequestRecord>,
+}
+
+/// The reply to a copy of a request. Its filtering decodes the whole outcome, so it waits for a slice of a turn.
+pub(crate) struct UnfilteredReply {
+    waiter: Waiter,
+    kind: WaiterKind,
+    record: Arc<ErasedRecord>,
+}
+
+impl UnfilteredReply {
+    pub fn estimate_work_ns(&self) -> u64 {
+        let ErasedRecord { original, filter, filtered, .. } = &*self.record;
+        OPERATION_NS + if filtered.get().is_some() { 0 } else { filter.estimate_work_ns(&original.reply) }
+    }
+
+    pub fn send_reply(self, database: DatabaseId, gate: &mut Gate) {
+        let ErasedRecord { id, original, filter, filtered } = &*self.record;
+        let record = filtered.get_or_init(|| {
+            let erased_reply = filter.erase_reply(&original.reply).expect("this leader encoded the reply");
+            RequestRecord {
+                reply: erased_reply.map_or_else(|| original.reply.clone(), Bytes::from),
+                ..*original
+            }
+        });
+        gate.hold_reply(database, self.waiter, select_reply(id, record, self.kind));
+    }
 }
 
 impl Request {
@@ -80,6 +120,7 @@ impl Request {
     }
 
     /// Adds another copy. The record is not applied yet, so `committed` holds every committed erasure that follows it.
+    #[must_use]
     pub fn join_waiter(
         &mut self,
         database: DatabaseId,
@@ -87,11 +128,20 @@ impl Request {
         kind: WaiterKind,
         committed: &ErasureQueue,
         gate: &mut Gate,
-    ) {
-        if let Some(record) = &mut self.record {
-            let erased_reply = ErasureFilter::from(committed).erase_reply(&record.reply);
-            if let Some(reply) = erased_reply.expect("this leader encoded the reply") {
-                record.reply = reply.into();
+    ) -> Option<UnfilteredReply> {
+        if let Some(record) = &self.record {
+            if !committed.erasures.is_empty() {
+                self.erased_record.take_if(|erased| erased.filter.started_count != committed.started_count);
+                let erased = self.erased_record.get_or_insert_with(|| {
+                    let (id, original) = (self.id.clone(), record.clone());
+                    Arc::new(ErasedRecord {
+                        id,
+                        original,
+                        filter: committed.into(),
+                        filtered: OnceLock::new(),
+                    })
+                });
+                return Some(UnfilteredReply { waiter, kind, record: Arc::clone(erased) });
             }
             gate.hold_reply(database, waiter, select_reply(&self.id, record, kind));
         } else if self.waiters.len() < MAX_WAITER_COUNT {
@@ -101,6 +151,7 @@ impl Request {
                 format!("request_id {} has {MAX_WAITER_COUNT} waiting copies, the maximum", self.id);
             gate.send_reply(waiter, encode_full_queue(message));
         }
+        None
     }
 
     /// Publishes the `record` of a batch that has just committed. That commit confirms the leadership for the
@@ -167,6 +218,7 @@ pub(crate) fn hide_deleted_record(
     if let Some(record) = discard_deleted_record(record, initial_sequence)?
         && (initial_sequence == 0
             || request_id.get_time_ms().is_none()
+            || record.reply.len() > MAX_UNKNOWN_RECORD_BYTES
             || export_record(None, &record.reply, &ErasureFilter::default())?
                 != ExportedOutcome::Status(RequestStatus::Unknown))
     {

@@ -100,6 +100,47 @@ pub fn decode<'a, T: Deserialize<'a>>(input: &'a [u8]) -> Result<T, DecodeError>
     }
 }
 
+/// The input of [`decode_bounded`].
+struct BoundedInput<'a> {
+    input: postcard::de_flavors::Slice<'a>,
+    remaining_count: usize,
+}
+
+impl<'a> postcard::de_flavors::Flavor<'a> for BoundedInput<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.remaining_count =
+            self.remaining_count.checked_sub(1).ok_or(postcard::Error::DeserializeBadEncoding)?;
+        self.input.pop()
+    }
+
+    fn try_take_n(&mut self, length: usize) -> postcard::Result<&'a [u8]> {
+        self.input.try_take_n(length)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.input.finalize()
+    }
+}
+
+/// Like [`decode`], but fails after `max_structure_bytes` of tags, lengths and numbers. Every element has at least one such
+/// byte, so this bounds the memory of the result beyond its keys and values.
+pub fn decode_bounded<'a, T: Deserialize<'a>>(
+    input: &'a [u8],
+    max_structure_bytes: usize,
+) -> Result<T, DecodeError> {
+    let input =
+        BoundedInput { input: postcard::de_flavors::Slice::new(input), remaining_count: max_structure_bytes };
+    let mut deserializer = postcard::Deserializer::from_flavor(input);
+    let value = T::deserialize(&mut deserializer)?;
+    match deserializer.finalize()? {
+        [] => Ok(value),
+        remainder => Err(DecodeError::TrailingBytes(remainder.len())),
+    }
+}
+
 /// Like [`decode`], but keys and values are slices of `input`, so each of them retains all of its memory.
 pub fn decode_shared<'a, T: Deserialize<'a>>(input: &'a Bytes) -> Result<T, DecodeError> {
     SHARED_INPUT.set(Some(input.clone()));

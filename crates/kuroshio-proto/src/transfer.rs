@@ -22,9 +22,13 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{
+    CLAIM_KEY_BYTES, MAX_CHECK_COUNT, MAX_KEY_BYTES, MAX_MUTATION_COUNT, MAX_RANGE_KEY_COUNT,
+    MAX_RESULT_BYTES, MAX_VALUE_BYTES,
+};
 use crate::{
-    Bundle, BundleHash, Change, Check, Entry, Erasure, InvalidRequest, Key, KeyRange, Mutation,
-    MutationResult, Outcome, ReadRequest, Value, codec,
+    Bundle, BundleHash, Change, Check, Entry, Erasure, InvalidRequest, Key, KeyRange, MAX_ELEMENT_BYTES,
+    Mutation, MutationResult, Outcome, ReadRequest, Value, codec,
 };
 
 /// The tuple part `"$load"`, and the tag of a string part.
@@ -40,6 +44,9 @@ const PURGE_KEY_TAG: u8 = 0xfe;
 pub const ERASURE_KEY: &[u8] = &[0xfd];
 /// The high 16 bits of a load id that encodes a [`LoadEnd`].
 const LOAD_END_TAG: u64 = 0xffff;
+/// An upper bound of an encoded [`ExportedOutcome`] without its keys and values.
+const MAX_OUTCOME_STRUCTURE_BYTES: usize =
+    (MAX_RANGE_KEY_COUNT as usize + MAX_MUTATION_COUNT) * MAX_ELEMENT_BYTES;
 
 /// The end of a load expires all earlier UUIDv7s. A restore ends at least this long after the restored point, which
 /// covers the UUIDv7s that are not exported.
@@ -183,29 +190,61 @@ pub enum RequestStatus {
 
 fn is_valid_value(value: &Value) -> bool {
     match value {
+        _ if value.get_size_bytes() > MAX_VALUE_BYTES => false,
         Value::String(text) => str::from_utf8(text).is_ok(),
         Value::Json(text) => str::from_utf8(text).is_ok_and(|text| Value::from_json_text(text).is_ok()),
         Value::Int(_) | Value::Bytes(_) | Value::V8(_) => true,
     }
 }
 
-fn is_valid_entry(entry: &Entry) -> bool {
-    entry.key.validate_tuple().is_ok() && is_valid_value(&entry.value)
+fn is_valid_key(key: &Key) -> bool {
+    key.len() <= MAX_KEY_BYTES && key.validate_tuple().is_ok()
 }
 
-/// Returns whether every API can show the keys and values of `outcome`.
-fn is_valid_outcome(outcome: &Outcome) -> bool {
-    match outcome {
-        Outcome::Committed(commit) => commit.results.iter().all(|result| match result {
-            MutationResult::Empty | MutationResult::Score(_) | MutationResult::Erased => true,
-            MutationResult::Value(value) => is_valid_value(value),
-            MutationResult::Key(key) => key.validate_tuple().is_ok(),
+fn is_valid_entry(entry: &Entry) -> bool {
+    is_valid_key(&entry.key) && is_valid_value(&entry.value)
+}
+
+/// Returns whether `results` are within the limits of one bundle.
+fn are_results_limited(results: &[MutationResult]) -> bool {
+    let (mut entry_count, mut size_bytes) = (0, 0);
+    for result in results {
+        match result {
+            MutationResult::Value(Value::Int(_)) => {}
+            MutationResult::Value(value) => size_bytes += value.get_size_bytes(),
             MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
-                entries.iter().all(is_valid_entry)
+                entry_count += entries.len();
+                size_bytes +=
+                    entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum::<usize>();
             }
-        }),
+            MutationResult::Empty
+            | MutationResult::Key(_)
+            | MutationResult::Score(_)
+            | MutationResult::Erased => {}
+        }
+    }
+    results.len() <= MAX_MUTATION_COUNT
+        && entry_count <= MAX_RANGE_KEY_COUNT as usize
+        && size_bytes <= MAX_RESULT_BYTES + entry_count * CLAIM_KEY_BYTES
+}
+
+/// Returns whether a bundle can have `outcome`, so that every API can show its keys and values.
+fn is_valid_outcome(outcome: &Outcome) -> bool {
+    let is_valid_result = |result: &MutationResult| match result {
+        MutationResult::Empty | MutationResult::Score(_) | MutationResult::Erased => true,
+        MutationResult::Value(value) => is_valid_value(value),
+        MutationResult::Key(key) => is_valid_key(key),
+        MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
+            entries.iter().all(is_valid_entry)
+        }
+    };
+    match outcome {
+        Outcome::Committed(commit) => {
+            are_results_limited(&commit.results) && commit.results.iter().all(is_valid_result)
+        }
         Outcome::NotCommitted(rejection) => {
-            rejection.failed_checks.iter().flat_map(|check| &check.entry).all(is_valid_entry)
+            rejection.failed_checks.len() <= MAX_CHECK_COUNT
+                && rejection.failed_checks.iter().flat_map(|check| &check.entry).all(is_valid_entry)
         }
     }
 }
@@ -228,14 +267,21 @@ impl ExportedOutcome {
 
     /// Decodes and validates a client's `bytes`.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        match codec::decode(bytes).ok()? {
-            Self::Original { outcome, .. } | Self::OriginalWithKeys { outcome, .. }
-                if !is_valid_outcome(&outcome) =>
-            {
-                None
+        codec::decode_bounded(bytes, MAX_OUTCOME_STRUCTURE_BYTES).ok().filter(|exported| match exported {
+            Self::Status(_) => true,
+            Self::Original { outcome, .. } => is_valid_outcome(outcome),
+            Self::OriginalWithKeys { outcome, result_keys, .. } => {
+                result_keys.len() <= MAX_MUTATION_COUNT
+                    && result_keys.iter().all(|key| key.len() <= MAX_KEY_BYTES)
+                    && is_valid_outcome(outcome)
             }
-            exported => Some(exported),
-        }
+        })
+    }
+
+    /// Returns an upper bound of the memory that [`Self::from_bytes`] takes for an input of `size_bytes`.
+    pub fn compute_max_decoded_bytes(size_bytes: usize) -> usize {
+        // An empty result has one byte, and a vector up to twice the capacity that it needs.
+        size_bytes + 2 * size_of::<MutationResult>() * size_bytes.min(MAX_OUTCOME_STRUCTURE_BYTES)
     }
 
     /// Decodes the value of a pseudo entry. Format versions 1 and 2 have the number of a [`RequestStatus`].

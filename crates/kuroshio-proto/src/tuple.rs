@@ -98,29 +98,35 @@ impl Key {
     /// Decodes the tuple. Only the bytes that [`Key::from_parts`] produces are accepted.
     pub fn decode_parts(&self) -> Result<Vec<KeyPart>, InvalidRequest> {
         let mut parts = Vec::new();
-        self.visit_parts(|tag, payload| parts.push(decode_part(tag, payload)))?;
+        visit_parts(self, |part, payload| parts.push(decode_part(part[0], payload)))?;
         Ok(parts)
     }
 
     /// Checks, without allocating, that the key is an encoded tuple.
     pub fn validate_tuple(&self) -> Result<(), InvalidRequest> {
-        self.visit_parts(|_, _| {})
+        visit_parts(self, |_, _| {})
     }
+}
 
-    fn visit_parts(&self, mut visitor: impl FnMut(u8, &[u8])) -> Result<(), InvalidRequest> {
-        let mut input: &[u8] = self;
-        while let Some((&tag, body)) = input.split_first() {
-            let (payload, remainder) = split_payload(tag, body).ok_or_else(|| {
-                let offset = self.len() - input.len();
-                InvalidRequest::new(format!(
-                    "key has an invalid tuple part with tag {tag:#04x} at byte {offset}"
-                ))
-            })?;
-            visitor(tag, payload);
-            input = remainder;
-        }
-        Ok(())
+/// Returns the encoding of each part of the tuple `key`.
+pub fn split_encoded_parts(key: &[u8]) -> Result<Vec<&[u8]>, InvalidRequest> {
+    let mut parts = Vec::new();
+    visit_parts(key, |part, _| parts.push(part))?;
+    Ok(parts)
+}
+
+/// Visits the encoding and the payload of each part of `key`.
+fn visit_parts<'a>(key: &'a [u8], mut visitor: impl FnMut(&'a [u8], &'a [u8])) -> Result<(), InvalidRequest> {
+    let mut input = key;
+    while let Some((&tag, body)) = input.split_first() {
+        let (payload, remainder) = split_payload(tag, body).ok_or_else(|| {
+            let offset = key.len() - input.len();
+            InvalidRequest::new(format!("key has an invalid tuple part with tag {tag:#04x} at byte {offset}"))
+        })?;
+        visitor(&input[..input.len() - remainder.len()], payload);
+        input = remainder;
     }
+    Ok(())
 }
 
 fn encode_escaped(tag: u8, bytes: &[u8], output: &mut Vec<u8>) {

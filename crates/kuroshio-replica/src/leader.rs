@@ -268,10 +268,14 @@ impl Leader {
         let credits = self.peers.values().filter_map(|peer| peer.find_disk_credit(context));
         pipeline.set_follower_disk_credit(credits.fold(DiskCredit::UNLIMITED, DiskCredit::intersect_credit));
         pipeline.advance_stages(now)?;
+        let mut has_repeated_turn = false;
         while let Some(barrier) = pipeline.poll_read_barrier() {
             if context.membership.voters.len() == 1 {
                 pipeline.handle_read_barrier_confirmed(now, barrier);
-                pipeline.advance_stages(now)?;
+                // Every turn of a backlog may request another barrier.
+                if !std::mem::replace(&mut has_repeated_turn, true) {
+                    pipeline.advance_stages(now)?;
+                }
             } else {
                 self.barriers.pop_back_if(|(round, _)| *round > self.round);
                 self.barriers.push_back((self.round + 1, barrier));

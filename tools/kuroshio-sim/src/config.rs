@@ -280,7 +280,7 @@ fn draw_pipeline_config(random: &mut Random) -> PipelineConfig {
     if random.random_ratio(1, 10) {
         return PipelineConfig { speculation: false, ..PipelineConfig::default() };
     }
-    PipelineConfig {
+    let config = PipelineConfig {
         max_batch_bundle_count: random.choose_value(&[1, 3, 1024, 1024]),
         max_entry_bytes: random.choose_value(&[256, 4 << 10, 1 << 20]),
         max_unresolved_batch_count: random.choose_value(&[1, 3, 32]),
@@ -290,5 +290,10 @@ fn draw_pipeline_config(random: &mut Random) -> PipelineConfig {
         parallel_bundle_count: random.choose_value(&[2, usize::MAX]),
         slice_row_count: random.choose_value(&[1, 8, 2048]),
         ..PipelineConfig::default()
+    };
+    // With short slices, the small bundles of a run are deferred like large ones.
+    PipelineConfig {
+        slice_work_ns: if config.slice_row_count == 8 { 4000 } else { config.slice_work_ns },
+        ..config
     }
 }

@@ -139,17 +139,21 @@ impl Database {
             if request.record.is_some() && self.committed.header.state == DatabaseState::Deleted {
                 return context.gate.hold_reply(self.id, waiter, encode_database_not_found());
             }
-            return request.join_waiter(
-                self.id,
-                waiter,
-                kind,
-                &self.committed.contents.erasure_queue,
-                &mut context.gate,
-            );
+            let erasures = &self.committed.contents.erasure_queue;
+            let reply = request.join_waiter(self.id, waiter, kind, erasures, &mut context.gate);
+            return self.unfiltered_replies.extend(reply);
         }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
         let waiters = smallvec![(waiter, kind)];
-        let request = Request { id, bundle_hash, work: Some(work), cost_bytes, waiters, record: None };
+        let request = Request {
+            id,
+            bundle_hash,
+            work: Some(work),
+            cost_bytes,
+            waiters,
+            record: None,
+            erased_record: None,
+        };
         self.arrivals.push(Input::Request(self.requests.insert_request(request)));
     }
 

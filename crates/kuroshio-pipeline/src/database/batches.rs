@@ -2,7 +2,7 @@
 //!
 //! Many batches fetch their keys at once. They are resolved in sequence order against the overlay, without
 //! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
-//! needs a further fetch or if the database has used its turn; the remainder becomes the next batch.
+//! needs a further fetch or if the database has used its slice; the remainder becomes the next batch.
 //!
 //! The keys of a score follow from other rows, so a batch with scores fetches in further rounds, until it lacks none.
 //!
@@ -20,6 +20,7 @@ use super::expansion::MAX_RANGE_WRITE_BYTES;
 use super::fetches::MIN_ROUND_BYTES;
 use super::purges::{begin_background_ranges, index_writes};
 use super::score_prefetch::ScorePrefetch;
+use super::uploads::UploadJob;
 use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::disk_share::DiskCharge;
@@ -35,18 +36,16 @@ use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_e
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
 use crate::record_limit::{RecordUsage, exceeds_size_margin};
+use crate::record_upload::build_upload_evaluation;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
 use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
+use crate::work::{MAX_BUNDLE_WORK_NS, OPERATION_NS, estimate_copy_ns};
 use crate::writer::EncodedBatch;
 
 /// While a database has this many grants queued, further range deletions leave their expired keys in the store.
 const MAX_EXPIRY_GRANT_COUNT: usize = 256;
 
-/// The bundles, writes and range keys that a database evaluates before the others get a turn: about 1 ms.
-const TURN_OPERATION_COUNT: usize = 4096;
-/// The operations that a row of a range counts, because it also changes ordered indexes.
-const RANGE_ROW_OPERATION_COUNT: usize = 4;
 /// The bundles whose slots are prefetched together. Those of a whole batch would be cold again before their use.
 const PREFETCH_GROUP_BUNDLE_COUNT: usize = 32;
 
@@ -99,10 +98,25 @@ pub(super) struct EvaluatedBatch {
     ends_maintenance: bool,
 }
 
-/// Returns the operations that starting or evaluating `bundle` counts if it is a system bundle. A full one ends the turn.
-fn count_expiry_operations(bundle: &StampedWork) -> usize {
-    let Work::Expiry(keys) = &bundle.work else { return 0 };
-    keys.len() * TURN_OPERATION_COUNT / EXPIRY_BUNDLE_KEY_COUNT
+/// The reason that an attempt to evaluate a bundle has no result.
+pub(super) enum Interruption {
+    Missing(Missing),
+    /// The bundle waits for memory, for its job, or for a visit that permits its work.
+    Postponed,
+}
+
+impl From<Missing> for Interruption {
+    fn from(missing: Missing) -> Self {
+        Self::Missing(missing)
+    }
+}
+
+/// Charges the start or the evaluation of `bundle`, if it is a system bundle. A full one ends the slice.
+fn charge_expiry(bundle: &StampedWork, context: &mut Context) {
+    if let Work::Expiry(keys) = &bundle.work {
+        let work_ns = keys.len() as u64 * context.config.slice_work_ns / EXPIRY_BUNDLE_KEY_COUNT as u64;
+        context.work.charge_work(work_ns);
+    }
 }
 
 /// Prefetches the slots of the group of `bundles` that starts at `index`, if one does.
@@ -114,23 +128,24 @@ fn prefetch_group(overlay: &Overlay, bundles: &[StampedWork], index: usize) {
 }
 
 impl Database {
-    /// Cuts and resolves batches as far as possible. Returns `true` if the database used its whole turn.
+    /// Cuts and resolves batches as far as possible. Returns `true` if the database used its whole slice.
     pub(super) fn evaluate_batches(&mut self, context: &mut Context) -> Result<bool, StorageError> {
-        let mut operation_count = 0;
-        while operation_count < TURN_OPERATION_COUNT {
+        context.work.start_slice();
+        while !context.work.is_slice_spent() {
             let is_resolvable = self.unapplied_bytes < context.config.max_unapplied_bytes
                 && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0)
+                && !matches!(self.upload_job, UploadJob::Running)
                 && !self.is_fetch_memory_full(context);
             self.expansion.claim.take_if(|_| !is_resolvable);
             if !self.range_fetches.is_empty() {
-                operation_count += RANGE_ROW_OPERATION_COUNT * (1 + self.insert_range_fetch(context));
+                self.insert_range_fetch(context);
             } else if let Some(index) = (self.unresolved_batches.iter())
                 .position(|batch| batch.unfinished_task_count == 0 && !batch.scores.is_finished())
             {
-                self.fetch_score_rows(index, &mut operation_count, context)?;
+                self.fetch_score_rows(index, context)?;
             } else if is_resolvable && self.reserve_awaited_bytes(context) {
-                self.resolve_first_batch(&mut operation_count, context)?;
-            } else if !self.start_batch(&mut operation_count, context)? {
+                self.resolve_first_batch(context)?;
+            } else if !self.start_batch(context)? {
                 return Ok(false);
             }
         }
@@ -138,11 +153,7 @@ impl Database {
     }
 
     /// Cuts a batch and starts its fetches. Returns whether there was one.
-    fn start_batch(
-        &mut self,
-        operation_count: &mut usize,
-        context: &mut Context,
-    ) -> Result<bool, StorageError> {
+    fn start_batch(&mut self, context: &mut Context) -> Result<bool, StorageError> {
         let may_start = if context.config.speculation {
             self.unresolved_batches.len() < context.config.max_unresolved_batch_count
         } else {
@@ -176,12 +187,19 @@ impl Database {
             max_record_bytes,
             max_row_bytes,
             row_bounds,
-            disk_charge,
+            mut disk_charge,
         }) = batch
         else {
             return Ok(false);
         };
 
+        // The batch also stores the descriptor, which holds the bounds of the unfinished purges and erasures.
+        let Contents { purges, erasure_queue, .. } = &self.evaluated.contents;
+        let input_bytes = (purges.measure_keys() + erasure_queue.measure_keys()) as u64;
+        if input_bytes > 0 {
+            let charge = DiskCharge { input_bytes, max_expansion_bytes: 0 };
+            context.disk.charge_input(DiskPriority::Delete, charge, &mut disk_charge);
+        }
         let is_pinned = !self.unresolved_batches.is_empty()
             || self.cached_bundle_count < 2 * context.config.slice_row_count;
         self.unresolved_batches.push_back(UnresolvedBatch {
@@ -206,24 +224,20 @@ impl Database {
             snapshot_sequence: None,
         });
         if is_pinned {
-            self.pin_last_batch(operation_count, context)?;
+            self.pin_last_batch(context)?;
         }
         Ok(true)
     }
 
     /// Pins the keys of the unevaluated bundles of the newest batch, and starts to fetch those that are not in memory.
-    fn pin_last_batch(
-        &mut self,
-        operation_count: &mut usize,
-        context: &mut Context,
-    ) -> Result<(), StorageError> {
+    fn pin_last_batch(&mut self, context: &mut Context) -> Result<(), StorageError> {
         let batch = self.unresolved_batches.back_mut().expect("the caller added a batch");
         batch.is_pinned = true;
         let (header, bundles) = (&batch.header, &batch.bundles[batch.next_index..]);
         let (mut keys, mut ranges) = (Vec::new(), Vec::new());
         for (index, bundle) in bundles.iter().enumerate() {
             prefetch_group(&self.overlay, bundles, index);
-            *operation_count += count_expiry_operations(bundle);
+            charge_expiry(bundle, context);
             bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
                 Access::Key { key, needs_value } => {
                     if self.overlay.pin_key(key, needs_value, header.sequence) {
@@ -245,22 +259,21 @@ impl Database {
                 }
             });
         }
-        *operation_count += keys.len() + ranges.len();
+        context.work.charge_work(OPERATION_NS * (keys.len() + ranges.len()) as u64);
         self.start_fetches(self.unresolved_batches.len() - 1, Missing { keys, ranges }, false, context)
     }
 
     /// Starts the next round of fetches for the scores of a batch.
-    fn fetch_score_rows(
-        &mut self,
-        batch_index: usize,
-        operation_count: &mut usize,
-        context: &mut Context,
-    ) -> Result<(), StorageError> {
+    fn fetch_score_rows(&mut self, batch_index: usize, context: &mut Context) -> Result<(), StorageError> {
+        let UnresolvedBatch { scores, bundles, .. } = &self.unresolved_batches[batch_index];
+        if !context.work.admit_step(scores.estimate_round_ns(bundles)) {
+            return Ok(());
+        }
         let mut scores = std::mem::take(&mut self.unresolved_batches[batch_index].scores);
         let earlier = self.unresolved_batches.range(..batch_index).map(|batch| &batch.scores);
         let UnresolvedBatch { bundles, header, .. } = &self.unresolved_batches[batch_index];
         let keys =
-            scores.pin_next_round(bundles, header.sequence, earlier, &mut self.overlay, operation_count);
+            scores.pin_next_round(bundles, header.sequence, earlier, &mut self.overlay, &mut context.work);
         self.unresolved_batches[batch_index].scores = scores;
         if keys.is_empty() {
             return Ok(());
@@ -275,11 +288,7 @@ impl Database {
         self.overlay.release_versions(sequence, &mut context.released_values);
     }
 
-    fn resolve_first_batch(
-        &mut self,
-        operation_count: &mut usize,
-        context: &mut Context,
-    ) -> Result<(), StorageError> {
+    fn resolve_first_batch(&mut self, context: &mut Context) -> Result<(), StorageError> {
         let mut batch = self.unresolved_batches.pop_front().expect("the caller found a batch");
         let predecessor = DatabasePosition::from(&self.evaluated);
         let first_versionstamp = Versionstamp { sequence: predecessor.sequence + 1, term: context.epoch_id };
@@ -296,27 +305,27 @@ impl Database {
             if batch.bundles.len() > PREFETCH_GROUP_BUNDLE_COUNT {
                 prefetch_group(&self.overlay, &batch.bundles, batch.next_index);
             }
-            let mut evaluation =
-                match self.evaluate_bundle(bundle, batch.time, &mut resolved, operation_count, context) {
-                    Ok(evaluation) => evaluation,
-                    Err(data) => {
-                        missing = Some(data);
-                        break;
-                    }
-                };
+            let mut evaluation = match self.evaluate_bundle(bundle, batch.time, &mut resolved, context) {
+                Ok(evaluation) => evaluation,
+                Err(Interruption::Postponed) => break,
+                Err(Interruption::Missing(data)) => {
+                    missing = Some(data);
+                    break;
+                }
+            };
             let size_bytes =
                 self.evaluated.contents.size_bytes.saturating_add_signed(evaluation.size_change_bytes);
             if evaluation.size_change_bytes > 0 && size_bytes > max_size_bytes {
                 evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
             }
-            *operation_count += 1 + count_expiry_operations(bundle) + evaluation.write_count;
+            charge_expiry(bundle, context);
             if !self.admit_output(bundle, &mut evaluation, &mut resolved, max_size_bytes, context) {
                 break;
             }
             self.record_evaluation(bundle, evaluation, &mut resolved, max_size_bytes, &mut floors, context);
-            batch.next_index += 1;
+            (batch.next_index, self.heavy_ticket) = (batch.next_index + 1, None);
             let is_full = resolved.estimate_size_bytes() >= context.config.max_entry_bytes;
-            if is_full || *operation_count >= TURN_OPERATION_COUNT {
+            if is_full || context.work.is_slice_spent() {
                 break;
             }
         }
@@ -350,7 +359,7 @@ impl Database {
         if !batch.is_pinned {
             assert!(self.unresolved_batches.is_empty(), "a batch was started behind an unpinned one");
             self.unresolved_batches.push_back(batch);
-            return self.pin_last_batch(operation_count, context);
+            return self.pin_last_batch(context);
         }
         // Each bundle of a batch may need a megabyte, so these rows are pinned only for the bundle that lacks them.
         if batch.pinned_sequence == batch.header.sequence {
@@ -360,7 +369,7 @@ impl Database {
         for (key, needs_value) in &missing.keys {
             self.overlay.pin_key(key, *needs_value, batch.pinned_sequence);
         }
-        *operation_count += 1 + missing.keys.len() + missing.ranges.len();
+        context.work.charge_work(OPERATION_NS * (missing.keys.len() + missing.ranges.len()) as u64);
         let range_bytes = if missing.ranges.is_empty() {
             0
         } else if batch.pinned_sequence == batch.header.sequence {
@@ -415,6 +424,7 @@ impl Database {
             evaluation.reject_bundle(RejectionReason::ResultTooLarge, &mut resolved.row_writes);
             (content_bytes, output_bytes) = (0, 0);
         }
+        context.work.charge_work(estimate_copy_ns(content_bytes));
         let expansion_bytes = content_bytes.saturating_sub(request.cost_bytes);
         if !self.admit_expansion(expansion_bytes, output_bytes, context) {
             resolved.row_writes.truncate(resolved.row_writes.len() - evaluation.write_count);
@@ -448,11 +458,20 @@ impl Database {
         bundle: &StampedWork,
         time: BatchTime,
         resolved: &mut ResolvedBatch,
-        operation_count: &mut usize,
         context: &mut Context,
-    ) -> Result<Evaluation, Missing> {
-        let mut scan_work =
-            ScanWork { slice_row_count: context.config.slice_row_count, ..ScanWork::default() };
+    ) -> Result<Evaluation, Interruption> {
+        context.work.charge_work(OPERATION_NS);
+        if let Work::Bundle(upload) = &bundle.work
+            && upload.is_record_upload()
+        {
+            let record = self.decode_upload(upload, bundle.versionstamp.sequence, context)?;
+            return Ok(build_upload_evaluation(record, bundle.versionstamp, time.commit_ms));
+        }
+        let mut scan_work = ScanWork {
+            slice_row_count: context.config.slice_row_count,
+            max_work_ns: context.work.max_step_ns.min(MAX_BUNDLE_WORK_NS),
+            ..ScanWork::default()
+        };
         let evaluation = bundle.work.evaluate_work(
             &self.overlay,
             &self.evaluated.contents.purges,
@@ -462,9 +481,17 @@ impl Database {
             &mut resolved.row_writes,
         );
         self.overlay.hide_expired_keys(&scan_work.expired_keys);
-        *operation_count += RANGE_ROW_OPERATION_COUNT * scan_work.row_count;
         context.metrics.scanned_row_count += scan_work.row_count as u64;
-        evaluation
+        context.work.charge_work(scan_work.work_ns);
+        if !scan_work.expired_keys.is_empty() {
+            // A run of expired rows takes any number of attempts.
+            self.heavy_ticket = None;
+        }
+        // The rejection of a deferred step is void.
+        if !context.work.admit_step(scan_work.work_ns + scan_work.refused_ns) {
+            return Err(Interruption::Postponed);
+        }
+        Ok(evaluation?)
     }
 
     /// Adds the effects and the outcome of `bundle` to the overlay and to `resolved`.

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::evaluator::Missing;
 use crate::fetch::{Fetch, FetchOptions};
 use crate::job::Task;
+use crate::work::{RANGE_ROW_NS, estimate_copy_ns};
 
 /// The memory of one round of fetches of the first unresolved batch. The `n`-th batch gets an `n`-th of it.
 const MAX_ROUND_BYTES: usize = 2 << 20;
@@ -85,13 +86,19 @@ impl Database {
         }
     }
 
-    /// Inserts the oldest completed range fetch, or indexes a slice of the written keys for it. Returns the number of
-    /// rows and keys that it processed.
-    pub(super) fn insert_range_fetch(&mut self, context: &mut Context) -> usize {
+    /// Inserts the oldest completed range fetch, or indexes a slice of the written keys for it.
+    pub(super) fn insert_range_fetch(&mut self, context: &mut Context) {
+        let (_, fetch) = &self.range_fetches[0];
+        let copy_ns = estimate_copy_ns(fetch.get_memory_bytes());
+        if !context.work.admit_step(copy_ns + RANGE_ROW_NS * fetch.count_fetched_keys() as u64) {
+            return;
+        }
         let key_count = self.overlay.index_written_keys(context.config.slice_row_count);
         context.metrics.scanned_row_count += key_count as u64;
         let fetch = self.range_fetches.pop_front_if(|_| self.overlay.are_written_keys_indexed());
-        key_count + fetch.map_or(0, |(batch_number, fetch)| self.insert_fetch(batch_number, fetch, context))
+        let row_count =
+            fetch.map_or(0, |(batch_number, fetch)| self.insert_fetch(batch_number, fetch, context));
+        context.work.charge_work(copy_ns + RANGE_ROW_NS * (1 + key_count + row_count) as u64);
     }
 
     fn insert_fetch(&mut self, batch_number: u64, fetch: Fetch, context: &mut Context) -> usize {

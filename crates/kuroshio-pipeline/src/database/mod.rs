@@ -16,6 +16,7 @@ mod reads;
 mod score_prefetch;
 mod tasks;
 pub(crate) mod token_fences;
+mod uploads;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -32,6 +33,7 @@ use self::moves::MoveState;
 use self::purges::PurgePacing;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
+use self::uploads::UploadJob;
 use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
@@ -41,7 +43,7 @@ use crate::job::Task;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, MaintenanceScan};
 use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
-use crate::requests::RequestTable;
+use crate::requests::{RequestTable, UnfilteredReply};
 use crate::sequencer::{Input, Sequencer};
 use crate::{DatabaseLoad, DatabaseUsage};
 
@@ -71,6 +73,7 @@ pub(crate) struct Database {
     arrivals: Vec<Input>,
     requests: RequestTable,
     deferred_lookups: DeferredLookups,
+    unfiltered_replies: VecDeque<UnfilteredReply>,
     recent_ids: RecentIds,
     sequencer: Sequencer,
     /// The reorder buffer: fetches finish in any order, and only the first batch is resolved.
@@ -90,6 +93,7 @@ pub(crate) struct Database {
     encoded_batch_count: usize,
     unapplied_bytes: usize,
     expansion: ExpansionState,
+    upload_job: UploadJob,
     progress: ProgressMeter,
 
     ready_queries: VecDeque<Query>,
@@ -115,6 +119,9 @@ pub(crate) struct Database {
     is_referenced: bool,
     /// Whether the database is in the pipeline's ready queue.
     pub is_ready: bool,
+    /// Its position among the databases with large steps. It lasts until a request is complete, so that a bundle continues
+    /// directly after its fetches, whose rows hold memory.
+    pub heavy_ticket: Option<u64>,
 }
 
 impl Database {
@@ -128,6 +135,7 @@ impl Database {
             arrivals: Vec::new(),
             requests: RequestTable::default(),
             deferred_lookups: DeferredLookups::default(),
+            unfiltered_replies: VecDeque::new(),
             recent_ids: RecentIds::default(),
             sequencer: Sequencer::default(),
             unresolved_batches: VecDeque::new(),
@@ -141,6 +149,7 @@ impl Database {
             encoded_batch_count: 0,
             unapplied_bytes: 0,
             expansion: ExpansionState::default(),
+            upload_job: UploadJob::Absent,
             progress: ProgressMeter::default(),
             ready_queries: VecDeque::new(),
             waiting_reads: WaitingReads::default(),
@@ -158,6 +167,7 @@ impl Database {
             usage: DatabaseUsage::default(),
             is_referenced: false,
             is_ready: false,
+            heavy_ticket: None,
         }
     }
 
@@ -170,6 +180,7 @@ impl Database {
             self.dispatch_task(Task::LoadDescriptor(Descriptor::default(), fences), Some(1), context)?;
         }
         let mut has_more_work = false;
+        self.filter_replies(context);
         let is_served = self.load_state == LoadState::Loaded && self.advance_move(context)?;
         if is_served {
             self.write_token_fences(context);
@@ -197,7 +208,7 @@ impl Database {
             _ => {}
         }
         self.account_cache(context);
-        Ok(has_more_work)
+        Ok(has_more_work || !self.unfiltered_replies.is_empty())
     }
 
     /// Returns whether expired keys stay in the store, because a disk has no space for their removal.
@@ -291,6 +302,7 @@ impl Database {
                 self.complete_id_lookups(indexes, records, &filter, context)?
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
+            Task::DecodeUpload { record, .. } => self.upload_job = UploadJob::Finished(record),
             Task::Read { query, read, output, .. } => {
                 self.complete_read(query, read, output, is_inline, context)
             }

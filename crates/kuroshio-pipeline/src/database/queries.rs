@@ -22,6 +22,7 @@ use crate::read::ReadAttempt;
 use crate::requests::WaiterKind;
 use crate::sequencer::Input;
 use crate::state_reader::{FeedBounds, can_serve_read};
+use crate::work::OPERATION_NS;
 
 /// The size of in-memory feed records whose decoding costs as much as one point read.
 const FEED_BYTES_PER_READ: usize = 1024;
@@ -62,23 +63,42 @@ impl Database {
         }
     }
 
-    /// Returns `true` if it stopped after a slice of rows.
+    /// Performs a slice of the replies to retries and lookups that wait for the filter of unfinished erasures.
+    pub(super) fn filter_replies(&mut self, context: &mut Context) {
+        context.work.start_slice();
+        while !context.work.is_slice_spent()
+            && let Some(reply) = self
+                .unfiltered_replies
+                .pop_front_if(|reply| context.work.admit_step(reply.estimate_work_ns()))
+        {
+            self.heavy_ticket = None;
+            context.work.charge_work(reply.estimate_work_ns());
+            reply.send_reply(self.id, &mut context.gate);
+        }
+        if self.unfiltered_replies.is_empty() {
+            self.unfiltered_replies.shrink_to_fit();
+        }
+    }
+
+    /// Returns `true` if it stopped after a slice.
     pub(super) fn execute_queries(&mut self, context: &mut Context) -> Result<bool, StorageError> {
-        let max_row_count = context.metrics.scanned_row_count + context.config.slice_row_count as u64;
-        let is_turn_over = |context: &Context| context.metrics.scanned_row_count >= max_row_count;
+        context.work.start_slice();
         loop {
-            if !is_turn_over(context)
+            let (is_spent, sequence) = (context.work.is_slice_spent(), self.committed.header.sequence);
+            if !is_spent
                 && let Some((query, attempt)) = (self.waiting_reads.pop_read(self.applied.batch_count))
                     .or_else(|| Some((self.pop_queued_read(context)?, ReadAttempt::default())))
             {
                 self.execute_query(query, attempt, context)?;
-            } else if let Some(query) = self.ready_queries.pop_front() {
-                if let Some(query) = self.try_queue_read(query, is_turn_over(context), context) {
+            } else if let Some(query) =
+                self.ready_queries.pop_front_if(|query| !is_spent || query.is_ready_read(sequence))
+            {
+                if let Some(query) = self.try_queue_read(query, context) {
                     self.execute_query(query, ReadAttempt::default(), context)?;
                 }
             } else {
                 self.ready_queries.shrink_to(4);
-                return Ok(is_turn_over(context));
+                return Ok(is_spent);
             }
         }
     }
@@ -116,6 +136,7 @@ impl Database {
         attempt: ReadAttempt,
         context: &mut Context,
     ) -> Result<(), StorageError> {
+        context.work.charge_work(OPERATION_NS);
         let header = &self.committed.header;
         match &query.kind {
             QueryKind::Read { request, .. }
@@ -255,12 +276,14 @@ impl Database {
         if let Selection::Export(export) = &mut read.selection {
             export.filter = self.build_erasure_filter();
             let requests = indexes.clone().flat_map(|index| &batches[index].requests);
+            let requests = requests.inspect(|_| context.work.charge_work(OPERATION_NS));
             export.add_unapplied_requests(requests.map(|&index| &self.requests[index]));
         }
         read.unapplied_records = indexes
             .map(|index| batches[index].feed_record.clone())
             .filter(|record| !record.is_empty())
             .collect();
+        context.work.charge_work(OPERATION_NS / 8 * read.unapplied_records.len() as u64);
         let stored_event_count =
             self.applied.header.sequence.min(last_sequence).saturating_sub(read.after.sequence) as usize;
         let read_count = stored_event_count
@@ -276,13 +299,10 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         if let Some(request) = self.requests.find_request(&id) {
-            request.join_waiter(
-                self.id,
-                query.waiter,
-                WaiterKind::Lookup,
-                &self.committed.contents.erasure_queue,
-                &mut context.gate,
-            );
+            let erasures = &self.committed.contents.erasure_queue;
+            let reply =
+                request.join_waiter(self.id, query.waiter, WaiterKind::Lookup, erasures, &mut context.gate);
+            self.unfiltered_replies.extend(reply);
             self.release_memory(query.cost_bytes, context);
             return Ok(());
         }

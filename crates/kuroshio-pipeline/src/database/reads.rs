@@ -1,6 +1,6 @@
 //! Starts reads, and holds those that cannot finish within one slice of work.
 //!
-//! Reads beyond the database's turn or its jobs wait in a queue, which refuses the excess of an overload.
+//! Reads beyond the database's slice or its jobs wait in a queue, which refuses the excess of an overload.
 //!
 //! A read whose ranges hold too many unapplied writes waits until those are applied, and then reads the store alone.
 //! Reads that were interrupted by a long run of expired rows continue one at a time, so that the run is passed once.
@@ -17,7 +17,8 @@ use super::Database;
 use crate::context::Context;
 use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
-use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
+use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput, estimate_capture_ns};
+use crate::work::OPERATION_NS;
 
 /// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
 /// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.
@@ -30,7 +31,7 @@ pub(super) struct WaitingReads {
     /// Each with the `batch_count` that must be applied first, in ascending order.
     unapplied: VecDeque<(u64, Query, ReadAttempt)>,
     interrupted: VecDeque<(Query, ReadAttempt)>,
-    /// The reads that have loaded rows of ranked sets.
+    /// The reads that have loaded rows of ranked sets, or wait for a visit that permits their work.
     loaded: VecDeque<(Query, ReadAttempt)>,
     /// The running attempts that follow an interruption.
     resumed_count: usize,
@@ -86,14 +87,10 @@ impl Database {
     }
 
     /// Queues `query` if it is a read that is ready but cannot start now, and otherwise returns it.
-    pub(super) fn try_queue_read(
-        &mut self,
-        query: Query,
-        is_turn_over: bool,
-        context: &Context,
-    ) -> Option<Query> {
-        let must_wait =
-            is_turn_over || self.waiting_reads.has_queued_read() || !self.has_read_capacity(context);
+    pub(super) fn try_queue_read(&mut self, query: Query, context: &Context) -> Option<Query> {
+        let must_wait = context.work.is_slice_spent()
+            || self.waiting_reads.has_queued_read()
+            || !self.has_read_capacity(context);
         if !(query.is_ready_read(self.committed.header.sequence) && must_wait) {
             return Some(query);
         }
@@ -170,10 +167,20 @@ impl Database {
         read.attempt = attempt;
         let mut read = Some(read);
         if !attempt.is_applied_state_current {
+            let work_ns = estimate_capture_ns(&request);
+            if !context.work.admit_step(work_ns) {
+                self.waiting_reads.loaded.push_front((query, attempt));
+                return Ok(());
+            }
+            if work_ns > context.config.slice_work_ns {
+                self.heavy_ticket = None;
+            }
             let mut cost =
                 CaptureCost { slice_row_count: context.config.slice_row_count, ..CaptureCost::default() };
             read = read.and_then(|read| read.capture_overlay(&request, &mut self.overlay, header, &mut cost));
-            context.metrics.scanned_row_count += (cost.live_row_count + cost.passed_row_count) as u64;
+            let row_count = (cost.live_row_count + cost.passed_row_count) as u64;
+            context.metrics.scanned_row_count += row_count;
+            context.work.charge_work(work_ns + 2 * OPERATION_NS * row_count);
             let unapplied_row_count = cost.passed_row_count - cost.indexed_key_count;
             self.waiting_reads.record_passed_rows(self.applied.batch_count, unapplied_row_count);
         }

@@ -13,6 +13,7 @@ use crate::evaluator::{RowSource, Work, compute_score};
 use crate::format::row::Row;
 use crate::overlay::Overlay;
 use crate::sequencer::StampedWork;
+use crate::work::{OPERATION_NS, WorkMeter, estimate_copy_ns};
 
 /// With the branches in memory, a batch fetches in 2 rounds.
 const MAX_ROUND_COUNT: usize = 12;
@@ -49,6 +50,12 @@ impl ScorePrefetch {
         self.bundle_indexes.is_empty()
     }
 
+    /// Returns the work of the next round, if the sets are small.
+    pub fn estimate_round_ns(&self, bundles: &[StampedWork]) -> u64 {
+        let scores = self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, index));
+        scores.map(|score| 3 * OPERATION_NS + (score.prefix.len() + score.member.as_key().len()) as u64).sum()
+    }
+
     /// Pins the known keys until `sequence`, and returns those that must be fetched. `earlier` are the unresolved batches before this.
     pub fn pin_next_round<'a>(
         &mut self,
@@ -56,7 +63,7 @@ impl ScorePrefetch {
         sequence: u64,
         earlier: impl Iterator<Item = &'a Self> + Clone,
         overlay: &mut Overlay,
-        operation_count: &mut usize,
+        work: &mut WorkMeter,
     ) -> Vec<(Key, bool)> {
         if self.round_count == 0 {
             for score in self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, index)) {
@@ -65,7 +72,7 @@ impl ScorePrefetch {
             }
         }
         self.round_count += 1;
-        let mut round = Round { overlay, sequence, missing_keys: Vec::new(), operation_count };
+        let mut round = Round { overlay, sequence, missing_keys: Vec::new(), work };
         let indexes = std::mem::take(&mut self.bundle_indexes);
         let scores = Vec::from_iter(indexes.into_iter().flat_map(|index| iter_scores(bundles, index)));
         for group in scores.chunks(GROUP_SCORE_COUNT) {
@@ -129,12 +136,12 @@ struct Round<'a> {
     overlay: &'a mut Overlay,
     sequence: u64,
     missing_keys: Vec<(Key, bool)>,
-    operation_count: &'a mut usize,
+    work: &'a mut WorkMeter,
 }
 
 impl Round<'_> {
     fn pin_row(&mut self, key: &[u8]) -> Result<Option<&Row>, UnknownRow> {
-        *self.operation_count += 1;
+        self.work.charge_work(OPERATION_NS + estimate_copy_ns(key.len()));
         self.overlay.pin_row(key, self.sequence).ok_or_else(|| {
             self.missing_keys.push((Key::copy_from_slice(key), true));
             UnknownRow

@@ -13,7 +13,9 @@ use super::Database;
 use crate::context::Context;
 use crate::format::layout::StoreView;
 use crate::gate::{Waiter, encode_unknown};
+use crate::inline_snapshot::InlineSnapshot;
 use crate::job::{PipelineJob, Task};
+use crate::work::estimate_copy_ns;
 
 /// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
 const TURN_INLINE_TASK_COUNT: usize = 2;
@@ -46,15 +48,16 @@ pub(super) struct TaskState {
     /// The reads of the current turn that will share a job, and their store reads.
     read_group: Vec<Task>,
     group_read_count: usize,
-    /// The store reads that the current turn performed on the event loop.
+    /// The store reads that the current turn performed on the event loop, and their size.
     inline_read_count: usize,
+    inline_read_bytes: usize,
     /// The tasks that needed stored rows since one found them all cached.
     cold_task_count: usize,
 }
 
 impl TaskState {
     pub fn start_turn(&mut self) {
-        self.inline_read_count = 0;
+        (self.inline_read_count, self.inline_read_bytes) = (0, 0);
     }
 
     /// Returns the time for which fetches have been waiting without any result.
@@ -120,8 +123,13 @@ impl Database {
         }
         state.inline_read_count += read_count;
         let key_space = context.get_key_space(self.id);
-        let view = StoreView { snapshot: &**context.get_snapshot(), key_space, mode: ReadMode::CachedOnly };
-        match task.execute_task(view) {
+        let snapshot = InlineSnapshot::new(&**context.get_snapshot(), state.inline_read_bytes);
+        let result =
+            task.execute_task(StoreView { snapshot: &snapshot, key_space, mode: ReadMode::CachedOnly });
+        let read_bytes = snapshot.into_read_bytes() - state.inline_read_bytes;
+        state.inline_read_bytes += read_bytes;
+        context.work.charge_work(estimate_copy_ns(read_bytes + task.measure_result()));
+        match result {
             Ok(()) if needs_rows => state.cold_task_count = 0,
             Ok(()) => {}
             Err(ReadError::NotCached) => return Ok(false),
@@ -138,7 +146,7 @@ impl Database {
         }
     }
 
-    fn start_job(&mut self, task: Task, context: &mut Context) {
+    pub(super) fn start_job(&mut self, task: Task, context: &mut Context) {
         self.tasks.read_job_count += usize::from(is_read(&task));
         if let Task::Fetch { .. } = task {
             if self.tasks.fetch_job_count == 0 {

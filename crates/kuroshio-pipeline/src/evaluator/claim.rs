@@ -4,9 +4,11 @@
 //! pop of the queue meets it, and the ended leases of a queue are one range, in the order of their ends. Nothing runs when a
 //! lease ends. Like a TTL, a lease starts at an upper bound of the time, and ends by a lower bound.
 
-use kuroshio_proto::{Entry, Key, KeyPart, KeyRange, key};
+use kuroshio_proto::{Entry, Key, KeyPart, KeyRange, key, split_encoded_parts};
 
 use super::{Abort, RowSource, Transaction};
+
+const CLAIM_PART: &[u8] = b"\x02$claim\x00";
 
 /// The keys of the claimed entries of one queue.
 pub(super) struct Leases(Key);
@@ -27,16 +29,45 @@ impl Leases {
     }
 }
 
-/// Returns the key that the entry had in its queue and the end of its lease, if `key` is that of a claimed entry.
-pub(crate) fn parse_lease_key(key: &[u8]) -> Option<(Key, u64)> {
-    let parts = Key::copy_from_slice(key.strip_prefix(b"\x02$claim\x00")?).decode_parts().ok()?;
-    let (&KeyPart::Number(part_count), parts) = parts.split_first()? else { return None };
-    let (prefix, [KeyPart::Number(deadline_ms), suffix @ ..]) =
-        parts.split_at_checked(part_count as usize)?
-    else {
-        return None;
-    };
-    Some((Key::from_parts(&[prefix, suffix].concat()), *deadline_ms as u64))
+/// The encoded parts of a key that may be that of a claimed entry.
+fn split_lease_key(key: &[u8]) -> Option<Vec<&[u8]>> {
+    key.starts_with(CLAIM_PART).then(|| split_encoded_parts(key).ok())?
+}
+
+fn decode_number(part: &[u8]) -> Option<f64> {
+    if let [KeyPart::Number(number)] = Key::copy_from_slice(part).decode_parts().ok()?[..] {
+        Some(number)
+    } else {
+        None
+    }
+}
+
+/// Returns the index and the value of the end of the lease, if `parts` are those of a claimed entry.
+fn find_lease_end(parts: &[&[u8]]) -> Option<(usize, u64)> {
+    let [CLAIM_PART, part_count, ..] = parts else { return None };
+    let index = (decode_number(part_count)? as usize).saturating_add(2);
+    Some((index, decode_number(parts.get(index)?)? as u64))
+}
+
+/// Returns the end of the lease, if `key` is that of a claimed entry.
+pub(crate) fn parse_lease_end_ms(key: &[u8]) -> Option<u64> {
+    Some(find_lease_end(&split_lease_key(key)?)?.1)
+}
+
+/// Returns whether `key` is that of a claimed entry, and `predicate` holds for the key that the entry had in its queue. That
+/// may be the key of a claimed entry too. It splits `key` only once.
+pub(crate) fn matches_queue_key(key: &[u8], predicate: impl Fn(&[u8]) -> bool) -> bool {
+    let Some(mut parts) = split_lease_key(key) else { return false };
+    let mut key = key.to_vec();
+    while let Some((index, _)) = find_lease_end(&parts) {
+        let offset: usize = parts[..index].iter().map(|part| part.len()).sum();
+        key.drain(offset..offset + parts.remove(index).len());
+        key.drain(..parts.drain(..2).map(<[u8]>::len).sum::<usize>());
+        if predicate(&key) {
+            return true;
+        }
+    }
+    false
 }
 
 impl<S: RowSource> Transaction<'_, S> {

@@ -4,9 +4,11 @@ use kuroshio_proto::KeyRange;
 
 use super::{Abort, RowSource, Transaction};
 use crate::format::row::Row;
+use crate::work::OPERATION_NS;
 
 impl<S: RowSource> Transaction<'_, S> {
     pub(super) fn purge_range(&mut self, range: &KeyRange) -> Result<(), Abort> {
+        self.scan_work.charge_work(OPERATION_NS / 16 * self.writes.get_writes().len() as u64)?;
         // A purge spares the rows of its own sequence number.
         let writes =
             self.writes.get_writes().iter().filter(|(key, row)| row.is_some() && range.contains_key(key));

@@ -4,6 +4,7 @@ use kuroshio_proto::rank_tree::{DamagedSet, MAX_ROW_BYTES, Position, RankTree, b
 use kuroshio_proto::{Key, Member, RejectionReason, ScoreMode};
 
 use super::{Abort, RowSource, Transaction};
+use crate::work::{OPERATION_NS, estimate_copy_ns};
 
 impl From<DamagedSet> for Abort {
     fn from(_: DamagedSet) -> Self {
@@ -50,13 +51,16 @@ impl<S: RowSource> Transaction<'_, S> {
         member: &Member,
         compute_position: impl FnOnce(Option<Position>) -> Result<Option<Position>, RejectionReason>,
     ) -> Result<(), Abort> {
-        let mut tree = RankTree::new(prefix, |key| {
+        let mut tree = RankTree::new(prefix, |key| -> Result<_, Abort> {
+            self.scan_work.charge_work(OPERATION_NS + key.len() as u64)?;
             let Some(row) = self.get_live_row(key)? else { return Ok(None) };
             // The test precedes the fetch of an omitted value, so it also bounds the fetches of the bundle.
             if row.get_value_bytes() > MAX_ROW_BYTES {
                 return Err(DamagedSet.into());
             }
-            row.get_value().cloned().map(Some).ok_or_else(|| Abort::for_missing_key(key, true))
+            let value = row.get_value().ok_or_else(|| Abort::for_missing_key(key, true))?.clone();
+            self.scan_work.charge_work(estimate_copy_ns(value.get_size_bytes()))?;
+            Ok(Some(value))
         });
         let old = tree.get_position(member)?;
         let new = compute_position(old)?;

@@ -9,7 +9,7 @@ use kuroshio_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
 use super::recorded_reply::RecordedReply;
-use crate::evaluator::parse_lease_key;
+use crate::evaluator::matches_queue_key;
 
 /// The key suffix of the next record that a sweep visits.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +84,11 @@ impl ErasureFilter {
         filter
     }
 
+    /// Returns the work of [`Self::erase_reply`], which decodes `reply` and compares its keys with every erasure.
+    pub fn estimate_work_ns(&self, reply: &[u8]) -> u64 {
+        if self.erasures.is_empty() { 0 } else { reply.len() as u64 * (16 + self.erasures.len() as u64 / 4) }
+    }
+
     /// Returns the `reply` of a record without its erased values, or `None` if it has none. The result is shorter.
     pub fn erase_reply(&self, reply: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         if self.erasures.is_empty() || reply.is_empty() {
@@ -96,10 +101,12 @@ impl ErasureFilter {
 
     /// Returns whether the outcome `sequence` must not show a value of `key`.
     fn covers_key(&self, key: &Key, sequence: u64) -> bool {
-        self.erasures
-            .iter()
-            .any(|erasure| sequence < erasure.before_sequence && erasure.range.contains_key(key))
-            || parse_lease_key(key).is_some_and(|(key, _)| self.covers_key(&key, sequence))
+        let is_erased = |key: &[u8]| {
+            self.erasures
+                .iter()
+                .any(|erasure| sequence < erasure.before_sequence && erasure.range.contains_key(key))
+        };
+        is_erased(key) || matches_queue_key(key, is_erased)
     }
 
     /// Returns whether it changed `outcome`.

@@ -103,7 +103,8 @@ pub(crate) fn is_erased_reply(reply: &[u8]) -> bool {
 pub(crate) fn decode_record_sequence(reply: &[u8]) -> Result<u64, StorageError> {
     match split_restored_prefix(reply).0 {
         Some(sequence) => Ok(sequence),
-        None => Ok(RecordedReply::decode_reply(reply)?.outcome.map_or(0, |outcome| outcome.get_sequence())),
+        // The variants of `Ok`, `Response::Outcome` and the outcome precede the sequence number, which is its first field.
+        None => Ok(Reader(find_result(reply).unwrap_or_default()).read_value::<([u8; 3], u64)>()?.1),
     }
 }
 

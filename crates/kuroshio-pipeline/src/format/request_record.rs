@@ -33,6 +33,8 @@ pub(crate) const RECORD_OVERHEAD_BYTES: usize = 32;
 const MIN_PURGE_RATIO: usize = 2;
 /// The size of the records after which a scan leaves the event loop.
 const MAX_INLINE_SCAN_BYTES: usize = 1 << 20;
+/// The work above which the erasures of one record are applied in a job.
+const MAX_INLINE_FILTER_NS: u64 = 2000;
 
 /// The record of an id, if it has one.
 pub(crate) type RecordLookup = Result<Option<RequestRecord>, UnreservedOutcome>;
@@ -268,6 +270,9 @@ pub(crate) fn find_records(
     };
     visit_records(view, request_ids, set_record)?;
     for (_, reply) in records.iter_mut().flatten().flatten() {
+        if view.mode == ReadMode::CachedOnly && filter.estimate_work_ns(reply) > MAX_INLINE_FILTER_NS {
+            return Err(ReadError::NotCached);
+        }
         if let Some(erased_reply) = filter.erase_reply(reply)? {
             *reply = erased_reply;
         }

@@ -102,6 +102,7 @@ impl Simulation {
         generator.key_count = generator.choose_value(&[2, 10, 100]);
         generator.range_probability = generator.choose_value(&[0.0, 0.02, 0.25]);
         let config = PipelineConfig {
+            slice_work_ns: [1_024_000, 1_024_000, 4000, 1][seed as usize % 4],
             cluster_version: kuroshio_proto::ProtocolVersion::LATEST,
             speculation: generator.random.random_bool(0.9),
             max_batch_bundle_count: generator.choose_value(&[1, 5, 1024]),

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::host::Host;
 use super::scenarios::{DATABASE, get_unknown_reason, start_host};
 use crate::PipelineConfig;
+use crate::job::Task;
 
 fn build_score(member: u32, score: Option<i64>) -> Mutation {
     let (prefix, member) = (key!["board"], Member::new(member));
@@ -117,7 +118,8 @@ fn cold_scores_share_their_rounds_of_fetches() {
     let mut round_count = 0;
     host.advance_pipeline();
     while !host.jobs.is_empty() || host.pipeline.get_next_deadline_us() == Some(host.now.monotonic_us) {
-        round_count += usize::from(!host.jobs.is_empty());
+        round_count +=
+            usize::from(host.jobs.iter().any(|job| !matches!(*job.task, Task::EncodeEntry { .. })));
         // Without a turn, only the queued jobs of the same round start.
         while !host.jobs.is_empty() {
             host.finish_jobs();

@@ -4,27 +4,39 @@
 //! operations of a patch share one pass over each visited container. Malformed text has no members.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
+
+use super::members::Members;
+use super::scanner::{Scanner, measure_string};
 
 #[derive(Clone)]
 pub(super) enum Node<'a> {
     Text(&'a str),
     /// The result of an increment.
     Number(String),
-    Array(Vec<Node<'a>>),
+    Array(Box<Members<Node<'a>>>),
     /// In the order of the names.
-    Object(Vec<Field<'a>>),
+    Object(Box<Members<Field<'a>>>),
 }
 
 #[derive(Clone)]
 pub(super) struct Field<'a> {
     /// The quoted name and the colon, followed by the value unless that is in `value`. Most fields stay one slice.
     text: Cow<'a, str>,
+    /// Decoded by the first comparison, because a name can be as long as the document. `None` if it is malformed.
+    name: OnceCell<Option<Cow<'a, str>>>,
     value: Option<Box<Node<'a>>>,
 }
 
 impl<'a> Field<'a> {
-    fn decode_name(&self) -> Option<Cow<'_, str>> {
-        let quoted_name = self.text.get(..measure_string(self.text.as_bytes()))?;
+    fn get_name(&self) -> Option<&str> {
+        self.name.get_or_init(|| self.decode_name()).as_deref()
+    }
+
+    /// An inserted field has its name from the start.
+    fn decode_name(&self) -> Option<Cow<'a, str>> {
+        let Cow::Borrowed(text) = self.text else { return None };
+        let quoted_name = text.get(..measure_string(text.as_bytes()))?;
         let content = quoted_name.strip_prefix('"')?.strip_suffix('"')?;
         match content.bytes().any(|byte| byte == b'\\') {
             true => serde_json::from_str(quoted_name).ok().map(Cow::Owned),
@@ -35,41 +47,42 @@ impl<'a> Field<'a> {
     fn parse_value(&mut self) -> Option<&mut Node<'a>> {
         if let (&Cow::Borrowed(text), None) = (&self.text, &self.value) {
             let (label, value) = text.split_at_checked(measure_string(text.as_bytes()) + 1)?;
-            *self = Self { text: label.into(), value: Some(Box::new(Node::Text(value))) };
+            (self.text, self.value) = (label.into(), Some(Box::new(Node::Text(value))));
         }
         self.value.as_deref_mut()
     }
 }
 
 impl<'a> Node<'a> {
-    pub fn find_node(&mut self, pointer: &str) -> Option<&mut Self> {
-        pointer.split('/').skip(1).try_fold(self, |node, token| match node.parse_members()? {
-            Self::Array(elements) => elements.get_mut(parse_index(token)?),
-            Self::Object(fields) => {
-                search_field(fields, &decode_token(token)).ok().and_then(|index| fields[index].parse_value())
-            }
+    pub fn find_node(&mut self, pointer: &str, scanner: &mut Scanner<'a>) -> Option<&mut Self> {
+        pointer.split('/').skip(1).try_fold(self, |node, token| match node.parse_members(scanner)? {
+            Self::Array(elements) => elements.get_member(parse_index(token)?),
+            Self::Object(fields) => search_field(fields, &decode_token(token))
+                .ok()
+                .and_then(|index| fields.get_member(index)?.parse_value()),
             Self::Text(_) | Self::Number(_) => None,
         })
     }
 
     /// Sets the root or a field, or inserts an element.
-    pub fn insert_node(&mut self, pointer: &'a str, value: Self) -> Option<()> {
+    pub fn insert_node(&mut self, pointer: &'a str, value: Self, scanner: &mut Scanner<'a>) -> Option<()> {
         let Some((parent, token)) = pointer.rsplit_once('/') else {
             *self = value;
             return Some(());
         };
-        match self.find_node(parent)?.parse_members()? {
-            Self::Array(elements) if token == "-" => elements.push(value),
-            Self::Array(elements) => {
-                elements.insert(parse_index(token).filter(|&index| index <= elements.len())?, value)
-            }
+        match self.find_node(parent, scanner)?.parse_members(scanner)? {
+            Self::Array(elements) if token == "-" => elements.push_member(value),
+            Self::Array(elements) => elements.insert_member(parse_index(token)?, value)?,
             Self::Object(fields) => {
                 let name = decode_token(token);
                 match search_field(fields, &name) {
-                    Ok(index) => *fields[index].parse_value()? = value,
+                    Ok(index) => *fields.get_member(index)?.parse_value()? = value,
                     Err(index) => {
                         let text = (serde_json::to_string(&name).ok()? + ":").into();
-                        fields.insert(index, Field { text, value: Some(Box::new(value)) });
+                        fields.insert_member(
+                            index,
+                            Field { text, name: Some(name).into(), value: Some(Box::new(value)) },
+                        )?;
                     }
                 }
             }
@@ -79,15 +92,16 @@ impl<'a> Node<'a> {
     }
 
     /// Removes a field or an element.
-    pub fn remove_node(&mut self, pointer: &str) -> Option<Self> {
+    pub fn remove_node(&mut self, pointer: &str, scanner: &mut Scanner<'a>) -> Option<Self> {
         let (parent, token) = pointer.rsplit_once('/')?;
-        match self.find_node(parent)?.parse_members()? {
-            Self::Array(elements) => {
-                parse_index(token).filter(|&index| index < elements.len()).map(|index| elements.remove(index))
-            }
+        match self.find_node(parent, scanner)?.parse_members(scanner)? {
+            Self::Array(elements) => elements.remove_member(parse_index(token)?),
             Self::Object(fields) => {
                 let index = search_field(fields, &decode_token(token)).ok()?;
-                fields.remove(index).parse_value().map(|value| std::mem::replace(value, Self::Text("")))
+                fields
+                    .remove_member(index)?
+                    .parse_value()
+                    .map(|value| std::mem::replace(value, Self::Text("")))
             }
             Self::Text(_) | Self::Number(_) => None,
         }
@@ -107,7 +121,7 @@ impl<'a> Node<'a> {
             Self::Number(text) => visitor(text),
             Self::Array(elements) => {
                 visitor("[");
-                for (index, element) in elements.iter().enumerate() {
+                for (index, element) in elements.iter_members().enumerate() {
                     if index > 0 {
                         visitor(",");
                     }
@@ -117,7 +131,7 @@ impl<'a> Node<'a> {
             }
             Self::Object(fields) => {
                 visitor("{");
-                for (index, field) in fields.iter().enumerate() {
+                for (index, field) in fields.iter_members().enumerate() {
                     if index > 0 {
                         visitor(",");
                     }
@@ -132,20 +146,20 @@ impl<'a> Node<'a> {
     }
 
     /// Splits the text of an array or object into its members.
-    fn parse_members(&mut self) -> Option<&mut Self> {
+    fn parse_members(&mut self, scanner: &mut Scanner<'a>) -> Option<&mut Self> {
         let Self::Text(text) = *self else { return Some(self) };
         if let Some(content) = text.strip_prefix('[') {
-            *self = Self::Array(split_members(content.strip_suffix(']')?, Self::Text));
+            *self = Self::Array(scanner.split_members(content.strip_suffix(']')?, Self::Text).into());
         } else if let Some(content) = text.strip_prefix('{') {
-            let build_field = |text| Field { text: Cow::Borrowed(text), value: None };
-            *self = Self::Object(split_members(content.strip_suffix('}')?, build_field));
+            let build_field = |text| Field { text: Cow::Borrowed(text), name: OnceCell::new(), value: None };
+            *self = Self::Object(scanner.split_members(content.strip_suffix('}')?, build_field).into());
         }
         Some(self)
     }
 }
 
-fn search_field(fields: &[Field<'_>], name: &str) -> Result<usize, usize> {
-    fields.binary_search_by(|field| field.decode_name().as_deref().cmp(&Some(name)))
+fn search_field(fields: &Members<Field<'_>>, name: &str) -> Result<usize, usize> {
+    fields.search_member(|field| field.get_name().cmp(&Some(name)))
 }
 
 fn decode_token(token: &str) -> Cow<'_, str> {
@@ -155,69 +169,4 @@ fn decode_token(token: &str) -> Cow<'_, str> {
 /// RFC 6901 permits neither a sign nor a leading zero.
 fn parse_index(token: &str) -> Option<usize> {
     token.parse().ok().filter(|_| token == "0" || !token.starts_with(['+', '0']))
-}
-
-/// Most strings are short, and end sooner than a call of `memchr2` would, so their words are tested first.
-#[inline]
-fn find_quote_or_backslash(text: &[u8]) -> Option<usize> {
-    const LOW_BITS: u64 = u64::MAX / 0xff;
-    // The lowest byte that equals `byte` is the lowest one with its high bit set.
-    let match_byte = |word: u64, byte: u8| {
-        let difference = word ^ (LOW_BITS * u64::from(byte));
-        difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7)
-    };
-    for (index, word) in text.as_chunks().0.iter().take(4).map(|word| u64::from_le_bytes(*word)).enumerate() {
-        let matches = match_byte(word, b'"') | match_byte(word, b'\\');
-        if matches != 0 {
-            return Some(8 * index + matches.trailing_zeros() as usize / 8);
-        }
-    }
-    memchr::memchr2(b'"', b'\\', text)
-}
-
-/// Returns the length, with both quotes, of the string at the start of `text`.
-#[inline]
-fn measure_string(text: &[u8]) -> usize {
-    let mut index = 1;
-    while let Some(offset) = text.get(index..).and_then(find_quote_or_backslash) {
-        if text[index + offset] == b'"' {
-            return index + offset + 1;
-        }
-        index += offset + 2;
-    }
-    text.len()
-}
-
-/// Iterates over the bytes of `text` outside its strings. Yields the index of each, and the nesting depth after it.
-fn iter_depths(text: &[u8]) -> impl Iterator<Item = (usize, usize)> {
-    let (mut next_index, mut depth) = (0, 0_usize);
-    std::iter::from_fn(move || {
-        let index = next_index;
-        next_index += 1;
-        match text.get(index)? {
-            b'"' => next_index = index + measure_string(&text[index..]),
-            b'[' | b'{' => depth += 1,
-            b']' | b'}' => depth = depth.saturating_sub(1),
-            _ => {}
-        }
-        Some((index, depth))
-    })
-}
-
-pub(super) fn measure_depth(text: &str) -> usize {
-    iter_depths(text.as_bytes()).map(|(_, depth)| depth).max().unwrap_or(0)
-}
-
-/// Splits the `content` of an array or object at its own commas.
-fn split_members<'a, T>(content: &'a str, build_member: impl Fn(&'a str) -> T) -> Vec<T> {
-    const TYPICAL_MEMBER_BYTES: usize = 20;
-    let (mut members, mut start) = (Vec::with_capacity((content.len() / TYPICAL_MEMBER_BYTES).min(64)), 0);
-    for (index, depth) in iter_depths(content.as_bytes()) {
-        if depth == 0 && content.as_bytes()[index] == b',' {
-            members.push(build_member(&content[start..index]));
-            start = index + 1;
-        }
-    }
-    members.extend((start < content.len()).then(|| build_member(&content[start..])));
-    members
 }

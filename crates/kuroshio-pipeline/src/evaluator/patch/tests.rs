@@ -1,5 +1,6 @@
 use kuroshio_proto::PatchAction::*;
 use kuroshio_proto::{Mutation, key};
+use rand::Rng;
 
 use super::*;
 use crate::PipelineConfig;
@@ -113,4 +114,44 @@ fn bundle_patches_stored_documents_up_to_its_limit() {
             expected
         );
     }
+}
+
+#[test]
+fn deep_pointer_scans_a_document_a_few_times() {
+    let depth = MAX_JSON_DEPTH - 1;
+    let document = format!("{}{}0{}", "[".repeat(depth), "0,".repeat(10_000), "]".repeat(depth));
+    let (mut root, mut scanner) = (Node::Text(&document), Scanner::default());
+    assert_eq!(root.find_node(&"/0".repeat(depth), &mut scanner).unwrap().format_text(), "0");
+    assert!(scanner.step_count < 6 * document.len(), "{} steps", scanner.step_count);
+    assert_eq!(root.format_text(), document);
+}
+
+#[test]
+fn operations_on_containers_of_several_blocks_equal_those_on_a_vector() {
+    let mut random = <rand::rngs::SmallRng as rand::SeedableRng>::seed_from_u64(1);
+    let build_document = |numbers: &[u32], names: &std::collections::BTreeSet<u32>| {
+        let fields = serde_json::Map::from_iter(names.iter().map(|name| (format!("n\n{name}"), 0.into())));
+        parse_text(&serde_json::json!([[[[[[numbers, fields]]]]]]).to_string())
+    };
+    let (mut numbers, mut names) = (Vec::from_iter(0..3000), (0..6000).step_by(2).collect());
+    let (document, mut operations) = (build_document(&numbers, &names), Vec::new());
+    let mut add_operation =
+        |path: String, action| operations.push(PatchOperation::new(format!("/0/0/0/0/0/{path}"), action));
+    for step in 0..9000 {
+        // The removals of one phase empty a whole block.
+        let index =
+            if step < 3000 { numbers.len().min(1024) } else { random.random_range(0..=numbers.len()) };
+        if index < numbers.len() && (step < 1500 || random.random()) {
+            add_operation(format!("0/{index}"), Test((numbers.remove(index) as i64).into()));
+            add_operation(format!("0/{index}"), Remove);
+        } else {
+            numbers.insert(index, step);
+            add_operation(format!("0/{index}"), Add(i64::from(step).into()));
+        }
+        let name = if step < 3000 { 2 * step } else { random.random_range(0..6000) };
+        let is_removed = names.remove(&name) || !names.insert(name);
+        add_operation(format!("1/n\n{name}"), if is_removed { Remove } else { Add(0.into()) });
+    }
+    let patched = apply_patch(document.as_str(), &operations, &mut 0).unwrap();
+    assert!(patched == build_document(&numbers, &names).as_str());
 }
