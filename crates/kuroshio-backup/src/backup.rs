@@ -12,7 +12,7 @@ use kuroshio_progress::{print_notice, start_byte_progress};
 use kuroshio_proto::transfer::Partition;
 use tokio::time::{Instant, sleep};
 
-use crate::chain::validate_succession;
+use crate::chain::{ChainState, validate_succession};
 use crate::feed_object::FeedObject;
 use crate::object::ObjectDirectory;
 use crate::reader::{Batch, Reader, RecordQueue};
@@ -92,6 +92,7 @@ impl Backup {
         mut manifest: Manifest,
         queue: Option<RecordQueue>,
     ) -> Result<Self> {
+        manifest.require_extensible()?;
         let progress = start_byte_progress("backing up", None);
         let location = location.with_backup_id(&manifest.backup_id);
         let directory = ObjectDirectory { progress, ..manifest.open_objects(&location) };
@@ -117,6 +118,7 @@ impl Backup {
             idle_manifest_interval: MAX_MANIFEST_INTERVAL,
             has_warned_of_clock: true,
         };
+        backup.store_receipt().await?;
         backup.store_batches_during(directory.require_objects(object_names), |_| Ok(())).await?;
         backup.extend_to_present().await?;
         for chain in backup.manifest.iter_open_chains() {
@@ -216,7 +218,9 @@ impl Backup {
     /// Returns false if another process has begun or ended a chain. The reader then starts again, and its records are void.
     async fn adopt_objects(&mut self) -> Result<bool> {
         let has_other_chains = self.manifest.adopt_objects(&self.directory, None).await?;
+        self.store_receipt().await?;
         if has_other_chains {
+            self.manifest.require_extensible()?;
             self.queue = Reader::new(&self.connection, &self.directory, &self.manifest, self.retry_timeout)
                 .spawn_reader();
         }
@@ -233,7 +237,14 @@ impl Backup {
             }
             let index = self.manifest.feed.object_count;
             if let Some(size_bytes) = self.directory.create_feed_object(index, &mut records).await? {
+                let deleted_names = self.list_new_deletions(&records);
                 self.manifest.add_feed_object(FeedObject { records, size_bytes })?;
+                self.store_receipt().await?;
+                for loss in
+                    deleted_names.iter().filter_map(|name| self.manifest.describe_deleted_commits(name))
+                {
+                    print_notice!("warning: {loss}");
+                }
                 return Ok(batch.current_at);
             }
             if !self.adopt_objects().await? {
@@ -241,6 +252,23 @@ impl Backup {
             }
             batch.records = records;
         }
+    }
+
+    async fn store_receipt(&mut self) -> Result<()> {
+        let Some(receipt) = self.manifest.pending_receipt.take() else { return Ok(()) };
+        self.directory.write_receipt(receipt).await
+    }
+
+    /// Returns the names with a deletion in `records`, except the unknown ones in the backup's first list of deletions.
+    fn list_new_deletions(&self, records: &[Record]) -> Vec<String> {
+        let names = records
+            .iter()
+            .filter_map(|record| if let Record::Deletion(name, _) = record { Some(name) } else { None });
+        let is_new = |name: &&String| {
+            self.manifest.has_all_deletions
+                || self.manifest.iter_named_chains(name).any(|chain| chain.state != ChainState::Scanning)
+        };
+        names.filter(is_new).cloned().collect()
     }
 
     fn requires_object(&self, record: &Record) -> bool {

@@ -116,6 +116,12 @@ pub struct Chain {
     /// No event after `last_point` has an earlier commit time.
     #[serde(default)]
     pub(crate) min_next_time_ms: u64,
+    /// The first `min_next_time_ms`, or 0. The source had the chain's history just before it.
+    #[serde(default)]
+    pub(crate) first_bound_ms: u64,
+    /// Whether the chain has ended before the deletion of its database.
+    #[serde(default)]
+    pub(crate) is_interrupted: bool,
     /// The commit time at the start, if it was ahead of the source's clocks. A restore waits for it only if a horizon
     /// requires that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -161,6 +167,8 @@ impl Chain {
             last_point: position.into(),
             last_epoch_id: position.history_id.epoch_id,
             min_next_time_ms: 0,
+            first_bound_ms: 0,
+            is_interrupted: false,
             leading_time_ms,
             snapshot_horizon_ms: 0,
             feed_horizon_ms: 0,
@@ -183,12 +191,35 @@ impl Chain {
     ) -> Result<()> {
         let position = validate_succession(events, self.last_point.sequence)?;
         (self.last_point, self.last_epoch_id) = (position.into(), position.history_id.epoch_id);
-        self.min_next_time_ms = min_next_time_ms;
+        self.set_time_bound(min_next_time_ms);
         self.feed_horizon_ms =
             events.iter().map(compute_event_horizon_ms).fold(self.feed_horizon_ms, u64::max);
         let first_index = if self.feed_indexes.is_empty() { object_index } else { self.feed_indexes.start };
         self.feed_indexes = first_index..object_index + 1;
         Ok(())
+    }
+
+    pub(crate) fn set_time_bound(&mut self, min_next_time_ms: u64) {
+        self.min_next_time_ms = min_next_time_ms;
+        if self.first_bound_ms == 0 {
+            self.first_bound_ms = min_next_time_ms;
+        }
+    }
+
+    /// Returns `None` in format version 1.
+    pub(crate) fn get_incarnation(&self) -> Option<u64> {
+        self.get_settings(None).get_incarnation()
+    }
+
+    /// Returns `first_point` with a time at which its database existed. Before the first commit, `first_point` has the time 0,
+    /// or that of a predecessor's deletion.
+    pub(crate) fn get_first_state(&self) -> Point {
+        let time_ms = match self.first_point.time_ms.max(self.absent_at_ms) {
+            0 if self.first_bound_ms > 0 => self.first_bound_ms,
+            0 => self.get_time_range().end,
+            time_ms => time_ms,
+        };
+        Point { time_ms, ..self.first_point }
     }
 
     pub(crate) fn add_settings(&mut self, settings: SourceSettings) {

@@ -294,6 +294,7 @@ impl Connection {
             partition_number: 1,
             partition_count: u32::MAX,
             token_checksum: Some(0),
+            ..ListHeadsRequest::default()
         };
         self.list_heads(&request).await
     }

@@ -58,7 +58,7 @@ fn find_status_code(error: &anyhow::Error) -> Option<u16> {
 }
 
 /// Returns whether the same request may succeed later.
-fn is_transient(error: &anyhow::Error) -> bool {
+pub(crate) fn is_transient(error: &anyhow::Error) -> bool {
     use ErrorKind::*;
     error.chain().any(|cause| {
         if let Some(error) = cause.downcast_ref::<RetryError>() {

@@ -3,7 +3,7 @@
 //!
 //! A delayed write can replace it with any earlier manifest, also with that of a deleted backup. So it is only a lower
 //! bound. The backup is the one that `origin.json` names, an immutable copy of its first manifest, and it ends before
-//! the first object that does not exist.
+//! the first object that does not exist. If that object's receipt or a later object exists, it was lost.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,17 +18,23 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::chain::{ChainId, ChainState};
+use crate::deletion::{Deletion, Evidence};
 use crate::feed_object::FeedObject;
+use crate::location::is_transient;
 use crate::object::{ObjectDirectory, ObjectName};
+use crate::receipt::Receipt;
 use crate::record::{Progress, Record};
 use crate::settings::SettingsChange;
+use crate::sole_source::describe_deleted_source;
 use crate::tokens::StoredToken;
 use crate::{Chain, Location, ObjectSeries, RestorePoint};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const ORIGIN_NAME: &str = "origin.json";
 /// The version of the manifest and of all objects.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+/// The version of a backup without records of deletions. A cluster of version 7 lists none, so its release reads its backups.
+const BASE_FORMAT_VERSION: u32 = 3;
 
 /// The databases that a backup holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,11 +75,20 @@ pub struct Manifest {
     /// The log.
     pub feed: ObjectSeries,
     pub(crate) progress: Progress,
-    /// The first [`Progress::catalog_time_ms`], or 0. The backup lacks the databases that were deleted before it.
-    #[serde(default)]
-    pub(crate) first_listing_time_ms: u64,
     pub(crate) chains: BTreeMap<ChainId, Chain>,
     pub(crate) tokens: BTreeMap<String, StoredToken>,
+    /// By name, from the earliest to the latest.
+    #[serde(default)]
+    pub(crate) deletions: BTreeMap<String, Vec<Deletion>>,
+    /// See [`Record::DeletionsListed`].
+    #[serde(default)]
+    pub(crate) has_all_deletions: bool,
+    /// The error of the object before which the description ends, although the backup does not.
+    #[serde(skip)]
+    pub(crate) damage: Option<String>,
+    /// That of the last feed object, if it was added after the file was loaded, and until it is stored.
+    #[serde(skip)]
+    pub(crate) pending_receipt: Option<Receipt>,
     /// That of the file that was loaded or stored last, or 0.
     #[serde(skip)]
     format_version: u32,
@@ -136,15 +151,18 @@ impl Manifest {
             scope,
             feed: ObjectSeries::default(),
             progress: Progress::default(),
-            first_listing_time_ms: 0,
             chains: BTreeMap::new(),
             tokens: BTreeMap::new(),
+            deletions: BTreeMap::new(),
+            has_all_deletions: false,
+            damage: None,
+            pending_receipt: None,
             format_version: 0,
         }
     }
 
-    /// Describes the backup at least up to `target`, or up to its end. Returns `None` if `location` holds no complete
-    /// backup.
+    /// Describes the backup up to its end or, with `target`, at least up to that or to a damaged object. Returns `None` if
+    /// `location` holds no complete backup.
     pub async fn load(location: &Location, target: Option<RestorePoint>) -> Result<Option<Self>> {
         let Some(manifest) = read_manifest(location, MANIFEST_NAME).await? else { return Ok(None) };
         manifest.complete_manifest(location, target).await.map(Some)
@@ -176,7 +194,17 @@ impl Manifest {
         );
         let mut manifest = origin.filter(|origin| origin.backup_id != self.backup_id).unwrap_or(self);
         if manifest.has_objects() || location.has_subdirectory(&manifest.backup_id).await? {
-            manifest.adopt_objects(&manifest.open_objects(location), target).await?;
+            let directory = manifest.open_objects(location);
+            let find_end = async {
+                manifest.adopt_objects(&directory, target).await?;
+                directory.require_feed_end(manifest.feed.object_count).await
+            };
+            match find_end.await {
+                Err(error) if target.is_some() && !is_transient(&error) => {
+                    manifest.damage = Some(format!("{error:#}"))
+                }
+                result => result?,
+            }
         }
         Ok(manifest)
     }
@@ -227,12 +255,14 @@ impl Manifest {
         {
             has_other_chains |=
                 object.records.iter().any(|record| matches!(record, Record::Begin(..) | Record::End { .. }));
-            self.add_feed_object(object)?;
+            let name = ObjectName::Feed(self.feed.object_count);
+            self.add_feed_object(object).with_context(|| directory.describe_damage(name))?;
         }
         Ok(has_other_chains)
     }
 
     pub(crate) fn add_feed_object(&mut self, object: FeedObject) -> Result<()> {
+        self.pending_receipt = Some(Receipt::from_records(self.feed.object_count, &object.records));
         object.records.into_iter().try_for_each(|record| self.apply_record(record))?;
         self.feed.add_object(object.size_bytes);
         Ok(())
@@ -271,6 +301,14 @@ impl Manifest {
                     self.tokens.insert(id, token);
                 }
             }
+            Record::Deletion(name, deletion) => {
+                let deletions = self.deletions.entry(name).or_default();
+                deletions.pop_if(|last| {
+                    last.evidence == Evidence::None && last.incarnation == deletion.incarnation
+                });
+                deletions.push(deletion);
+            }
+            Record::DeletionsListed => self.has_all_deletions = true,
         }
         Ok(())
     }
@@ -279,6 +317,7 @@ impl Manifest {
         let end_chain = |_: &ChainId, chain: &mut Chain| {
             if chain.database == name && matches!(chain.state, ChainState::Open | ChainState::Ended) {
                 chain.state = state;
+                chain.is_interrupted |= state == ChainState::Ended;
             }
             chain.database == name && chain.state == ChainState::Scanning
         };
@@ -286,16 +325,13 @@ impl Manifest {
     }
 
     fn apply_progress(&mut self, progress: Progress) {
-        if self.first_listing_time_ms == 0 {
-            self.first_listing_time_ms = progress.catalog_time_ms;
-        }
         let time_ms = progress.min_next_time_ms;
         for chain in self.chains.values_mut().filter(|chain| chain.state == ChainState::Open && time_ms > 0) {
             // A bound decreases only after a correction of the clocks. A concurrent process may report a slightly earlier one.
             if !(time_ms..time_ms + HORIZON_MARGIN_MS).contains(&chain.min_next_time_ms)
                 && progress.lagging_names.binary_search(&chain.database).is_err()
             {
-                chain.min_next_time_ms = time_ms;
+                chain.set_time_bound(time_ms);
             }
         }
         self.progress = progress;
@@ -308,24 +344,20 @@ impl Manifest {
         }
     }
 
-    /// Returns the chains of `name` that can be restored, from the earliest to the latest.
-    pub(crate) fn list_chains(&self, name: &str) -> Vec<&Chain> {
-        let chains = self.chains.range(self.get_id_range(name)).map(|(_, chain)| chain);
-        let mut chains: Vec<_> =
-            chains.filter(|chain| chain.database == name && chain.state != ChainState::Scanning).collect();
-        chains.sort_by_key(|chain| chain.generation);
-        chains
+    /// Includes a chain that is being scanned.
+    pub(crate) fn iter_named_chains(&self, name: &str) -> impl Iterator<Item = &Chain> {
+        self.chains
+            .range(self.get_id_range(name))
+            .map(|(_, chain)| chain)
+            .filter(move |chain| chain.database == name)
     }
 
-    /// Returns whether a database has `name` at the end of the backup, and is lagging or being scanned.
-    pub(crate) fn has_unfinished_work(&self, name: &str) -> bool {
-        let mut chains = self.chains.range(self.get_id_range(name));
-        chains.any(|(_, chain)| chain.database == name && chain.state == ChainState::Scanning)
-            || self
-                .progress
-                .lagging_names
-                .binary_search_by(|lagging_name| lagging_name.as_str().cmp(name))
-                .is_ok()
+    /// Returns the chains of `name` that can be restored, from the earliest to the latest.
+    pub(crate) fn list_chains(&self, name: &str) -> Vec<&Chain> {
+        let mut chains: Vec<_> =
+            self.iter_named_chains(name).filter(|chain| chain.state != ChainState::Scanning).collect();
+        chains.sort_by_key(|chain| chain.generation);
+        chains
     }
 
     /// Returns the chains that the backup extends.
@@ -333,9 +365,10 @@ impl Manifest {
         self.chains.values().filter(|chain| chain.state == ChainState::Open)
     }
 
-    /// Returns the time before which all open chains have every commit, if there is one.
+    /// Returns the time before which the backup has every database, and all open chains have every commit, if there is one.
     pub fn get_end_time_ms(&self) -> Option<u64> {
-        self.iter_open_chains().map(|chain| chain.get_time_range().end).min()
+        let end_time_ms = self.iter_open_chains().map(|chain| chain.get_time_range().end).min()?;
+        Some(end_time_ms.min(self.progress.catalog_time_ms))
     }
 
     /// Returns the number of databases that the last pass has not brought up to date.
@@ -354,37 +387,26 @@ impl Manifest {
         self.list_chains(name).pop()
     }
 
-    /// Returns the latest chain of the database `name` that does not start after `target`, or else its first.
-    pub fn find_chain(&self, name: &str, target: Option<RestorePoint>) -> Result<&Chain> {
-        let chains = self.list_chains(name);
-        let has_started = |chain: &&&Chain| {
-            let time_ms = chain.first_point.time_ms.max(chain.absent_at_ms);
-            target.is_none_or(|target| target.has_reached(chain.first_point.sequence, time_ms))
-        };
-        match (chains.iter().rfind(has_started).or(chains.first()), &self.scope) {
-            (Some(chain), _) => Ok(chain),
-            (None, Scope::All { partition, .. }) if !partition.contains_name(name) => bail!(
-                "database {name:?} belongs to partition {}, but the backup holds partition {partition}",
-                Partition::from_name(name, partition.count)
-            ),
-            (None, scope) => bail!("the backup of {scope} has no complete scan of database {name:?}"),
+    /// Refuses the backup of one database that has recorded its deletion. A second scan would replace the pages of the first.
+    pub(crate) fn require_extensible(&self) -> Result<()> {
+        match self.get_sole_chain().filter(|chain| chain.state != ChainState::Open) {
+            Some(chain) => bail!(describe_deleted_source(&chain.database)),
+            None => Ok(()),
         }
     }
 
     /// Refuses a location that has lost this backup, or that holds another.
     pub(crate) async fn store_manifest(&mut self, location: &Location) -> Result<()> {
+        let has_deletions = self.has_all_deletions || !self.deletions.is_empty();
+        let format_version = if has_deletions { FORMAT_VERSION } else { BASE_FORMAT_VERSION };
         let content = {
             let backup = &serde_json::value::to_raw_value(self)?;
-            serde_json::to_vec(&Envelope {
-                format_version: FORMAT_VERSION,
-                checksum: compute_checksum(backup),
-                backup,
-            })?
+            serde_json::to_vec(&Envelope { format_version, checksum: compute_checksum(backup), backup })?
         };
         if !self.has_origin() {
             location.write_bytes(ORIGIN_NAME, content.clone(), PutMode::Create).await?;
         }
-        self.format_version = FORMAT_VERSION;
+        self.format_version = format_version;
         let origin = read_manifest(location, ORIGIN_NAME).await?;
         let origin =
             origin.with_context(|| format!("the backup was deleted: {location}/{ORIGIN_NAME} is missing"))?;

@@ -21,6 +21,8 @@ pub(crate) const CHECKSUM_BYTES: usize = 16;
 pub(crate) enum ObjectName {
     Snapshot(ChainId, u64),
     Feed(u64),
+    /// That of the feed object with the same index.
+    Receipt(u64),
     /// Only format version 2 has this series.
     Settings(u64),
 }
@@ -66,6 +68,7 @@ impl ObjectDirectory {
             ObjectName::Snapshot(ChainId::SOLE, index) => format!("{backup_id}/snapshot-{index:010}"),
             ObjectName::Snapshot(ChainId(id), index) => format!("{backup_id}/snapshot-{id:016x}-{index:010}"),
             ObjectName::Feed(index) => format!("{backup_id}/feed-{index:010}"),
+            ObjectName::Receipt(index) => format!("{backup_id}/receipt-{index:010}"),
             ObjectName::Settings(index) => format!("{backup_id}/settings-{index:010}"),
         }
     }

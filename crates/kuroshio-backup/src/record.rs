@@ -4,6 +4,7 @@ use kuroshio_proto::{Change, FeedEvent, FeedPosition, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::ChainId;
+use crate::deletion::Deletion;
 use crate::settings::SourceSettings;
 use crate::tokens::StoredToken;
 use crate::{ObjectSeries, Point};
@@ -39,6 +40,10 @@ pub(crate) enum Record {
     Progress(Progress),
     /// The token with this id.
     Token(String, StoredToken),
+    /// A deletion under this name. From format version 4.
+    Deletion(String, Deletion),
+    /// Every deletion before the [`Progress::catalog_time_ms`] of each later record precedes that record. From format version 4.
+    DeletionsListed,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -54,7 +59,7 @@ pub(crate) struct ChainStart {
 /// The result of one pass over all databases. It extends the chains of idle databases without a record for each.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// Every database that existed at this time has a chain, or is in `lagging_names`.
+    /// Every database that existed at this time has a chain, or is in `lagging_names`. It is 0 until the catalog has answered.
     pub catalog_time_ms: u64,
     /// The open chain of every other name has all commits before this time. It is 0 if there is no such chain.
     pub min_next_time_ms: u64,
@@ -70,8 +75,10 @@ impl Record {
             | Self::Events { chain, .. }
             | Self::Settings(chain, _)
             | Self::Complete { chain, .. } => chain.get_block(),
-            Self::End { name, .. } => ChainId::get_name_range(name).start().get_block(),
-            Self::Progress(_) | Self::Token(..) => SHARED_BLOCK,
+            Self::End { name, .. } | Self::Deletion(name, _) => {
+                ChainId::get_name_range(name).start().get_block()
+            }
+            Self::Progress(_) | Self::Token(..) | Self::DeletionsListed => SHARED_BLOCK,
         }
     }
 

@@ -37,27 +37,6 @@ pub enum RestorePoint {
 }
 
 impl RestorePoint {
-    fn validate_range(self, chain: &Chain) -> Result<()> {
-        let (sequences, times) =
-            (chain.first_point.sequence..=chain.last_point.sequence, chain.get_time_range());
-        match self {
-            Self::Sequence(sequence) => {
-                ensure!(
-                    sequences.contains(&sequence),
-                    "the sequence is {sequence}, but the backup covers {sequences:?}"
-                );
-            }
-            Self::TimeMs(time_ms) => ensure!(
-                times.contains(&time_ms),
-                "the time in ms is {time_ms}, but the backup covers the times from {} and before {}; without --time, \
-                 all of it is restored",
-                times.start,
-                times.end
-            ),
-        }
-        Ok(())
-    }
-
     /// Returns whether the point is at or after `sequence` or `time_ms`, whichever it is given as.
     pub(crate) fn has_reached(self, sequence: u64, time_ms: u64) -> bool {
         match self {
@@ -71,16 +50,30 @@ impl RestorePoint {
     }
 }
 
+/// What one feed object contributes to a chain.
+pub(crate) enum FeedPart {
+    Events(Vec<FeedEvent>),
+    /// The object may have events of the chain.
+    Damage(Damage),
+}
+
+/// A feed object that cannot be read.
+#[derive(Clone)]
+pub(crate) struct Damage {
+    /// None of its events has an earlier commit time.
+    pub min_time_ms: u64,
+    pub message: String,
+}
+
 /// See [`Restorer::restore_database`]. `events` yields those of `chain`, and `window_bytes` of them are merged at a time.
 pub(crate) async fn restore_chain(
     restorer: Restorer,
     chain: Chain,
     definition: DatabaseDefinition,
-    events: mpsc::Receiver<Result<Vec<FeedEvent>>>,
+    events: mpsc::Receiver<Result<FeedPart>>,
     window_bytes: usize,
 ) -> Result<Point> {
     let target = restorer.target.unwrap_or(RestorePoint::Sequence(chain.last_point.sequence));
-    target.validate_range(&chain)?;
     ensure!(
         restorer.tokens.is_none() || definition.name == chain.database,
         "--keep-tokens requires the name of the source, {:?}, which its tokens have as their scope",
@@ -92,7 +85,7 @@ pub(crate) async fn restore_chain(
         &connection,
         &definition,
         rand::random(),
-        chain.first_point,
+        chain.get_first_state(),
         chain.last_point.sequence,
     )
     .await?;
@@ -171,7 +164,7 @@ impl Restore {
         &mut self,
         chain: &Chain,
         target: RestorePoint,
-        mut pages: mpsc::Receiver<Result<Vec<FeedEvent>>>,
+        mut parts: mpsc::Receiver<Result<FeedPart>>,
         max_window_bytes: usize,
     ) -> Result<(Point, u64)> {
         let (mut sequence, mut point) = (chain.start_sequence, chain.first_point);
@@ -179,7 +172,22 @@ impl Restore {
         let mut erasures = Vec::new();
         // Objects after the target are not used, so their damage does not prevent the restore.
         let mut has_reached_target = matches!(target, RestorePoint::Sequence(last) if last == sequence);
-        while !has_reached_target && let Some(events) = pages.recv().await.transpose()? {
+        // Of the damaged objects since the last event, the one with the earliest time.
+        let mut gap: Option<Damage> = None;
+        while !has_reached_target && let Some(part) = parts.recv().await.transpose()? {
+            let events = match part {
+                FeedPart::Damage(damage) => {
+                    gap = gap.into_iter().chain([damage]).min_by_key(|damage| damage.min_time_ms);
+                    continue;
+                }
+                FeedPart::Events(events) => events,
+            };
+            if gap.is_some()
+                && events.first().is_some_and(|event| event.versionstamp.sequence != sequence + 1)
+            {
+                break;
+            }
+            gap = None;
             sequence = validate_succession(&events, sequence)?.sequence;
             has_reached_target = match target {
                 RestorePoint::Sequence(last) => sequence >= last,
@@ -213,8 +221,13 @@ impl Restore {
                 window_bytes = 0;
             }
         }
-        drop(pages);
+        drop(parts);
         let last_sequence = chain.last_point.sequence;
+        if let Some(Damage { min_time_ms, message }) = gap {
+            // The next event is in a damaged object.
+            ensure!(matches!(target, RestorePoint::TimeMs(time_ms) if time_ms < min_time_ms), message);
+            has_reached_target = true;
+        }
         ensure!(
             has_reached_target || sequence == last_sequence,
             "the backup is damaged: its feed ends at sequence {sequence}, expected {last_sequence}"

@@ -1,16 +1,15 @@
-//! Selects the chain of each database of a backup, and restores them in groups.
+//! Restores the databases of a backup in groups.
 
 use std::collections::{BTreeSet, HashSet};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::print_notice;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 
-use crate::chain::ChainState;
 use crate::tokens::import_tokens;
-use crate::{Chain, Connection, Manifest, RestorePoint, Restorer};
+use crate::{Chain, Connection, Manifest, Restorer};
 
 const GROUP_LENGTH: usize = 256;
 const CONCURRENT_GROUP_COUNT: usize = 4;
@@ -24,6 +23,8 @@ pub struct RestoreSummary {
     pub existing_count: usize,
     /// The databases that could not be restored. The call has printed the error of each.
     pub failed_count: usize,
+    /// The reason that the source may have had further databases.
+    pub listing_error: Option<anyhow::Error>,
 }
 
 impl RestoreSummary {
@@ -48,29 +49,6 @@ async fn list_complete_names(connection: &Connection) -> Result<HashSet<String>>
     Ok(names)
 }
 
-/// Returns the chain of `name` at `target`, or `None` if no database had the name then.
-fn select_chain<'a>(
-    manifest: &'a Manifest,
-    name: &str,
-    target: Option<RestorePoint>,
-) -> Result<Option<&'a Chain>> {
-    let chain = manifest.find_chain(name, target)?;
-    let time_ms = if let Some(RestorePoint::TimeMs(time_ms)) = target { time_ms } else { u64::MAX };
-    if !matches!(chain.state, ChainState::DeletedAtMs(deleted_at_ms) if deleted_at_ms <= time_ms) {
-        return Ok((chain.absent_at_ms < time_ms).then_some(chain));
-    }
-    let has_successor =
-        match manifest.list_chains(name).iter().find(|next| next.generation > chain.generation) {
-            Some(next) => next.absent_at_ms < time_ms,
-            None => manifest.has_unfinished_work(name),
-        };
-    if has_successor {
-        Err(anyhow!("the name was created again, and its scan had not finished at that point"))
-    } else {
-        Ok(None)
-    }
-}
-
 impl Restorer {
     /// Restores every database that existed at the target, under its name, unless the cluster has a complete one of that name.
     /// So a second call continues an interrupted one. One database's failure does not stop the others.
@@ -79,13 +57,10 @@ impl Restorer {
         manifest: &Manifest,
         override_placement: impl Fn(DatabaseDefinition) -> DatabaseDefinition,
     ) -> Result<RestoreSummary> {
-        if let Some(RestorePoint::TimeMs(time_ms)) = self.target
-            && time_ms < manifest.first_listing_time_ms
-        {
+        if self.target.is_some() && !manifest.has_all_deletions && manifest.get_sole_chain().is_none() {
             print_notice!(
-                "warning: the time {time_ms} ms precedes the backup's first pass at {} ms, so the databases that were \
-                 deleted in between are missing",
-                manifest.first_listing_time_ms
+                "warning: an earlier release wrote or served the backup, so it has no record of a database that was deleted \
+                 before its first scan"
             );
         }
         let (revocations, valid_tokens): (Vec<_>, Vec<_>) = self
@@ -101,24 +76,19 @@ impl Restorer {
             .values()
             .map(|chain| &chain.database)
             .chain(&manifest.progress.lagging_names)
+            .chain(manifest.deletions.keys())
             .collect();
         let (mut summary, mut chains) = (RestoreSummary::default(), Vec::new());
         for name in names {
-            match select_chain(manifest, name, self.target) {
+            match manifest.find_chain(name, self.target) {
                 Ok(None) => {}
                 _ if existing_names.contains(name) => summary.existing_count += 1,
                 Ok(Some(chain)) => chains.push(chain),
                 Err(error) => summary.record_failure(name, &error),
             }
         }
-        let is_behind = |chain: &&&Chain| {
-            chain.state != ChainState::Open || manifest.has_unfinished_work(&chain.database)
-        };
-        for chain in chains.iter().filter(is_behind).filter(|_| self.target.is_none()) {
-            let (name, time_ms) = (&chain.database, chain.get_time_range().end);
-            print_notice!(
-                "warning: the backup of database {name:?} was lagging, and ends at the time {time_ms} ms"
-            );
+        if self.target.is_none() {
+            chains.iter().for_each(|chain| manifest.warn_of_chain_end(&chain.database));
         }
         chains.sort_unstable_by_key(|chain| chain.id);
         let build_definition =
@@ -141,6 +111,6 @@ impl Restorer {
         }
         // They come last, so that no client with a prefix scope creates a name before it is restored.
         import_tokens(&self.connection, &valid_tokens, None).await?;
-        Ok(summary)
+        Ok(RestoreSummary { listing_error: manifest.require_all_names(self.target).err(), ..summary })
     }
 }

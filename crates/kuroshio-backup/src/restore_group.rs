@@ -1,20 +1,20 @@
 //! Restores several chains together, so that each feed object is read once for all of them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use anyhow::{Result, anyhow};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
-use kuroshio_progress::start_byte_progress;
-use kuroshio_proto::FeedEvent;
+use kuroshio_progress::{print_notice, start_byte_progress};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::chain::ChainId;
+use crate::location::is_transient;
 use crate::object::ObjectDirectory;
 use crate::record::Record;
-use crate::restore::{PREFETCHED_OBJECT_COUNT, restore_chain};
+use crate::restore::{Damage, FeedPart, PREFETCHED_OBJECT_COUNT, restore_chain};
 use crate::{Chain, Connection, KeptTokens, Location, Manifest, Point, RestorePoint};
 
 /// The memory of the snapshot pages that all restores hold.
@@ -22,7 +22,7 @@ const SNAPSHOT_MEMORY_BYTES: usize = 256 << 20;
 /// The memory of the merged changes of one group.
 const WINDOW_BYTES: usize = 64 << 20;
 
-type EventSender = mpsc::Sender<Result<Vec<FeedEvent>>>;
+type EventSender = mpsc::Sender<Result<FeedPart>>;
 
 /// What the restores from one backup share. It is cheap to clone.
 #[derive(Clone)]
@@ -33,6 +33,7 @@ pub struct Restorer {
     pub(crate) target: Option<RestorePoint>,
     pub(crate) tokens: Option<Arc<KeptTokens>>,
     pub(crate) snapshot_memory: Arc<Semaphore>,
+    damage_warning: Arc<Once>,
 }
 
 impl Restorer {
@@ -54,6 +55,7 @@ impl Restorer {
             target,
             tokens: tokens.map(Arc::new),
             snapshot_memory: Semaphore::new(SNAPSHOT_MEMORY_BYTES).into(),
+            damage_warning: Once::new().into(),
         }
     }
 
@@ -80,6 +82,18 @@ impl Restorer {
         tokio::join!(join_all(tasks), self.distribute_events(senders)).0
     }
 
+    /// Returns `None` if `error` is an outage of the location, and not damage to the feed object `index`.
+    async fn describe_damage(&self, index: u64, error: &anyhow::Error) -> Option<Damage> {
+        if is_transient(error) {
+            return None;
+        }
+        self.damage_warning.call_once(|| print_notice!("warning: {error:#}"));
+        Some(Damage {
+            min_time_ms: self.directory.fetch_min_event_time_ms(index).await,
+            message: format!("{error:#}"),
+        })
+    }
+
     /// Sends each chain its events, and then closes its channel.
     async fn distribute_events(&self, mut senders: BTreeMap<ChainId, (&Chain, EventSender)>) {
         senders.retain(|_, (chain, _)| !chain.feed_indexes.is_empty());
@@ -102,25 +116,28 @@ impl Restorer {
         while !senders.is_empty()
             && let Some((index, result)) = objects.next().await
         {
-            let object = match result {
-                Ok(object) => object,
-                Err(error) => {
-                    // A chain that starts after the object does not need it.
-                    let failed: Vec<_> =
-                        senders.extract_if(.., |_, (chain, _)| chain.feed_indexes.contains(&index)).collect();
-                    for (_, (_, sender)) in failed {
-                        _ = sender.send(Err(anyhow!("{error:#}"))).await;
+            // A restore that has reached its target or failed has closed its channel.
+            match result {
+                Ok(object) => {
+                    self.directory.progress.inc(object.size_bytes);
+                    for record in object.records {
+                        if let Record::Events { chain, events, .. } = record
+                            && let Some((_, sender)) = senders.get(&chain)
+                        {
+                            _ = sender.send(Ok(FeedPart::Events(events))).await;
+                        }
                     }
-                    continue;
                 }
-            };
-            self.directory.progress.inc(object.size_bytes);
-            for record in object.records {
-                if let Record::Events { chain, events, .. } = record
-                    && let Some((_, sender)) = senders.get(&chain)
-                {
-                    // A restore that has reached its target or failed has closed its channel.
-                    _ = sender.send(Ok(events)).await;
+                Err(error) => {
+                    let damage = self.describe_damage(index, &error).await;
+                    // A chain that starts after the object does not need it.
+                    for (_, sender) in
+                        senders.values().filter(|(chain, _)| chain.feed_indexes.contains(&index))
+                    {
+                        _ = sender
+                            .send(damage.clone().map(FeedPart::Damage).ok_or_else(|| anyhow!("{error:#}")))
+                            .await;
+                    }
                 }
             }
             senders.retain(|_, (chain, sender)| index + 1 < chain.feed_indexes.end && !sender.is_closed());

@@ -64,8 +64,9 @@ impl SourceSettings {
         (record, settings)
     }
 
-    pub fn get_incarnation(&self) -> u64 {
-        self.version.0 / REVISIONS_PER_INCARNATION
+    /// Returns `None` in format version 1.
+    pub fn get_incarnation(&self) -> Option<u64> {
+        (!self.instance_id.is_empty()).then_some(self.version.0 / REVISIONS_PER_INCARNATION)
     }
 
     pub fn is_successor_of(&self, stored: &Self) -> bool {

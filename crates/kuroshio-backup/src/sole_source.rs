@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use kuroshio_client::DatabaseDescription;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
+use kuroshio_proto::transfer::FIRST_RELEASE_RESTORE_SEQUENCES;
 use kuroshio_proto::{FeedEvent, RequestError, Unknown, UnknownReason};
 use tokio::time::sleep;
 
@@ -75,6 +76,10 @@ pub(crate) fn describe_foreign_backup(location: &Location, chain: &Chain) -> Str
     format!("{location} holds a backup of another database, named {:?}; use a new location", chain.database)
 }
 
+pub(crate) fn describe_deleted_source(name: &str) -> String {
+    format!("database {name:?} was deleted; use a new location for another database of that name")
+}
+
 /// Refuses another database than that of `chain`.
 async fn validate_source(
     connection: &Connection,
@@ -87,6 +92,13 @@ async fn validate_source(
         && source.record.settings.initial_sequence <= position.sequence
         && (instance_id.is_empty() || *instance_id == source.instance_id);
     ensure!(is_same, describe_foreign_backup(location, chain));
+    ensure!(
+        chain.snapshot_horizon_ms > 0
+            || !FIRST_RELEASE_RESTORE_SEQUENCES.contains(&source.record.settings.initial_sequence),
+        "an earlier release began the backup in {location}, so it may lack request ids from before a restore of database {:?}; \
+         use a new location",
+        chain.database
+    );
     // An earlier release may have trimmed the last event without recording its time. The reader reports a refused position.
     if instance_id.is_empty() && (1..source.sequence.unwrap_or(0)).contains(&position.sequence) {
         let is_retained = async |position| match fetch_events(connection, position, 1).await {

@@ -47,6 +47,9 @@ pub struct KeptTokens {
 impl KeptTokens {
     /// Refuses any token but the admin token.
     pub async fn collect_tokens(connection: &Connection, manifest: &Manifest) -> Result<Self> {
+        if let Some(damage) = &manifest.damage {
+            anyhow::bail!("--keep-tokens requires the revocations up to the end of the backup, but {damage}");
+        }
         let page = connection.export_tokens().await?;
         ensure!(page.token_checksum.is_some(), "--keep-tokens requires the admin token");
         ensure!(page.catalog_time_ms.is_some(), "the catalog has not answered; run the command again");
@@ -86,7 +89,7 @@ impl KeptTokens {
             .collect();
         let rebinding = Rebinding {
             name: chain.database.clone(),
-            source_incarnation: settings.get_incarnation(),
+            source_incarnation: settings.get_incarnation().unwrap_or_default(),
             incarnation,
         };
         import_tokens(connection, &tokens, Some(rebinding)).await

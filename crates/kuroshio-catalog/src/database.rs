@@ -119,7 +119,7 @@ impl DatabaseRecord {
     }
 
     /// Returns whether a [`LoadEnd`] is pending. Only the shard then knows whether the database is open.
-    pub(crate) fn is_ending_load(&self) -> bool {
+    pub fn is_ending_load(&self) -> bool {
         self.state == DatabaseState::Updating
             && self.settings.load_id.and_then(LoadEnd::from_load_id).is_some()
     }

@@ -9,7 +9,7 @@ use kuroshio_proto::{ChangesRequest, DatabaseHead, DatabaseId, Operation, Respon
 use crate::{Catalog, DatabaseRecord, Grant, Incarnation};
 
 /// The time after which the catalog or a shard counts as unavailable.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// It bounds the time for which one request occupies the event loops of the leader and the gateway.
 const MAX_GROUP_LENGTH: usize = 256;
 
@@ -35,14 +35,23 @@ impl Catalog {
         self.client.run_with_timeout(HEAD_TIMEOUT, synchronize).await.flatten()
     }
 
-    /// Returns the head of each of `records`, which have one shard, or `None` unless a leader confirms its incarnation.
-    pub async fn fetch_heads(&self, records: &[Arc<DatabaseRecord>]) -> Vec<Option<DatabaseHead>> {
+    /// Returns the answer of the shard of `records` to `ListHeads`.
+    pub(crate) async fn list_shard_heads(
+        &self,
+        records: &[Arc<DatabaseRecord>],
+    ) -> Option<Vec<Option<DatabaseHead>>> {
         let route = Route { shard: records[0].route.shard, database: DatabaseId::TOKEN_FENCES };
         let operation = Operation::ListHeads(records.iter().map(|record| record.route.database).collect());
-        let heads = match self.client.cluster.call_operation(route, &operation, HEAD_TIMEOUT).await {
-            Ok(Response::Heads(heads)) if heads.len() == records.len() => heads,
-            _ => return vec![None; records.len()],
-        };
+        match self.client.cluster.call_operation(route, &operation, HEAD_TIMEOUT).await {
+            Ok(Response::Heads(heads)) if heads.len() == records.len() => Some(heads),
+            _ => None,
+        }
+    }
+
+    /// Returns the head of each of `records`, which have one shard, or `None` unless a leader confirms its incarnation.
+    pub async fn fetch_heads(&self, records: &[Arc<DatabaseRecord>]) -> Vec<Option<DatabaseHead>> {
+        let Some(mut heads) = self.list_shard_heads(records).await else { return vec![None; records.len()] };
+        heads.iter_mut().for_each(|head| _ = head.take_if(|head| head.is_deleted()));
         let moved_records = records.iter().zip(&heads).filter(|(_, head)| head.is_none());
         let fetches: Vec<_> = moved_records.map(|(record, _)| self.fetch_moved_head(record)).collect();
         let mut moved_heads = join_all(fetches).await.into_iter();

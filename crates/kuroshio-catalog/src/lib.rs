@@ -18,6 +18,7 @@ mod cluster_version;
 mod coalesced_reader;
 mod confirmation;
 mod database;
+mod deletions;
 mod fence;
 mod finalization;
 #[doc(hidden)]
@@ -57,6 +58,7 @@ pub use catalog_client::{CatalogClient, build_response_type_error};
 pub use change_scope::run_authenticated_change;
 pub use cluster_version::{UnsupportedVersion, VersionRecord};
 pub use database::*;
+pub use deletions::DatabaseDeletion;
 pub use fence::{Author, commit_fenced_records};
 pub use finalization::Finalization;
 pub use freshness::Freshness;

@@ -24,7 +24,8 @@ impl Client {
                 merged.databases.extend(page.databases);
                 merged.tokens.extend(page.tokens);
                 (merged.catalog_time_ms, merged.token_checksum) = (page.catalog_time_ms, page.token_checksum);
-                merged.cluster_id = page.cluster_id;
+                merged.deletions.extend(page.deletions);
+                (merged.cluster_id, merged.has_deletions) = (page.cluster_id, page.has_deletions);
             }
             if merged.cluster_id.is_empty() {
                 return Err(Status::unavailable("the stream has ended before its last page"));

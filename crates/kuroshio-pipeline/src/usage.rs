@@ -46,6 +46,6 @@ pub struct DatabaseLoad {
     pub feed_bytes: u64,
     /// Its latest commit time.
     pub time_ms: u64,
-    /// Its head, if the shard serves it. `min_next_time_ms` is 0.
+    /// Its head, if the shard serves it or has its tombstone. `min_next_time_ms` is 0 unless it is deleted.
     pub head: Option<DatabaseHead>,
 }

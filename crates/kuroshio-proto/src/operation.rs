@@ -223,6 +223,16 @@ pub struct DatabaseHead {
     pub min_next_time_ms: u64,
 }
 
+impl DatabaseHead {
+    /// The `min_next_time_ms` of a deleted database, whose `position` is that of the deletion.
+    pub const DELETED_TIME_MS: u64 = u64::MAX;
+
+    /// Returns whether `revision` is a deletion.
+    pub fn is_deleted(&self) -> bool {
+        self.min_next_time_ms == Self::DELETED_TIME_MS
+    }
+}
+
 /// The length of the interval of revisions that one database of a name owns. It is a power of ten, so that a revision
 /// shows its incarnation.
 pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
@@ -234,6 +244,9 @@ pub const DELETION_MARGIN: std::time::Duration = std::time::Duration::from_secs(
 /// The terms that a replica skips when it continues without committed entries at the operator's request. Elections never
 /// use that many, so the quotient of a term by this number counts the accepted losses of its shard.
 pub const TERMS_PER_ACCEPTED_LOSS: u64 = 1 << 32;
+
+/// The numbers that a database skips per accepted loss: those of almost 12 hours at 100,000 commits per second.
+pub const SEQUENCES_PER_ACCEPTED_LOSS: u64 = 1 << 32;
 
 /// A shard's Raft group, as its leader sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -298,7 +311,8 @@ pub enum Response {
     ReadIndex(crate::ReadIndex),
     /// The nodes whose read replicas have caught up.
     ReadReplicas(Vec<NodeId>),
-    /// Answers `ListHeads`, with `None` for a database that the shard does not serve.
+    /// Answers `ListHeads`, with `None` for a database that the shard does not serve. From cluster version 8, a deleted
+    /// database [has a head](DatabaseHead::is_deleted).
     Heads(Vec<Option<DatabaseHead>>),
 }
 

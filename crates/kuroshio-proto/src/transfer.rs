@@ -68,6 +68,54 @@ pub const FIRST_RELEASE_RESTORE_SEQUENCES: RangeInclusive<u64> = 1 << 40..=1 << 
 /// The tokens in one message of an export or an import.
 pub const MAX_TOKEN_PAGE_LENGTH: usize = 100;
 
+/// A set of deletions, as one checksum for each bucket of names. Adding a deletion again removes it.
+pub struct DeletionChecksums(Vec<u64>);
+
+impl DeletionChecksums {
+    const DELETIONS_PER_BUCKET: usize = 16;
+    const MAX_BUCKET_COUNT: usize = 4096;
+
+    /// Returns the empty set, with buckets for about `deletion_count` deletions.
+    pub fn with_capacity(deletion_count: usize) -> Self {
+        Self(vec![0; (deletion_count / Self::DELETIONS_PER_BUCKET).clamp(1, Self::MAX_BUCKET_COUNT)])
+    }
+
+    /// Decodes the result of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, InvalidRequest> {
+        match bytes.as_chunks() {
+            (chunks, []) if (1..=Self::MAX_BUCKET_COUNT).contains(&chunks.len()) => {
+                Ok(Self(chunks.iter().copied().map(u64::from_le_bytes).collect()))
+            }
+            _ => Err(InvalidRequest::new(format!(
+                "deletion_checksums has {} bytes, expected 8 for each of 1..={} buckets",
+                bytes.len(),
+                Self::MAX_BUCKET_COUNT
+            ))),
+        }
+    }
+
+    /// Returns the encoding.
+    pub fn to_bytes(&self) -> Bytes {
+        self.0.iter().flat_map(|checksum| checksum.to_le_bytes()).collect()
+    }
+
+    fn find_bucket_index(&self, name: &str) -> usize {
+        // The low bits select the partition.
+        (hash_database_name(name) >> 32) as usize % self.0.len()
+    }
+
+    /// Adds or removes the deletion of `incarnation` of `name`.
+    pub fn toggle_deletion(&mut self, name: &str, incarnation: u64) {
+        let index = self.find_bucket_index(name);
+        self.0[index] ^= xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), incarnation);
+    }
+
+    /// Returns false if the set has no deletion of `name`.
+    pub fn may_contain_name(&self, name: &str) -> bool {
+        self.0[self.find_bucket_index(name)] != 0
+    }
+}
+
 /// One of several disjoint sets of database names, which together hold all. Its text is `NUMBER/COUNT`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {

@@ -54,7 +54,7 @@ pub(crate) async fn back_up_database(run: &Run, source: &RecordedDatabase) -> Re
     });
     let manifest =
         backup.await.with_context(|| format!("cannot back up database {name}"))?.get_manifest().clone();
-    let last_sequence = manifest.find_chain(name, None)?.last_point.sequence;
+    let last_sequence = manifest.require_chain(name, None)?.last_point.sequence;
     ensure!(
         last_sequence >= shown_sequence,
         "the backup of {name} ends at sequence {last_sequence}, expected at least {shown_sequence}"
@@ -65,7 +65,7 @@ pub(crate) async fn back_up_database(run: &Run, source: &RecordedDatabase) -> Re
 /// Extends the backup of `source`, whose history has passed, restores it, and compares the result with that history.
 pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Result<()> {
     let manifest = &back_up_database(run, source).await?;
-    let chain = manifest.find_chain(source.get_name(), None)?;
+    let chain = manifest.require_chain(source.get_name(), None)?;
     let last_sequence = source.lock_history().find_last_sequence();
     let sequence = rand::rng().random_range(chain.first_point.sequence..=last_sequence);
     // Each attempt has its own name, so that a delayed deletion cannot remove a later attempt's database.

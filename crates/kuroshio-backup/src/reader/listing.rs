@@ -15,6 +15,7 @@ use crate::Scope;
 use crate::connection::{RETRY_DELAY, is_retryable};
 use crate::record::Record;
 use crate::settings::SourceSettings;
+use crate::sole_source::describe_deleted_source;
 use crate::tokens::split_token;
 
 /// The longest mean pause between the fetches of two databases.
@@ -30,8 +31,14 @@ impl Reader {
             Scope::Database(name) => (Some(name.clone()), Partition { number: 1, count: 1 }, None),
             Scope::All { partition, .. } => (None, *partition, Some(self.token_checksum)),
         };
-        let request =
-            ListHeadsRequest { name, partition_number: number, partition_count: count, token_checksum };
+        let deletion_checksums = self.build_deletion_checksums();
+        let request = ListHeadsRequest {
+            name,
+            partition_number: number,
+            partition_count: count,
+            token_checksum,
+            deletion_checksums,
+        };
         let connection = self.connection.clone();
         self.listing.spawn(async move { (Instant::now(), connection.list_heads(&request).await) });
     }
@@ -42,7 +49,15 @@ impl Reader {
         page: Result<HeadPage>,
         interval: Duration,
     ) -> Result<()> {
-        let HeadPage { databases, tokens, cluster_id, catalog_time_ms, token_checksum } = match page {
+        let HeadPage {
+            databases,
+            tokens,
+            cluster_id,
+            catalog_time_ms,
+            token_checksum,
+            deletions,
+            has_deletions,
+        } = match page {
             Err(error)
                 if is_retryable(&error)
                     && self.listing_failing_since.get_or_insert(start_time).elapsed()
@@ -68,6 +83,15 @@ impl Reader {
         if let Scope::All { cluster_id: expected, .. } = &self.scope {
             ensure!(cluster_id == *expected, "the cluster's id is {cluster_id}, expected {expected}");
         }
+        if has_deletions {
+            self.handle_deletions(deletions, catalog_time_ms)?;
+        }
+        ensure!(
+            !self.is_sole() || !databases.is_empty(),
+            describe_deleted_source(self.connection.get_name())
+        );
+        // A gateway may not have learned of the cluster version at which another has listed the deletions.
+        let catalog_time_ms = catalog_time_ms.filter(|_| has_deletions || !self.has_all_deletions);
         (self.listed_at, self.has_unreported_progress) = (Some(start_time), true);
         self.token_checksum = token_checksum.unwrap_or(0);
         for (id, token) in tokens.into_iter().map(split_token) {
@@ -77,7 +101,7 @@ impl Reader {
         if catalog_time_ms.is_some() || self.is_sole() {
             (self.complete_listed_at, self.listing_failing_since) = (Some(start_time), None);
             self.catalog_time_ms =
-                catalog_time_ms.filter(|&time_ms| time_ms > 0).unwrap_or(self.catalog_time_ms);
+                catalog_time_ms.filter(|&time_ms| time_ms > 0).unwrap_or(self.catalog_time_ms.max(1));
         } else {
             let problem =
                 "the catalog has not answered, so the backup may lack new databases, settings and tokens";
@@ -165,8 +189,12 @@ impl Reader {
             cursor.failing_since.get_or_insert(listed_at);
             return Ok(());
         };
-        if cursor.chain.is_none() {
-            cursor.absent_at_ms = cursor.absent_at_ms.max(creation_time_ms.saturating_sub(1));
+        if cursor.chain.is_none() && creation_time_ms > 0 {
+            // A listing's time may come from fast clocks, but only it shows that a restore or import was unfinished.
+            let may_be_loaded =
+                record.settings.initial_sequence > 0 && cursor.absent_at_ms <= head.min_next_time_ms;
+            cursor.absent_at_ms =
+                (creation_time_ms - 1).max(if may_be_loaded { cursor.absent_at_ms } else { 0 });
         }
         if !had_head
             || cursor.chain.as_ref().is_some_and(|chain| chain.position.matches_position(head.position))

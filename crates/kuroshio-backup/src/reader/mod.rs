@@ -5,6 +5,7 @@
 //! database: one whose work is unfinished counts as lagging, and continues in the next pass.
 
 mod cursor;
+mod deletions;
 mod listing;
 mod queue;
 mod tasks;
@@ -28,6 +29,7 @@ use self::queue::QueueSender;
 pub(crate) use self::queue::{Batch, RecordQueue};
 use self::tasks::{FETCH_PERMIT_COUNT, MAX_SCAN_COUNT, TaskOutput};
 use crate::chain::{ChainId, ChainState};
+use crate::deletion::Deletion;
 use crate::object::ObjectDirectory;
 use crate::record::{Progress, Record};
 use crate::settings::SourceSettings;
@@ -66,6 +68,10 @@ pub(crate) struct Reader {
     complete_listed_at: Option<Instant>,
     /// See [`Progress::catalog_time_ms`].
     catalog_time_ms: u64,
+    /// The latest deletion of each name.
+    deletions: BTreeMap<String, Deletion>,
+    /// Whether `deletions` lacks none from before `catalog_time_ms`.
+    has_all_deletions: bool,
     token_checksum: u64,
     has_unreported_progress: bool,
     next_pass_time: Instant,
@@ -121,6 +127,10 @@ impl Reader {
             listed_at: None,
             complete_listed_at: None,
             catalog_time_ms: manifest.progress.catalog_time_ms,
+            deletions: (manifest.deletions.iter())
+                .filter_map(|(name, deletions)| Some((name.clone(), *deletions.last()?)))
+                .collect(),
+            has_all_deletions: manifest.has_all_deletions,
             token_checksum: 0,
             has_unreported_progress: false,
             next_pass_time: Instant::now(),

@@ -226,7 +226,10 @@ impl Reader {
                 self.end_chain(name, error, "back up to a new location")
             }
             Some(_) if !self.is_sole() => Ok(()),
-            _ if is_retryable(&error) => {
+            // The next listing tells what a deletion has removed.
+            _ if is_retryable(&error)
+                || get_unknown_reason(&error) == Some(UnknownReason::DatabaseNotFound) =>
+            {
                 print_notice!("retrying after sequence {sequence}: {error}");
                 Ok(())
             }

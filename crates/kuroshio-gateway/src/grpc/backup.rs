@@ -1,6 +1,7 @@
 //! The calls that only `kuroshio backup` and `kuroshio restore` make.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +9,12 @@ use bytes::Bytes;
 use futures::future::{FutureExt, try_join_all};
 use futures::stream::{self, Stream, StreamExt};
 use kuroshio_catalog::{
-    Access, Catalog, DatabaseRecord, DatabaseScope, ExportedToken, Grant, Incarnation, Rebinding,
-    group_by_shard,
+    Access, Catalog, DatabaseDeletion, DatabaseRecord, DatabaseScope, ExportedToken, Grant, Incarnation,
+    Rebinding, group_by_shard,
 };
 use kuroshio_grpc::{convert_to_status, v1};
-use kuroshio_proto::transfer::{MAX_TOKEN_PAGE_LENGTH, Partition};
-use kuroshio_proto::{DatabaseHead, InvalidRequest, RequestError};
+use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH, Partition};
+use kuroshio_proto::{DatabaseHead, DatabaseSettings, InvalidRequest, ProtocolVersion, RequestError};
 use prost::Message;
 use tonic::Status;
 
@@ -30,15 +31,13 @@ const PAGE_INTERVAL: Duration = Duration::from_millis(1);
 const GROUPS_PER_SHARD: usize = 4;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 1024;
 
-/// Returns the databases of `partition` that `grant` may read.
-fn select_records(catalog: &Catalog, grant: &Grant, partition: Partition) -> Vec<Arc<DatabaseRecord>> {
+type Records = Vec<Arc<DatabaseRecord>>;
+
+/// Returns the databases and tombstones of `partition` whose names `grant` may read.
+fn select_records(catalog: &Catalog, grant: &Grant, partition: Partition) -> Records {
     let mut records = Vec::new();
     let mut add_record = |record: &Arc<DatabaseRecord>| {
-        if record.state.is_visible()
-            && partition.contains_name(&record.name)
-            && grant.permits_access(&record.name, Access::Read)
-            && grant.authorize_incarnation(&record.name, record.get_incarnation()).is_ok()
-        {
+        if partition.contains_name(&record.name) && grant.permits_access(&record.name, Access::Read) {
             records.push(record.clone());
         }
     };
@@ -49,12 +48,71 @@ fn select_records(catalog: &Catalog, grant: &Grant, partition: Partition) -> Vec
                 token.definition.scopes.iter().map(DatabaseScope::get_first_name).collect();
             names
                 .iter()
-                .filter_map(|name| catalog.get_cached_database(name))
+                .filter_map(|name| catalog.get_cached_record(name))
                 .for_each(|record| add_record(&record));
         }
         _ => catalog.visit_databases(add_record),
     }
     records
+}
+
+/// Returns those of `records` with a deletion that `grant` reaches, and that `known_deletions` may lack.
+fn select_deletions(
+    records: &[Arc<DatabaseRecord>],
+    grant: &Grant,
+    known_deletions: Option<DeletionChecksums>,
+) -> Records {
+    let Some(mut difference) = known_deletions else { return Vec::new() };
+    let deletions = records.iter().filter_map(|record| {
+        let incarnation = record.get_deleted_incarnation()?;
+        grant.authorize_incarnation(&record.name, incarnation).is_ok().then_some((record, incarnation))
+    });
+    deletions
+        .clone()
+        .for_each(|(record, Incarnation(number))| difference.toggle_deletion(&record.name, number));
+    deletions
+        .map(|(record, _)| record)
+        .filter(|record| difference.may_contain_name(&record.name))
+        .cloned()
+        .collect()
+}
+
+/// Returns the groups of the databases and of the deletions for a listing of `name`.
+async fn select_named_groups(
+    service: &Service,
+    session: &Session,
+    name: &str,
+    known_deletions: Option<DeletionChecksums>,
+) -> Result<[Vec<Records>; 2], RequestError> {
+    let resolve_record = async {
+        service.resolve_database(session, name, Access::Read).await?;
+        let record = service.catalog.resolve_database(name).await?;
+        session.grant.authorize_incarnation(name, record.get_incarnation())?;
+        Ok(vec![record])
+    };
+    let result = resolve_record.await;
+    let deletions =
+        select_deletions(service.catalog.get_cached_record(name).as_slice(), &session.grant, known_deletions);
+    let records = match result {
+        Err(RequestError::Unknown(cause)) if !cause.reason.is_retryable() && !deletions.is_empty() => {
+            Vec::new()
+        }
+        result => result?,
+    };
+    Ok([records, deletions].map(group_by_shard))
+}
+
+fn convert_deletion(record: &DatabaseRecord, deletion: DatabaseDeletion) -> v1::DatabaseDeletion {
+    let DatabaseDeletion { creation_time_ms, deletion_time_ms, recreation_time_ms, last_sequence } = deletion;
+    v1::DatabaseDeletion {
+        name: record.name.clone(),
+        incarnation: record.get_deleted_incarnation().unwrap_or_default().0,
+        creation_time_ms,
+        deletion_time_ms,
+        recreation_time_ms,
+        last_sequence,
+        is_incomplete: record.is_deleted_load(),
+    }
 }
 
 fn convert_head(
@@ -63,6 +121,11 @@ fn convert_head(
     record: &DatabaseRecord,
     head: Option<DatabaseHead>,
 ) -> v1::DatabaseHead {
+    // The shard may have opened the database already, so a backup must wait for it like for one without a leader.
+    if record.is_ending_load() {
+        let settings = DatabaseSettings { load_id: None, ..record.settings.clone() };
+        return convert_head(catalog, cluster_id, &DatabaseRecord { settings, ..record.clone() }, None);
+    }
     v1::DatabaseHead {
         definition: Some(convert_record(catalog, record)),
         instance_id: build_instance_id(cluster_id, record.get_incarnation()),
@@ -104,17 +167,28 @@ pub async fn list_heads(
 ) -> Result<impl Stream<Item = Result<Bytes, Status>>, RequestError> {
     let partition = Partition::new(request.partition_number, request.partition_count)?;
     request.name.as_ref().map(|name| session.authorize_access(name, Access::Read)).transpose()?;
+    let known_deletions = Some(&request.deletion_checksums[..]).filter(|checksums| !checksums.is_empty());
+    let known_deletions = known_deletions.map(DeletionChecksums::from_bytes).transpose()?;
     let catalog_time_ms = service.catalog.synchronize_copy().await;
     let mut reservation = service.create_reservation(&session);
-    let groups = if let Some(name) = &request.name {
-        service.resolve_database(&session, name, Access::Read).await?;
-        let record = service.catalog.resolve_database(name).await?;
-        session.grant.authorize_incarnation(name, record.get_incarnation())?;
-        vec![vec![record]]
+    let known_deletions = known_deletions.filter(|_| {
+        catalog_time_ms.is_some() && service.catalog.get_cluster_version() >= ProtocolVersion::V8
+    });
+    let has_deletions = known_deletions.is_some();
+    let [head_groups, deletion_groups] = if let Some(name) = &request.name {
+        select_named_groups(&service, &session, name, known_deletions).await?
     } else {
         reservation.add_bytes(service.catalog.count_database_names() * LISTED_DATABASE_BYTES)?;
         let (catalog, grant) = (service.catalog.clone(), session.grant.clone());
-        let select_groups = move || group_by_shard(select_records(&catalog, &grant, partition));
+        let select_groups = move || {
+            let mut records = select_records(&catalog, &grant, partition);
+            let deletions = select_deletions(&records, &grant, known_deletions);
+            records.retain(|record| {
+                record.state.is_visible()
+                    && grant.authorize_incarnation(&record.name, record.get_incarnation()).is_ok()
+            });
+            [records, deletions].map(group_by_shard)
+        };
         convert_result(reservation.get_size_bytes(), select_groups).await
     };
     let (mut token_checksum, mut last_pages) = (None, Vec::new());
@@ -133,21 +207,30 @@ pub async fn list_heads(
         catalog_time_ms,
         token_checksum,
         cluster_id: cluster_id.to_string(),
+        has_deletions,
         ..v1::HeadPage::default()
     });
 
     let concurrency =
         (GROUPS_PER_SHARD * service.catalog.get_topology().shards.len()).clamp(1, MAX_CONCURRENT_GROUP_COUNT);
     let catalog = service.catalog.clone();
-    let fetch_page = move |records: Vec<Arc<DatabaseRecord>>| {
+    let fetch_page = move |(records, are_deleted): (Records, bool)| {
         let (catalog, cluster_id) = (catalog.clone(), cluster_id.clone());
         async move {
+            if are_deleted {
+                let deletions = records.iter().zip(catalog.fetch_deletions(&records).await);
+                let deletions =
+                    deletions.map(|(record, deletion)| convert_deletion(record, deletion)).collect();
+                return v1::HeadPage { deletions, ..v1::HeadPage::default() };
+            }
             let heads = catalog.fetch_heads(&records).await.into_iter().zip(&records);
             let databases =
                 heads.map(|(head, record)| convert_head(&catalog, &cluster_id, record, head)).collect();
             v1::HeadPage { databases, ..v1::HeadPage::default() }
         }
     };
+    let groups =
+        head_groups.into_iter().zip(repeat(false)).chain(deletion_groups.into_iter().zip(repeat(true)));
     let pages = stream::iter(groups)
         .map(fetch_page)
         .buffer_unordered(concurrency)

@@ -293,7 +293,13 @@ impl Descriptor {
                 size_bytes: 0,
                 feed_bytes: 0,
                 time_ms: 0,
-                head: None,
+                head: (self.header.state == DatabaseState::Deleted && self.header.get_forwarding().is_none())
+                    .then(|| DatabaseHead {
+                        revision: self.header.revision,
+                        position: self.header.get_last_event(),
+                        creation_time_ms: self.header.creation_time_ms,
+                        min_next_time_ms: DatabaseHead::DELETED_TIME_MS,
+                    }),
             },
         }
     }

@@ -1,7 +1,7 @@
 //! Answers [`Operation::ListHeads`](kuroshio_proto::Operation::ListHeads) from memory, so an idle database is not loaded.
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseHead, DatabaseId, Response, UnknownReason};
+use kuroshio_proto::{DatabaseHead, DatabaseId, ProtocolVersion, Response, UnknownReason};
 
 use super::Pipeline;
 use crate::gate::{Waiter, encode_result, encode_unknown};
@@ -36,6 +36,9 @@ impl Pipeline {
             let load =
                 database.and_then(|database| database.get_load()).or_else(|| self.loads.get(id).copied());
             let head = load?.head?;
+            if head.is_deleted() {
+                return (self.context.config.cluster_version >= ProtocolVersion::V8).then_some(head);
+            }
             let uncommitted_time_ms = database.and_then(|database| database.find_uncommitted_time_ms());
             let min_next_time_ms = uncommitted_time_ms.unwrap_or(u64::MAX).min(time_ms);
             Some(DatabaseHead { min_next_time_ms, ..head })

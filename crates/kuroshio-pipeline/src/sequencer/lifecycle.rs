@@ -1,16 +1,13 @@
 //! Sequences the creation, settings, moves and deletion of a database, and the gap after an accepted loss.
 
 use kuroshio_proto::transfer::LoadEnd;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, MoveStep};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, MoveStep, SEQUENCES_PER_ACCEPTED_LOSS};
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
 use crate::gate::Query;
 use crate::quorum_time::BatchTime;
-
-/// The numbers that a database skips per accepted loss: those of almost 12 hours at 100,000 commits per second.
-const SEQUENCES_PER_ACCEPTED_LOSS: u64 = 1 << 32;
 
 /// Returns whether a `Configure` or a `Delete` with `revision` has no effect on a database with `header`.
 pub(super) fn is_revision_obsolete(header: &Header, revision: u64) -> bool {

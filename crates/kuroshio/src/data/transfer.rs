@@ -239,7 +239,10 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         return report_summary(summary, common.json);
     };
     let source = source.as_ref().or(manifest.get_sole_chain().map(|chain| &chain.database)).unwrap_or(&name);
-    let chain = manifest.find_chain(source, point)?;
+    let chain = manifest.require_chain(source, point)?;
+    if point.is_none() {
+        manifest.warn_of_chain_end(source);
+    }
     let definition = override_placement(chain.build_definition(&name, point));
     let point = connect_restorer(&name, Some(&definition.home_region))
         .await?
@@ -255,7 +258,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
 }
 
 fn report_summary(
-    RestoreSummary { restored_count, existing_count, failed_count }: RestoreSummary,
+    RestoreSummary { restored_count, existing_count, failed_count, listing_error }: RestoreSummary,
     is_json: bool,
 ) -> Result<()> {
     let record = vec![
@@ -267,6 +270,7 @@ fn report_summary(
     if existing_count > 0 {
         print_notice!("warning: {existing_count} of the databases existed already, and were left unchanged");
     }
+    listing_error.map_or(Ok(()), Err)?;
     ensure!(failed_count == 0, "{failed_count} of the databases could not be restored");
     Ok(())
 }

@@ -216,13 +216,19 @@ async fn restore_to_a_time_between_two_passes_omits_a_later_database() {
     push_value(&cluster.create_database("written", REGION).await).await;
     client.move_database("moved", &cluster.file.regions[1], None).await.unwrap();
     client.wait_for_move("moved").await.unwrap();
-    for (location, is_warning_expected) in [(&location, false), (&later_location, true)] {
+    // The later location does not know when the first database of the name "recreated" was deleted.
+    for (location, is_failure_expected) in [(&location, false), (&later_location, true)] {
         run_json_command(&cluster, &format!("backup --all --to {location}")).await;
         let output =
             run_command(&new_cluster, &format!("restore --all --from {location} --time {time_ms}")).await;
-        expect_exit_code(&output, 0);
+        expect_exit_code(&output, is_failure_expected.into());
         let stderr = String::from_utf8_lossy(&output.stderr);
-        assert_eq!(stderr.contains("precedes the backup's first pass"), is_warning_expected, "{stderr}");
+        assert_eq!(
+            stderr.matches("cannot restore database").count(),
+            usize::from(is_failure_expected),
+            "{stderr}"
+        );
+        assert_eq!(stderr.contains("\"recreated\""), is_failure_expected, "{stderr}");
         assert_cluster_equals(&new_cluster, &expected).await;
     }
 }

@@ -13,8 +13,15 @@ use crate::program::*;
 
 /// In each backup, each of `FIXTURE_IDS` added 100 to `["gold"]`: two before the snapshot, and two in the feed. The first
 /// is of a database that was itself restored with sequence numbers from 2^40.
-const FIXTURE_NAMES: [&str; 5] =
-    ["backup-v1-of-restored", "backup-v1-46e4bfa", "backup-v2", "backup-v2-08ba9a9b", "backup-v3"];
+const FIXTURE_NAMES: [&str; 7] = [
+    "backup-v1-of-restored",
+    "backup-v1-46e4bfa",
+    "backup-v2",
+    "backup-v2-08ba9a9b",
+    "backup-v3",
+    "backup-v3-3fea47d4",
+    "backup-v4",
+];
 const FIXTURE_IDS: [&str; 4] =
     ["snapshot", "0f000000-0000-7000-8000-000000000001", "feed", "0f000000-0000-7000-8000-000000000002"];
 
@@ -124,7 +131,7 @@ async fn each_restore_of_a_backup_starts_above_all_earlier_ones_on_any_cluster()
 async fn backup_of_each_release_keeps_its_request_ids() {
     let cluster = start_cluster().await;
     for name in FIXTURE_NAMES {
-        let mut command = build_command(&cluster, &format!("restore {name} --from"));
+        let mut command = build_command(&cluster, &format!("restore {name} --source game --from"));
         command.arg(resolve_repository_path("crates/kuroshio/tests/fixtures").join(name));
         expect_exit_code(&wait_for_output(command.spawn().unwrap()).await, 0);
         let ids = FIXTURE_IDS.map(|text| text.parse().unwrap());
@@ -157,11 +164,15 @@ async fn write_fixture() {
     let (cluster, name) = (start_cluster().await, FIXTURE_NAMES[FIXTURE_NAMES.len() - 1]);
     let database = cluster.create_database("game", REGION).await;
     let location = resolve_repository_path("crates/kuroshio/tests/fixtures").join(name);
+    expect_commit(
+        deposit_gold(&cluster.create_database("deleted", REGION).await, &generate_request_id()).await,
+    );
     for ids in FIXTURE_IDS.chunks(2) {
         for id in ids {
             expect_commit(deposit_gold(&database, &id.parse().unwrap()).await);
         }
-        run_json_command(&cluster, &format!("backup game --to {}", location.display())).await;
+        run_json_command(&cluster, &format!("backup --all --to {}", location.display())).await;
+        cluster.connect_client(REGION).await.delete_database("deleted").await.unwrap();
     }
 }
 

@@ -10,13 +10,15 @@ use crate::common::{assert_failure, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
 
-/// Returns `manifest.json`, `origin.json` and then the objects.
+/// Returns `manifest.json`, `origin.json` and then the objects that a restore needs.
 fn list_files(location: &str) -> Vec<PathBuf> {
     let list_directory = |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     let (directories, mut files): (Vec<_>, Vec<_>) =
         list_directory(location.into()).partition(|path| path.is_dir());
     files.sort();
-    files.into_iter().chain(directories.into_iter().flat_map(list_directory)).collect()
+    files.extend(directories.into_iter().flat_map(list_directory));
+    files.retain(|path| !path.to_string_lossy().contains("/receipt-"));
+    files
 }
 
 #[tokio::test]
@@ -47,8 +49,8 @@ async fn damage_to_any_file_is_refused_and_leaves_no_database() {
         fs::write(path, content).unwrap();
     }
     let manifest = fs::read_to_string(&files[0]).unwrap();
-    fs::write(&files[0], manifest.replace(r#""format_version":3"#, r#""format_version":4"#)).unwrap();
-    assert_failure(&run_command(&cluster, &restore).await, "format_version 4, expected 1..=3");
+    fs::write(&files[0], manifest.replace(r#""format_version":3"#, r#""format_version":5"#)).unwrap();
+    assert_failure(&run_command(&cluster, &restore).await, "format_version 5, expected 1..=4");
     fs::write(&files[0], manifest).unwrap();
     run_json_command(&cluster, &restore).await;
     assert_equal_states(

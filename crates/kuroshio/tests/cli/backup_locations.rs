@@ -9,6 +9,7 @@ use tokio::process::Child;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::backup_outages::wait_for_lines;
+use crate::backup_points::create_database_at_sequence;
 use crate::common::{TestCluster, assert_failure, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
@@ -140,16 +141,28 @@ fn convert_to_format_version_1(location: &str) {
     let mut backup = manifest["chains"]["0"].clone();
     backup["backup_id"] = manifest["backup_id"].clone();
     backup["feed"] = manifest["feed"].clone();
-    backup
-        .as_object_mut()
-        .unwrap()
-        .retain(|name, _| name != "settings_changes" && name != "min_next_time_ms");
+    backup.as_object_mut().unwrap().retain(|name, _| {
+        !["settings_changes", "min_next_time_ms", "snapshot_horizon_ms"].contains(&name.as_str())
+    });
     backup["settings"].as_object_mut().unwrap().retain(|name, _| name != "instance_id" && name != "version");
     backup["current_at_ms"] = backup["last_point"]["time_ms"].clone();
     let checksum = format!("{:032x}", xxh3_128(backup.to_string().as_bytes()));
     let envelope = json!({"format_version": 1, "checksum": checksum, "backup": backup});
     fs::write(format!("{location}/manifest.json"), envelope.to_string()).unwrap();
     _ = fs::remove_file(format!("{location}/origin.json"));
+}
+
+#[tokio::test]
+async fn earlier_backup_of_a_database_that_the_first_release_restored_is_not_extended() {
+    let cluster = start_cluster().await;
+    create_database_at_sequence(&cluster, "game", 1 << 40).await;
+    let location = build_path(&cluster, "backup");
+    let backup = format!("backup game --to {location}");
+    for _ in 0..2 {
+        run_json_command(&cluster, &backup).await;
+    }
+    convert_to_format_version_1(&location);
+    assert_failure(&run_command(&cluster, &backup).await, "may lack request ids");
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ mod backup;
 mod backup_all;
 mod backup_chains;
 mod backup_clocks;
+mod backup_evidence;
 mod backup_faults;
 mod backup_locations;
 mod backup_outages;

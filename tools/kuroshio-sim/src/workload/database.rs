@@ -174,6 +174,7 @@ impl DatabaseClient {
             handle.call_operation(gateway, route, &Operation::ListHeads(vec![database]), timeout).await;
         if let Ok(Response::Heads(heads)) = result
             && let [Some(head)] = heads[..]
+            && !head.is_deleted()
         {
             self.0.heads.borrow_mut().push(head);
             let result = Ok(Response::Changes(ChangesResponse::new(head.position, Vec::new())));

@@ -1,0 +1,82 @@
+//! What a backup knows about deleted databases. It shows the commits and the databases that no pass has seen.
+
+use kuroshio_grpc::v1::DatabaseDeletion;
+use serde::{Deserialize, Serialize};
+
+/// What the shard had when it was asked about a deletion.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Evidence {
+    /// It has not answered, or had not performed the deletion.
+    None,
+    /// The next database of the name.
+    Successor,
+    /// The tombstone, so [`Deletion::deleted_at_ms`] is the time of the deletion.
+    Tombstone,
+}
+
+/// The deletion of the databases `first_incarnation..=incarnation` of one name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    pub first_incarnation: u64,
+    pub incarnation: u64,
+    /// None of them existed at this time or earlier.
+    pub absent_at_ms: u64,
+    /// None of them existed at this time or later.
+    pub deleted_at_ms: u64,
+    /// The last sequence number of `incarnation`, before that of its deletion.
+    pub last_sequence: Option<u64>,
+    /// Whether `incarnation` is the only one, and was an unfinished load, which has served no client.
+    pub is_incomplete: bool,
+    pub evidence: Evidence,
+}
+
+impl Deletion {
+    /// Converts a deletion that was `listed` at `listed_at_ms`. No database after those of the name's `previous` deletion
+    /// existed at `absent_at_ms`.
+    pub fn from_listing(
+        listed: &DatabaseDeletion,
+        previous: Option<&Self>,
+        absent_at_ms: u64,
+        listed_at_ms: u64,
+    ) -> Self {
+        let incarnation = listed.incarnation;
+        let (first_incarnation, absent_at_ms) = match previous {
+            Some(previous) if previous.evidence == Evidence::None && previous.incarnation == incarnation => {
+                (previous.first_incarnation, previous.absent_at_ms)
+            }
+            previous => {
+                (previous.map_or(0, |previous| incarnation.min(previous.incarnation + 1)), absent_at_ms)
+            }
+        };
+        let (evidence, deleted_at_ms) = match (listed.deletion_time_ms, listed.recreation_time_ms) {
+            (Some(time_ms), _) => (Evidence::Tombstone, time_ms),
+            (None, Some(time_ms)) => (Evidence::Successor, time_ms),
+            (None, None) => (Evidence::None, listed_at_ms),
+        };
+        let is_single = first_incarnation == incarnation;
+        Self {
+            first_incarnation,
+            incarnation,
+            absent_at_ms: listed
+                .creation_time_ms
+                .checked_sub(1)
+                .filter(|_| is_single)
+                .unwrap_or(absent_at_ms),
+            deleted_at_ms,
+            last_sequence: listed.last_sequence,
+            is_incomplete: is_single && listed.is_incomplete,
+            evidence,
+        }
+    }
+
+    /// Returns whether it is a later deletion than `previous`, or has better evidence of the same one.
+    pub fn is_successor_of(&self, previous: &Self) -> bool {
+        (self.incarnation, self.evidence) > (previous.incarnation, previous.evidence)
+    }
+
+    /// Returns whether clients may have reached one of its databases at `time_ms`.
+    pub fn may_include_time(&self, time_ms: u64) -> bool {
+        !self.is_incomplete && self.absent_at_ms < time_ms && time_ms < self.deleted_at_ms
+    }
+}

@@ -1,0 +1,61 @@
+//! A receipt is a small object that follows its feed object, and precedes every report of it.
+//!
+//! The manifest is written less often, and a delayed write can replace it with an earlier one. So only a receipt shows that the
+//! last object was lost. No restore needs a receipt, and earlier releases wrote none.
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use object_store::PutMode;
+
+use crate::object::{ObjectDirectory, ObjectName, encode_with_checksum};
+use crate::record::Record;
+
+/// The search for feed objects after a missing one probes each distance up to the first number, and the powers of two up to
+/// the second.
+const DENSE_PROBE_DISTANCE: u64 = 16;
+const MAX_PROBE_DISTANCE: u64 = 4096;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Receipt {
+    index: u64,
+    /// No event of the feed object has an earlier commit time.
+    min_time_ms: u64,
+}
+
+impl Receipt {
+    pub fn from_records(index: u64, records: &[Record]) -> Self {
+        let find_time_ms = |record: &Record| match record {
+            Record::Events { events, .. } => Some(events.first()?.time_ms),
+            _ => None,
+        };
+        Self { index, min_time_ms: records.iter().filter_map(find_time_ms).min().unwrap_or(u64::MAX) }
+    }
+}
+
+impl ObjectDirectory {
+    pub async fn write_receipt(&self, Receipt { index, min_time_ms }: Receipt) -> Result<()> {
+        let path = self.build_path(ObjectName::Receipt(index));
+        let content = encode_with_checksum(&path, &vec![min_time_ms]);
+        self.location.write_bytes(&path, content, PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Returns a time that no event of the feed object `index` precedes. It is 0 without a readable receipt.
+    pub async fn fetch_min_event_time_ms(&self, index: u64) -> u64 {
+        let receipt = self.find_list(ObjectName::Receipt(index)).await.ok().flatten();
+        receipt.and_then(|mut receipt| receipt.elements.pop()).unwrap_or(0)
+    }
+
+    /// Fails if the feed object `index` does not exist, although it was written.
+    pub async fn require_feed_end(&self, index: u64) -> Result<()> {
+        let has_object = async |name| self.location.has_object(&self.build_path(name)).await;
+        let distances = (1..=MAX_PROBE_DISTANCE)
+            .filter(|&distance| distance <= DENSE_PROBE_DISTANCE || distance.is_power_of_two());
+        let names =
+            distances.map(|distance| ObjectName::Feed(index + distance)).chain([ObjectName::Receipt(index)]);
+        let was_written = try_join_all(names.map(&has_object)).await?.contains(&true);
+        // A concurrent process may have written it since the caller's read.
+        let name = ObjectName::Feed(index);
+        ensure!(!was_written || has_object(name).await?, self.describe_absence(name));
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! What the shards know about the latest deleted database of each name. A backup learns from it what it lacks.
+
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt};
+use kuroshio_proto::{DatabaseHead, Operation, Response};
+
+use crate::heads::HEAD_TIMEOUT;
+use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
+
+/// A description loads its database.
+const MAX_CONCURRENT_DESCRIPTION_COUNT: usize = 32;
+
+/// The fields of the gRPC message of this name that a shard provides.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DatabaseDeletion {
+    /// It is 0 if it is unknown.
+    pub creation_time_ms: u64,
+    /// Known while the shard has the tombstone.
+    pub deletion_time_ms: Option<u64>,
+    /// Known once the shard has the next database of the name.
+    pub recreation_time_ms: Option<u64>,
+    /// The sequence number before that of the deletion.
+    pub last_sequence: Option<u64>,
+}
+
+impl DatabaseRecord {
+    /// Returns the latest incarnation of the name whose deletion has begun.
+    pub fn get_deleted_incarnation(&self) -> Option<Incarnation> {
+        self.get_current_or_next_incarnation().0.checked_sub(1).map(Incarnation)
+    }
+
+    /// Returns whether the record is the tombstone of an unfinished restore or import.
+    pub fn is_deleted_load(&self) -> bool {
+        self.state == DatabaseState::Deleted && self.settings.load_id.is_some()
+    }
+}
+
+impl Catalog {
+    /// Returns the database or the tombstone of `name` in this node's copy.
+    pub fn get_cached_record(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
+        self.cache.get_database(name)
+    }
+
+    /// Describes the [deleted incarnation](DatabaseRecord::get_deleted_incarnation) of each of `records`, which have one shard.
+    pub async fn fetch_deletions(&self, records: &[Arc<DatabaseRecord>]) -> Vec<DatabaseDeletion> {
+        let is_lost = self.get_topology().is_shard_lost(records[0].route.shard);
+        let heads = if is_lost { None } else { self.list_shard_heads(records).await };
+        let heads = heads.unwrap_or_else(|| vec![None; records.len()]);
+        let fetches: Vec<_> =
+            records.iter().zip(heads).map(|(record, head)| self.fetch_deletion(record, head)).collect();
+        stream::iter(fetches).buffered(MAX_CONCURRENT_DESCRIPTION_COUNT).collect().await
+    }
+
+    async fn fetch_deletion(&self, record: &DatabaseRecord, head: Option<DatabaseHead>) -> DatabaseDeletion {
+        let incarnation = head.map(|head| Incarnation::from_revision(head.revision));
+        match head {
+            Some(head) if incarnation == record.get_deleted_incarnation() && head.is_deleted() => {
+                DatabaseDeletion {
+                    creation_time_ms: head.creation_time_ms,
+                    deletion_time_ms: Some(head.position.history_id.time_ms),
+                    recreation_time_ms: None,
+                    last_sequence: head.position.sequence.checked_sub(1),
+                }
+            }
+            Some(head) if incarnation > record.get_deleted_incarnation() => DatabaseDeletion {
+                recreation_time_ms: Some(head.creation_time_ms),
+                last_sequence: Box::pin(self.fetch_preceding_sequence(record)).await,
+                ..DatabaseDeletion::default()
+            },
+            _ => DatabaseDeletion::default(),
+        }
+    }
+
+    /// Returns the last sequence number of the predecessor of `record`. A database starts at the number of that deletion,
+    /// unless its creation has requested a higher one.
+    async fn fetch_preceding_sequence(&self, record: &DatabaseRecord) -> Option<u64> {
+        let result =
+            self.client.cluster.call_operation(record.route, &Operation::Describe, HEAD_TIMEOUT).await;
+        let Ok(Response::Database(status)) = result else { return None };
+        let is_continued = Incarnation::from_revision(status.revision) == record.get_incarnation()
+            && status.settings.initial_sequence > record.settings.initial_sequence;
+        is_continued.then(|| status.settings.initial_sequence - 1)
+    }
+}

@@ -1,0 +1,247 @@
+//! A restore has every commit that `backup` reported, or fails and names what is missing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use kuroshio_client::{Client, Database};
+use rustix::process::Signal;
+use serde_json::Value as Json;
+
+use crate::backup_locations::{push_value, restore_copy, start_follower};
+use crate::backup_points::create_database_at_sequence;
+use crate::common::{TestCluster, assert_failure, resolve_repository_path, send_signal, wait_until};
+use crate::model::*;
+use crate::program::*;
+
+/// Returns the objects whose names begin with `prefix`, in the order of their indexes.
+fn list_objects(location: &str, prefix: &str) -> Vec<PathBuf> {
+    let list_directory = |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let mut paths = Vec::from_iter(list_directory(PathBuf::from(location)).flat_map(list_directory));
+    paths.retain(|path| get_file_name(path).starts_with(prefix));
+    paths.sort();
+    paths
+}
+
+fn get_file_name(path: &Path) -> &str {
+    path.file_name().unwrap().to_str().unwrap()
+}
+
+/// Returns a time that is after every earlier commit, and that a later backup covers.
+async fn wait_for_elapsed_time(client: &Client) -> u64 {
+    let time_ms = client.get_cluster_time_ms().await.unwrap() + 200;
+    wait_until("time_ms has passed", async || client.get_cluster_time_ms().await.unwrap() > time_ms + 500)
+        .await;
+    time_ms
+}
+
+async fn push_values(database: &Database, commit_count: usize) {
+    for _ in 0..commit_count {
+        push_value(database).await;
+    }
+}
+
+/// Runs `backup --all`, and returns its standard error.
+async fn back_up_all(cluster: &TestCluster, location: &str) -> String {
+    let output = run_command(cluster, &format!("backup --all --to {location}")).await;
+    expect_exit_code(&output, 0);
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn lost_object_is_named_although_the_manifest_does_not_count_it() {
+    let cluster = start_cluster().await;
+    let database = cluster.create_database("game", REGION).await;
+    for (name, selection) in [("sole", "game"), ("all", "--all")] {
+        let location = build_path(&cluster, name);
+        let (backup, manifest_path) =
+            (format!("backup {selection} --to {location}"), format!("{location}/manifest.json"));
+        let (mut manifests, mut sequences) = (Vec::new(), Vec::new());
+        for _ in 0..4 {
+            sequences.push(push_value(&database).await);
+            run_json_command(&cluster, &backup).await;
+            manifests.push(fs::read(&manifest_path).unwrap());
+        }
+        fs::write(&manifest_path, &manifests[0]).unwrap();
+        let paths = list_objects(&location, "feed-");
+        // An earlier release writes no receipts, so only a later object shows the loss.
+        for (path, has_receipts) in [(&paths[paths.len() - 1], true), (&paths[paths.len() - 2], false)] {
+            if !has_receipts {
+                list_objects(&location, "receipt-").iter().for_each(|path| fs::remove_file(path).unwrap());
+            }
+            let (content, restore) =
+                (fs::read(path).unwrap(), format!("restore copy --source game --from {location}"));
+            fs::remove_file(path).unwrap();
+            for command_line in [&restore, &format!("{restore} --sequence {}", sequences[3]), &backup] {
+                assert_failure(
+                    &run_command(&cluster, command_line).await,
+                    &format!("{} is missing", get_file_name(path)),
+                );
+            }
+            restore_copy(&cluster, &location, &format!("--source game --sequence {}", sequences[1])).await;
+            fs::write(path, content).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn both_commands_count_the_commits_that_a_deletion_has_removed() {
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    for name in ["game", "idle", "recreated"] {
+        push_value(&cluster.create_database(name, REGION).await).await;
+    }
+    let [state, idle_state] =
+        [read_state(&client.get_database("game")).await, read_state(&client.get_database("idle")).await];
+    back_up_all(&cluster, &location).await;
+    let time_ms = wait_for_elapsed_time(&client).await;
+    push_values(&client.get_database("game"), 3).await;
+    push_values(&client.get_database("recreated"), 2).await;
+    futures::future::try_join_all(["game", "idle", "recreated"].map(|name| client.delete_database(name)))
+        .await
+        .unwrap();
+    push_value(&cluster.create_database("recreated", REGION).await).await;
+
+    let loss = "\"game\" was deleted, and the backup lacks its last 3 commits, after sequence 1";
+    let stderr = back_up_all(&cluster, &location).await;
+    assert!(stderr.contains(loss) && !stderr.contains("idle"), "{stderr}");
+    assert!(
+        stderr.contains("\"recreated\" was deleted, and the backup lacks its last 2 commits"),
+        "{stderr}"
+    );
+    let object_count = list_objects(&location, "feed-").len();
+    assert!(!back_up_all(&cluster, &location).await.contains("warning"));
+    assert_eq!(list_objects(&location, "feed-").len(), object_count);
+    assert_failure(&run_command(&cluster, &format!("restore game --from {location}")).await, loss);
+    for (flags, expected) in [
+        ("--source game --sequence 1".to_owned(), &state),
+        ("--source idle".to_owned(), &idle_state),
+        (format!("--source idle --time {time_ms}"), &idle_state),
+    ] {
+        assert_equal_states(&restore_copy(&cluster, &location, &flags).await.0, expected);
+    }
+}
+
+#[tokio::test]
+async fn follower_of_one_database_records_its_deletion() {
+    let cluster = start_cluster().await;
+    let (database, location) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    push_value(&database).await;
+    let follower = start_follower(&cluster, &location).await;
+    send_signal(follower.id().unwrap(), Signal::STOP);
+    push_values(&database, 2).await;
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    send_signal(follower.id().unwrap(), Signal::CONT);
+    assert_failure(&wait_for_output(follower).await, "lacks its last 2 commits");
+    for selection in ["game", "--all"] {
+        let output = run_command(&cluster, &format!("restore {selection} --from {location}")).await;
+        assert_failure(&output, "lacks its last 2 commits");
+    }
+    run_json_command(&cluster, &format!("restore game --from {location} --sequence 1")).await;
+}
+
+#[tokio::test]
+async fn restore_to_a_time_names_each_database_that_no_pass_has_seen() {
+    let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    push_value(&cluster.create_database("game", REGION).await).await;
+    back_up_all(&cluster, &location).await;
+    let earlier_time_ms = wait_for_elapsed_time(&client).await;
+    for name in ["match", "recreated"] {
+        push_value(&cluster.create_database(name, REGION).await).await;
+    }
+    let time_ms = wait_for_elapsed_time(&client).await;
+    futures::future::try_join_all(["match", "recreated"].map(|name| client.delete_database(name)))
+        .await
+        .unwrap();
+    cluster.create_database("recreated", REGION).await;
+    let later_time_ms = wait_for_elapsed_time(&client).await;
+    assert!(back_up_all(&cluster, &location).await.contains("\"match\" was deleted before its first scan"));
+
+    let restore_time = async |time_ms: u64| {
+        run_command(&new_cluster, &format!("restore --all --from {location} --time {time_ms}")).await
+    };
+    let output = restore_time(time_ms).await;
+    for name in ["match", "recreated"] {
+        assert_failure(&output, &format!("cannot restore database {name:?}"));
+    }
+    assert!(!String::from_utf8_lossy(&restore_time(earlier_time_ms).await.stderr).contains("match"));
+    expect_exit_code(&restore_time(later_time_ms).await, 0);
+    // Every name of the backup exists by now, but the source may have had others.
+    assert_failure(&restore_time(later_time_ms + 3_600_000).await, "the list of databases only before");
+}
+
+#[tokio::test]
+async fn restore_of_all_databases_refuses_a_backup_without_a_pass() {
+    let cluster = start_cluster().await;
+    let location = build_path(&cluster, "backup");
+    back_up_all(&cluster, &location).await;
+    assert_eq!(
+        run_json_command(&cluster, &format!("restore --all --from {location}")).await["restored_count"],
+        0
+    );
+    // A run that fails before its first object leaves only its first manifest.
+    list_objects(&location, "").iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::copy(format!("{location}/origin.json"), format!("{location}/manifest.json")).unwrap();
+    assert_failure(
+        &run_command(&cluster, &format!("restore --all --from {location}")).await,
+        "holds no complete backup",
+    );
+}
+
+#[tokio::test]
+async fn damage_after_a_time_does_not_prevent_its_restore() {
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let [busy, quiet] =
+        [cluster.create_database("busy", REGION).await, cluster.create_database("quiet", REGION).await];
+    let extend_backup = async |database| {
+        push_value(database).await;
+        back_up_all(&cluster, &location).await;
+        list_objects(&location, "feed-").pop().unwrap()
+    };
+    extend_backup(&quiet).await;
+    let earlier_path = extend_backup(&quiet).await;
+    let (state, time_ms) = (read_state(&quiet).await, wait_for_elapsed_time(&client).await);
+    let later_paths = [extend_backup(&busy).await, extend_backup(&quiet).await];
+    extend_backup(&quiet).await;
+    let flags = format!("--source quiet --time {time_ms}");
+    for path in &later_paths {
+        fs::remove_file(path).unwrap();
+        assert_equal_states(&restore_copy(&cluster, &location, &flags).await.0, &state);
+    }
+    let restore = format!("restore copy --from {location}");
+    assert_failure(&run_command(&cluster, &format!("{restore} --source quiet")).await, "is missing");
+    fs::remove_file(&earlier_path).unwrap();
+    assert_failure(&run_command(&cluster, &format!("{restore} {flags}")).await, get_file_name(&earlier_path));
+    assert_failure(&run_command(&cluster, "db show copy").await, "does not exist");
+}
+
+#[tokio::test]
+async fn scan_before_the_first_commit_does_not_raise_the_restored_sequence_numbers() {
+    let cluster = start_cluster().await;
+    create_database_at_sequence(&cluster, "game", 1000).await;
+    let mut sequences = Vec::new();
+    for name in ["first", "second"] {
+        let location = build_path(&cluster, name);
+        back_up_all(&cluster, &location).await;
+        run_json_command(&cluster, &format!("restore {name} --source game --from {location}")).await;
+        sequences.push(push_value(&open_database(&cluster, name).await).await);
+        push_value(&open_database(&cluster, "game").await).await;
+    }
+    assert!(sequences.is_sorted(), "{sequences:?}");
+}
+
+#[tokio::test]
+async fn backup_of_all_databases_by_each_release_keeps_its_deleted_database() {
+    for name in ["backup-v3-3fea47d4", "backup-v4"] {
+        let (cluster, location) =
+            (start_cluster().await, resolve_repository_path("crates/kuroshio/tests/fixtures").join(name));
+        let run_restore = async |arguments: &str| -> Json {
+            let mut command = build_command(&cluster, &format!("restore {arguments} --json --from"));
+            parse_lines(&wait_for_output(command.arg(&location).spawn().unwrap()).await, 0).pop().unwrap()
+        };
+        assert_eq!(run_restore("--all").await["restored_count"], 1);
+        assert_eq!(run_restore("deleted").await["source_sequence"], 1);
+    }
+}
