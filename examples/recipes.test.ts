@@ -1,6 +1,7 @@
 /** Runs each recipe on a real cluster: alone to count its round trips, then concurrently while replies are lost. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 
 import { BundleBuilder, generateRequestId, requireCommitted, type Entry, type MutationResult } from "@kuroshio/client";
@@ -294,6 +295,64 @@ test("the settings cache is not used after the runtime has dropped its timers", 
   const laterTimeMs = Date.now() + 6000;
   context.mock.method(Date, "now", () => laterTimeMs);
   await expectTrips(1, () => cache.getSetting("price"));
+});
+
+test("the settings cache serves no value after its deadline", async (context) => {
+  const { game, expectTrips } = await createGame();
+  const bundle = new BundleBuilder().setValue(["settings", "event"], "on", { ttlMs: HOUR_MS });
+  const deadlineMs = requireCommitted(await game.commit(bundle)).timeMs + HOUR_MS;
+  let timeMs = deadlineMs - 1;
+  context.mock.method(Date, "now", () => timeMs);
+  const [cache, controller] = [new SettingsCache(game), new AbortController()];
+  const following = cache.followFeed(controller.signal);
+  context.after(() => (controller.abort(), following));
+  await waitUntil("the cache follows the feed", () => cache.getSequence() !== undefined);
+  await expectTrips(1, () => cache.getSetting("event"));
+  await expectTrips(0, () => cache.getSetting("event"));
+  timeMs = Number((await game.getEntry(["settings", "event"]))!.expiresAtMs);
+  await expectTrips(1, () => cache.getSetting("event"));
+});
+
+test("the settings cache notices a purge whose removals the feed does not show yet", async (context) => {
+  const { game } = await createGame();
+  await game.commit(new BundleBuilder().setValue(["settings", "event"], "on"));
+  const watchChanges = game.watchChanges.bind(game);
+  context.mock.method(game, "watchChanges", async function* (...options: Parameters<typeof watchChanges>) {
+    for await (const event of watchChanges(...options)) yield { ...event, changes: [] };
+  });
+  const [cache, controller] = [new SettingsCache(game), new AbortController()];
+  const following = cache.followFeed(controller.signal);
+  context.after(() => (controller.abort(), following));
+  await waitUntil("the cache follows the feed", () => cache.getSequence() !== undefined);
+  assert.equal(await cache.getSetting("event"), "on");
+  requireCommitted(await game.commit(new BundleBuilder().purgeRange({ prefix: ["settings"] })));
+  await waitUntil("the setting is absent", async () => (await cache.getSetting("event")) === null);
+});
+
+test("a second subscription does not vouch for the items of the first", async (context) => {
+  const { game } = await createGame();
+  const [cache, controller] = [new SettingsCache(game), new AbortController()];
+  // The first subscription gets one old event after the second has passed it, and then no more.
+  let releaseEvent!: () => void;
+  const eventRelease = new Promise<void>((resolve) => (releaseEvent = resolve));
+  const watchChanges = game.watchChanges.bind(game);
+  const watchLate = async function* (...options: Parameters<typeof watchChanges>) {
+    const { value: event } = await watchChanges(...options).next();
+    await eventRelease;
+    yield event!;
+    await once(controller.signal, "abort");
+  };
+  context.mock.method(game, "watchChanges", watchLate, { times: 1 });
+  const calls = [cache.followFeed(controller.signal)];
+  context.after(() => (controller.abort(), Promise.all(calls)));
+  await waitUntil("the cache follows the feed", () => cache.getSequence() !== undefined);
+  await game.commit(new BundleBuilder());
+  const { sequence } = requireCommitted(await game.commit(new BundleBuilder()));
+  calls.push(cache.followFeed(controller.signal));
+  await waitUntil("the second subscription has started", () => cache.getSequence() === sequence);
+  releaseEvent();
+  await game.read({});
+  assert.equal(cache.getSequence(), sequence);
 });
 
 test("the settings cache returns copies, and no value of a deleted database", async (context) => {

@@ -11,3 +11,4 @@ Model-run tests of the SDKs left these unproven. The tests are in `sdk/typescrip
 | Without a cache, a call needs many runs | The cause was that waiting calls learned of overwritten keys only from the cache. Fixed with [transact-calls-fail-each-other](fixed/transact-calls-fail-each-other.md) |
 | An edge runtime leaves the queue of an abandoned call for ever | True by reading. Each new call now sweeps one queue. No test measures that memory |
 | Calls that push to a prefix and calls that list it commit once per round trip | Unchanged. It is a limit of speed: a run cannot see the key of a push |
+| Two concurrent `followFeed` calls overwrite each other's sequence number | Shown with a delayed iterator, and fixed: each subscription has its own items |
