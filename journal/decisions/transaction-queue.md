@@ -38,6 +38,10 @@ a database that is created again may have lower sequence numbers, so those order
 a call fails only after a [protected turn](../bugs/fixed/transact-calls-fail-each-other.md). Both SDKs run `tests/transact-schedules.jsonl`, whose generator lists the
 results of every serial order. On the SDKs of `3fea47d4` it showed the invalid write, the loop, the missed purge and the calls that fail each other.
 
+`kuroshio verify` starts up to five calls on one client, and groups them by request id. The checker replays such a bundle as one write, and checks each call's reads against
+the mutations before it. With the SDK of `3fea47d4` it reported an invalid transaction as committed within a run of 10 s. A group has either sets or pushes, because a dropped set
+changes the index in the key of a push.
+
 ## Rules and parameters at `230ec7ec`
 
 Prefer one bundle where checks and counters can express the logic: it never conflicts. Otherwise:

@@ -10,7 +10,14 @@ const STOCK_LABELS = ["committed without an id", "failed checks", "rejected", "r
 const EXPECTED_LABELS = {
   Deno: STOCK_LABELS,
   "@deno/kv": STOCK_LABELS,
-  "TypeScript SDK": ["committed", "committed transactions", "read-only transactions", "reads", "feed events"],
+  "TypeScript SDK": [
+    "committed",
+    "committed transactions",
+    "combined transactions",
+    "read-only transactions",
+    "reads",
+    "feed events",
+  ],
 };
 
 async function runVerify(...flags: string[]) {

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use kuroshio_proto::{
-    Bundle, Check, Commit, Entry, Operation, Outcome, ReadRequest, RejectionReason, RequestId, Response,
-    Unknown, UnknownReason, Versionstamp,
+    Bundle, Check, Commit, Entry, Mutation, Operation, Outcome, ReadRequest, RejectionReason, RequestId,
+    Response, Unknown, UnknownReason, Versionstamp,
 };
 
 use crate::report::require;
 use crate::requests::RequestIndex;
-use crate::{Call, History, Violation};
+use crate::{Call, History, Model, Violation};
 
 /// What an application passed to a client library and got back. The times are those of a [`Call`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,6 +52,15 @@ pub enum Exchange {
     },
     /// A transaction without writes, as a check for each value that it returned.
     ReadOnlyTransaction(Vec<Check>),
+    /// The reads of a transaction that an SDK has appended to the bundle of others. That whole bundle is one `Write`.
+    CombinedRun {
+        /// That of the bundle.
+        versionstamp: Versionstamp,
+        /// The mutations of the transactions before it, which it must have seen.
+        earlier_mutations: Vec<Mutation>,
+        /// One check for each value that it read.
+        checks: Vec<Check>,
+    },
 }
 
 /// What a client library reports about a write.
@@ -175,4 +184,31 @@ pub(crate) fn index_commits<'a>(
         );
     }
     Ok(commits)
+}
+
+/// Returns the calls with an [`Exchange::CombinedRun`] by sequence number.
+pub(crate) fn index_combined_runs(history: &History) -> BTreeMap<u64, Vec<&ApplicationCall>> {
+    let mut runs = BTreeMap::<_, Vec<_>>::new();
+    for call in &history.application_calls {
+        if let Exchange::CombinedRun { versionstamp, .. } = &call.exchange {
+            runs.entry(versionstamp.sequence).or_default().push(call);
+        }
+    }
+    runs
+}
+
+/// Checks the reads of an element of [`index_combined_runs`]. `model` has the state before its bundle.
+pub(crate) fn check_combined_run(call: &ApplicationCall, model: &Model) -> Result<(), Violation> {
+    let Exchange::CombinedRun { versionstamp, earlier_mutations, checks } = call.exchange.clone() else {
+        unreachable!("{call:?} is no combined run")
+    };
+    let mut model = model.clone();
+    model.execute_request(Some(&Bundle { checks: Vec::new(), mutations: earlier_mutations }), versionstamp);
+    let (outcome, _) = model.evaluate_bundle(&Bundle { checks, mutations: Vec::new() }, versionstamp);
+    require!(
+        matches!(outcome, Outcome::Committed(_)),
+        WrongRead,
+        "{call:?} has not read the state after the earlier runs of its bundle: {outcome:?}"
+    );
+    Ok(())
 }

@@ -39,8 +39,10 @@ pub(crate) struct Observations<'a> {
 
 impl<'a> Observations<'a> {
     pub(crate) fn new(history: &'a History, writes: &[ApplicationWrite<'a>], timeline: &Timeline) -> Self {
-        let reads =
-            history.application_calls.iter().filter(|call| !matches!(call.exchange, Exchange::Write { .. }));
+        let reads = history
+            .application_calls
+            .iter()
+            .filter(|call| !matches!(call.exchange, Exchange::Write { .. } | Exchange::CombinedRun { .. }));
         let failed_writes = writes.iter().filter(|write| write.result == WriteResult::CheckFailed);
         let calls = reads
             .map(|call| (call, call.start_us))
@@ -107,6 +109,7 @@ fn matches_model(exchange: &Exchange, model: &Model) -> bool {
         |bundle: &Bundle| model.evaluate_bundle(bundle, Versionstamp { sequence: 0, term: 0 }).0;
     match exchange {
         Exchange::Write { bundle, result, .. } => WriteResult::from(&evaluate_bundle(bundle)) == *result,
+        Exchange::CombinedRun { .. } => unreachable!("a combined run names its sequence number"),
         Exchange::ReadOnlyTransaction(checks) => {
             matches!(
                 evaluate_bundle(&Bundle { checks: checks.clone(), mutations: Vec::new() }),

@@ -11,7 +11,9 @@ use kuroshio_proto::{
     RejectionReason, Response, Versionstamp,
 };
 
-use crate::application::{ApplicationWrite, collect_writes, index_commits};
+use crate::application::{
+    ApplicationWrite, check_combined_run, collect_writes, index_combined_runs, index_commits,
+};
 use crate::erasures::{ErasureIndex, Explanations, erase_values, lacks_value};
 use crate::feed::{check_empty_pages, check_feed_retention, merge_feed_pages};
 use crate::lifetimes::{Evaluation, Lifetimes};
@@ -43,6 +45,7 @@ pub(crate) fn replay_history(
     let mut requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
     let writes = collect_writes(history, &mut requests)?;
     let mut commits = index_commits(&writes, &requests)?;
+    let combined_runs = index_combined_runs(history);
     let positions = PositionIndex::new(history, &timeline);
     check_feed_retention(history, &requests, &positions)?;
     // A wrong outcome or event also shows a wrong position, and is the more exact finding.
@@ -119,6 +122,9 @@ pub(crate) fn replay_history(
         let is_initial = sequence == history.options.initial_sequence;
         if let Some(time_ms) = time_ms.filter(|_| !is_initial) {
             replay.advance_time(sequence, time_ms)?;
+        }
+        for call in combined_runs.get(&sequence).into_iter().flatten() {
+            check_combined_run(call, &replay.model)?;
         }
         match (request, event) {
             (Some(request), _) => replay.replay_request(request, event)?,

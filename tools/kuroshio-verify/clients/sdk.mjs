@@ -28,13 +28,13 @@ const chooseClient = createClientSet();
 const getDatabase = (name) => chooseClient().getDatabase(name);
 const transactionSlots = [{ chooseClient, busyDatabases: new Set() }];
 
-/** The checker expects a bundle per transaction, so concurrent ones use different clients, which cannot combine them. */
-async function transactAlone(database, transactionFunction) {
+/** The result of a command lists all calls of a combined bundle, so concurrent commands use different clients. */
+async function runOnOwnClient(database, runCalls) {
   let slot = transactionSlots.find(({ busyDatabases }) => !busyDatabases.has(database));
   if (!slot) transactionSlots.push((slot = { chooseClient: createClientSet(), busyDatabases: new Set() }));
   slot.busyDatabases.add(database);
   try {
-    return await slot.chooseClient().getDatabase(database).transact(transactionFunction);
+    return await runCalls(slot.chooseClient().getDatabase(database));
   } finally {
     slot.busyDatabases.delete(database);
   }
@@ -109,6 +109,29 @@ function appendMutation(target, mutation) {
   else target.popEntries(prefix, count, options);
 }
 
+let finishedRunCount = 0;
+
+/** Returns the number of runs, and what the last one read. `runIndex` orders the runs of a combined bundle. */
+async function runTransaction(database, { keys, ranges, mutations }) {
+  let [runCount, lastRun] = [0, { entries: [], counts: [] }];
+  const runFunction = async (transaction) => {
+    runCount++;
+    const listRange = (range) => transaction.listValues(range, { limit: 10_000 });
+    const [values, ...pages] = await Promise.all([transaction.getValues(keys), ...ranges.map(listRange)]);
+    const entries = [...keys.map((key, index) => ({ key, value: values[index] })), ...pages.flat()];
+    lastRun = { entries, counts: pages.map(({ length }) => length), runIndex: finishedRunCount++ };
+    for (const mutation of mutations) appendMutation(transaction, mutation);
+  };
+  const describeError = (error) => {
+    if (error instanceof CommitError) return error.outcome;
+    if (error instanceof RequestError || error instanceof TooManyConflictsError) return { status: "not_committed" };
+    throw error;
+  };
+  const describeOutput = ({ commit }) => commit ?? { status: "committed" };
+  const { status, requestId, versionstamp } = await database.transact(runFunction).then(describeOutput, describeError);
+  return { ...lastRun, status, requestId, versionstamp, runCount };
+}
+
 await serveCommands({
   commit({ database, request_id, checks, mutations, read }) {
     const bundle = new BundleBuilder();
@@ -131,25 +154,9 @@ await serveCommands({
     return formatResult({ entries });
   },
 
-  /** Returns the number of runs, and what the last one read. */
-  async transact({ database, keys, ranges, mutations }) {
-    let [runCount, reads] = [0, {}];
-    const runTransaction = async (transaction) => {
-      runCount++;
-      const listRange = (range) => transaction.listValues(range, { limit: 10_000 });
-      const [values, ...pages] = await Promise.all([transaction.getValues(keys), ...ranges.map(listRange)]);
-      const entries = [...keys.map((key, index) => ({ key, value: values[index] })), ...pages.flat()];
-      reads = { entries, counts: pages.map(({ length }) => length) };
-      for (const mutation of mutations) appendMutation(transaction, mutation);
-    };
-    const describeError = (error) => {
-      if (error instanceof CommitError) return { status: error.outcome.status };
-      if (error instanceof RequestError || error instanceof TooManyConflictsError) return { status: "not_committed" };
-      throw error;
-    };
-    const describeOutput = ({ commit }) => ({ status: "committed", versionstamp: commit?.versionstamp });
-    const result = await transactAlone(database, runTransaction).then(describeOutput, describeError);
-    return formatResult({ entries: [], counts: [], ...reads, ...result, runCount });
+  async transact({ database, transactions }) {
+    const runCalls = (handle) => Promise.all(transactions.map((transaction) => runTransaction(handle, transaction)));
+    return formatResult({ results: await runOnOwnClient(database, runCalls) });
   },
 
   async subscribe({ database, after }, sendResult, signal) {

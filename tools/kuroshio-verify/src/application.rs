@@ -11,12 +11,15 @@ use kuroshio_proto::{
     ReadRequest, Response, key,
 };
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use serde_json::{Value as Json, json};
 
 use crate::client_process::{ClientProcess, Library, Reply};
 use crate::json_forms::*;
 use crate::recorder::RecordedDatabase;
 use crate::run::Run;
+use crate::transactions::{Transaction, convert_to_exchanges, generate_transactions};
 
 /// The time after which a stock call is abandoned. These clients have no timeout of their own.
 const STOCK_CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,7 +41,7 @@ impl Application<'_> {
     pub(crate) async fn run_call(&self, selector: u32) -> Result<()> {
         let result = match (self.process.library, selector % 10) {
             (Library::TypeScriptSdk, 0..6) => self.run_sdk_operation().await,
-            (Library::TypeScriptSdk, 6..9) => self.run_transaction().await,
+            (Library::TypeScriptSdk, 6..9) => self.run_transactions(selector).await,
             (_, 0..6) => self.run_stock_write().await,
             _ => self.run_read().await,
         };
@@ -194,43 +197,22 @@ impl Application<'_> {
         Ok(())
     }
 
-    async fn run_transaction(&self) -> Result<()> {
-        let (read, mut mutations) = self.generator.lock().generate_transaction();
-        mutations.retain(is_sdk_mutation);
-        let parameters = json!({
-            "keys": convert_to_json(&read.keys),
-            "ranges": Json::from_iter(read.ranges.iter().map(|read| format_range(&read.range))),
-            "mutations": Json::from_iter(mutations.iter().map(format_mutation)),
-        });
-        let (start_us, reply) = self.run_command("transact", parameters).await?;
-        let reply = reply.map_err(anyhow::Error::msg)?;
-        let checks = parse_transaction_reads(read, &reply)?;
-        let (result, label) = match reply["status"].as_str() {
-            Some("committed") if mutations.is_empty() => {
-                self.record_exchange(start_us, Exchange::ReadOnlyTransaction(checks));
-                self.count_call("read-only transactions");
-                return Ok(());
-            }
-            Some("committed") => {
-                (WriteResult::Committed(parse_field(&reply, "versionstamp")?), "committed transactions")
-            }
-            Some("not_committed") => (WriteResult::NoEffect, "rejected"),
-            _ => (WriteResult::Unknown, "unknown"),
-        };
-        self.count_call(label);
-        let record_run = |bundle, result| {
-            self.record_exchange(start_us, Exchange::Write { request_id: None, bundle, result })
-        };
-        for _ in 1..parse_field::<u32>(&reply, "run_count")? {
-            record_run(Bundle::default(), WriteResult::NoEffect);
+    async fn run_transactions(&self, seed: u32) -> Result<()> {
+        let random = &mut SmallRng::seed_from_u64(seed.into());
+        let transactions = generate_transactions(&mut self.generator.lock(), random);
+        let parameters = Json::from_iter(transactions.iter().map(Transaction::format_parameters));
+        let (start_us, reply) = self.run_command("transact", json!({"transactions": parameters})).await?;
+        let replies = parse_list(&reply.map_err(anyhow::Error::msg)?, "results", |reply| Ok(reply.clone()))?;
+        for (exchange, label) in convert_to_exchanges(transactions, &replies)? {
+            self.record_exchange(start_us, exchange);
+            label.into_iter().for_each(|label| self.count_call(label));
         }
-        record_run(Bundle { checks, mutations }, result);
         Ok(())
     }
 }
 
 /// The TypeScript SDK has the mutations of the JSON API, but refuses `clamp` without a bound.
-fn is_sdk_mutation(mutation: &Mutation) -> bool {
+pub(crate) fn is_sdk_mutation(mutation: &Mutation) -> bool {
     const UNBOUNDED_CLAMP: Bounds = Bounds { min: None, max: None, clamp: true };
     !matches!(mutation, Mutation::Counter { operation: CounterOperation::Add(_, UNBOUNDED_CLAMP), .. })
         && format_mutation(mutation).is_some()
@@ -276,19 +258,4 @@ fn parse_snapshot(request: ReadRequest, reply: &Json, watch_id: Option<u64>) -> 
         false => (Vec::new(), vec![parse_list(reply, "entries", parse_entry)?]),
     };
     Ok(Exchange::Snapshot { request, entries, ranges, watch_id })
-}
-
-/// Returns checks that hold exactly if the keys and the whole ranges of `read` have the values in `reply`.
-fn parse_transaction_reads(read: ReadRequest, reply: &Json) -> Result<Vec<Check>> {
-    let mut checks = parse_list(reply, "entries", |entry| {
-        let key = parse_field(entry, "key")?;
-        Ok(match parse_optional_field(entry, "value")? {
-            Some(expected) => Check::Equals { key, expected },
-            None => Check::Versionstamp { key, expected: None },
-        })
-    })?;
-    let counts: Vec<u32> = serde_json::from_value(reply["counts"].clone())?;
-    let ranges = read.ranges.into_iter().zip(counts);
-    checks.extend(ranges.map(|(read, count)| Check::CountAtMost { range: read.range, count }));
-    Ok(checks)
 }

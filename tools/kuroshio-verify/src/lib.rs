@@ -25,6 +25,7 @@ mod recorder;
 mod recreation;
 mod replacement;
 mod run;
+mod transactions;
 mod workload;
 
 pub use arguments::VerifyArguments;

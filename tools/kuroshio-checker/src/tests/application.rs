@@ -196,3 +196,16 @@ fn transaction_must_have_read_current_values() {
         assert_eq!([read_kind, find_violation(&[1, 2, 3], vec![(3.9, 4.5, write)])], expected_kinds);
     }
 }
+
+#[test]
+fn combined_run_must_have_read_the_writes_of_the_earlier_runs() {
+    for (value, expected_kind) in [(2, Some(WrongRead)), (3, None), (4, Some(WrongRead))] {
+        let run = Exchange::CombinedRun {
+            versionstamp: Versionstamp { sequence: 4, term: 1 },
+            earlier_mutations: build_bundle("a").mutations,
+            checks: vec![Check::Equals { key: key!["a"], expected: Value::Int(value) }],
+        };
+        let exchanges = vec![(3.9, 4.5, run), (3.9, 4.5, build_write(None, "a", build_commit(4)))];
+        assert_eq!(find_violation(&[1, 2, 3], exchanges), expected_kind);
+    }
+}
