@@ -20,6 +20,13 @@ export default {
     switch (action) {
       case "transact":
         return Response.json((await Promise.all(startTransactions())).map(({ value }) => value));
+      case "queue transactions": {
+        await database.getEntry(["total"]);
+        let runCount = 0;
+        const calls = Array.from({ length: 6000 }, () => database.transact((transaction) => (runCount++, incrementKey(transaction))));
+        await Promise.race(calls);
+        return Response.json(runCount >= calls.length);
+      }
       case "abandon transactions":
         // The request ends while the second call holds its claim, and the third waits.
         return Response.json([(await startTransactions()[0]).value]);

@@ -75,6 +75,11 @@ test("the transactions of concurrent requests do not fail each other", async (co
   );
 });
 
+test("a waiting transaction takes one of the 10,000 timers of its request", async (context) => {
+  const runAction = await startWorker(context);
+  assert.equal(await runAction("queue transactions"), true);
+});
+
 test("no transaction waits for the claim of a finished request", async (context) => {
   const runAction = await startWorker(context);
   const values = [];

@@ -3,7 +3,7 @@
  *
  * In an edge runtime, a timer or a connection belongs to the incoming request that created it, and ends with it. So no
  * call runs code of another there. A waiting call polls for its task on a timer of its own, and a heartbeat tells the
- * others that its request has not ended.
+ * others that its request has not ended. One timer does both, because `workerd` permits 10,000 per request.
  */
 
 import type { Database } from "../database.js";
@@ -21,9 +21,9 @@ export class Ticket {
   /** The runs since the last counted conflict that were repeated because of the client's other calls. */
   deferralCount = 0;
   #heartbeatTimeMs = performance.now();
-  readonly #heartbeatTimer = HAS_SHARED_IO
-    ? undefined
-    : setInterval(() => (this.#heartbeatTimeMs = performance.now()), HEARTBEAT_INTERVAL_MS);
+  #timer?: ReturnType<typeof setTimeout>;
+  /** Exists while the call waits for a turn. */
+  #probe?: { dueTimeMs: number; intervalMs: number; handleError: (error: unknown) => void };
   #task?: () => void;
   #pollDelayMs = MIN_POLL_DELAY_MS;
   #handlePoll?: () => void;
@@ -36,7 +36,9 @@ export class Ticket {
     readonly index: number,
     /** Whether another call of the client was unfinished at the start of this one. */
     readonly hasEarlierCall: boolean,
-  ) {}
+  ) {
+    if (!HAS_SHARED_IO) this.#handleTimer();
+  }
 
   /** Runs `task`, which grants the awaited turn, with the timers and the I/O of this call. */
   scheduleTask(task: () => void): void {
@@ -52,26 +54,35 @@ export class Ticket {
 
   /** Returns `turn`. In an outage every earlier turn times out, so a read after each `probeIntervalMs` can fail the call. */
   async waitForTurn<Turn>(turn: Promise<Turn>, probeIntervalMs: number): Promise<Turn> {
-    let probeTimer, pollTimer;
-    const failure = new Promise<never>((_, reject) => {
-      probeTimer = setInterval(() => void this.database.read({}).catch(reject), probeIntervalMs);
+    const failure = new Promise<never>((_, handleError) => {
+      this.#probe = { dueTimeMs: performance.now() + probeIntervalMs, intervalMs: probeIntervalMs, handleError };
     });
-    const pollTask = () => {
-      // After a stall of the whole runtime, the heartbeats of the other calls are late too.
-      if (!this.isAbandoned()) this.#handlePoll?.();
-      const task = this.#task;
-      this.#task = undefined;
-      if (task) task();
-      else pollTimer = setTimeout(pollTask, this.#pollDelayMs);
-    };
-    if (!HAS_SHARED_IO) pollTask();
+    this.#handleTimer();
     try {
       return await Promise.race([turn, failure]);
     } finally {
-      clearInterval(probeTimer);
-      clearTimeout(pollTimer);
+      this.#probe = undefined;
+      if (HAS_SHARED_IO) clearTimeout(this.#timer);
     }
   }
+
+  readonly #handleTimer = (): void => {
+    const [probe, nowMs, isLate] = [this.#probe, performance.now(), this.isAbandoned()];
+    this.#heartbeatTimeMs = nowMs;
+    if (probe && nowMs >= probe.dueTimeMs) {
+      probe.dueTimeMs = nowMs + probe.intervalMs;
+      this.database.read({}).catch(probe.handleError);
+    }
+    // After a stall of the whole runtime, the heartbeats of the other calls are late too.
+    if (probe && !isLate) this.#handlePoll?.();
+    const task = probe && this.#task;
+    const pollDelayMs = HAS_SHARED_IO && probe ? probe.dueTimeMs - nowMs : this.#pollDelayMs;
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(this.#handleTimer, probe && !task ? pollDelayMs : HEARTBEAT_INTERVAL_MS);
+    if (!task) return;
+    this.#task = undefined;
+    task();
+  };
 
   /** Returns whether an edge runtime will probably run no further code of this call. */
   isAbandoned(maxHeartbeatAgeMs = MAX_HEARTBEAT_AGE_MS): boolean {
@@ -79,7 +90,7 @@ export class Ticket {
   }
 
   stopHeartbeat(): void {
-    clearInterval(this.#heartbeatTimer);
+    clearTimeout(this.#timer);
     this.#heartbeatTimeMs = -Infinity;
   }
 }
