@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 
 use kuroshio_checker::Summary;
 use parking_lot::Mutex;
@@ -70,7 +69,7 @@ impl fmt::Display for CampaignReport {
 /// Runs `seeds` on `thread_count` threads, and starts no further seed after `max_failure_count` failures.
 /// It calls `report_progress` with each seed, and with the message if the seed has failed.
 pub fn run_campaign(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
     max_failure_count: usize,
     report_progress: impl Fn(u64, Option<&String>) + Sync,
