@@ -52,3 +52,31 @@ step. The bound is now also at most what the faults justify: the errors at start
 
 In one model-run test on three processes, all wall clocks stepped ahead by an hour. Commit times had not moved after 298 s, and had followed after 304 s.
 A lock of 320 s from just after the step was present after 318 s, and absent after 322 s.
+
+## Outvoting a wrong clock
+
+The design above left six [bugs](../bugs/fixed/kn64-region-with-fast-clocks-expires-keys.md) in which other nodes knew better. It replaced three of its choices: a start no longer
+takes the wall clock unchecked, the peers include other regions, and nothing is slewed.
+
+| Option | Result |
+|---|---|
+| A leader asks a third node while two voters disagree | Rejected by reasoning. It needs a new message, and helps neither a region whose voters all agree nor a gateway's test of a token |
+| Always follow the majority of the cluster | Rejected by reasoning. Two fast regions would expire the keys of a third, whose voters are correct |
+| Go back to the majority's time always, and forward beyond the wall clock only as the region's sole outlier | Chosen. Going back expires nothing |
+| One vote per region | Built first. Seeds 597 and 1205 failed: a region of one node with a wrong clock tied a region of three |
+| In a tie, both sides keep their time | A region of two that restarts with fast clocks would expire its keys |
+| In a tie, both sides use the earlier time | A slow start of one region would stop the other's expiry |
+| In a tie, only a node that no majority has confirmed since its start uses the earlier time | Chosen. Its answers keep its own time, so the doubt does not spread |
+| Mark a starting node's messages, and let its replicas run | Rejected by reasoning. The leader would need a second kind of missing reading, and protocol 7 has no mark |
+| Hold the inputs inside `ShardLoop` | Built first. The simulator audits each turn, and saw a replica whose log had not been reset yet. The hosts now run no turn |
+
+**Costs.** A replica starts one comparison later: about a millisecond in one region, two round trips to the nearest majority of regions otherwise, and 2 s if that
+does not answer. An idle node sends one query per peer every 30 s. TTLs are refused where they used to last too long. A difference below 1 s is adopted after 5 minutes instead of slewed.
+From protocol 8, one bit of each Raft message marks a disputed clock. Throughput was not measured.
+
+**What remains.** A region that starts with wrong clocks while it reaches no other is believed. So is a majority of the cluster that is slow, by a node that is its region's sole
+outlier, and such a node also follows a fast one. Two correct voters of one region never do.
+
+**The simulator.** Its founders defer their first comparison for 30 s, and a reset time stays unnoticed for 120 s, so that the earlier scenarios still test the quorum time alone.
+With a comparison at the founding, `catalog_requests_do_not_grow_with_the_node_count` counted 164 requests instead of at most 120, because the founding of 216 nodes took another second.
+`overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways` failed too, as it does for [3 of 12 seeds](../bugs/open/saturated-gateway-refuses-late.md) without the change.

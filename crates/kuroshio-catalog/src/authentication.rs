@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    Authentication, Bundle, Check, FenceSubject, RequestError, SecretId, Unknown, UnknownReason,
+    Authentication, Bundle, Check, ClockState, FenceSubject, RequestError, SecretId, Unknown, UnknownReason,
     build_invalid_token_error,
 };
 
@@ -89,16 +89,26 @@ impl Catalog {
         }
     }
 
-    /// Refuses if this node's time has reached the `expires_at_ms` of `grant`. Without one, it reads no clock.
+    /// Refuses if this node's time has reached the `expires_at_ms` of `grant`. The error is retryable if the time may
+    /// have reached it. Without `expires_at_ms`, it reads no clock.
     pub fn require_unexpired_grant(&self, grant: &Grant) -> Result<(), Unknown> {
-        if let Grant::Scoped(record) = grant
-            && let Some(expires_at_ms) = record.definition.expires_at_ms
-            && self.estimate_time_ms() >= expires_at_ms
-        {
-            let message = format!("the bearer token has passed its expires_at_ms {expires_at_ms}");
-            return Err(Unknown::new(UnknownReason::Unauthenticated, message));
+        let Grant::Scoped(record) = grant else { return Ok(()) };
+        let Some(expires_at_ms) = record.definition.expires_at_ms else { return Ok(()) };
+        let now = self.client.cluster.read_clock();
+        if now.state != ClockState::Starting {
+            if self.estimate_time_ms() >= expires_at_ms {
+                let message = format!("the bearer token has passed its expires_at_ms {expires_at_ms}");
+                return Err(Unknown::new(UnknownReason::Unauthenticated, message));
+            }
+            if now.wall_ms + now.max_lag_ms < expires_at_ms {
+                return Ok(());
+            }
         }
-        Ok(())
+        let message = format!(
+            "other nodes have not confirmed this node's time, so the bearer token may have passed its expires_at_ms \
+             {expires_at_ms}"
+        );
+        Err(Unknown::new(UnknownReason::Unavailable, message))
     }
 
     /// Refuses if this node was removed from the cluster, or this process was replaced.
@@ -281,8 +291,11 @@ impl Catalog {
                      request may be a delayed copy of that rotation"
                 )));
             }
-            if self.require_unexpired_grant(&Grant::Scoped(current.record.clone())).is_err() {
-                return Err(build_conflict(format!("token {id} has expired; create a new token")));
+            if let Err(error) = self.require_unexpired_grant(&Grant::Scoped(current.record.clone())) {
+                return Err(match error.reason.is_retryable() {
+                    true => error.into(),
+                    false => build_conflict(format!("token {id} has expired; create a new token")),
+                });
             }
             let issued = self.generate_token(id, current.record.definition.clone(), Some(issued_at_ms));
             if self.swap_token(id, Some(&current), Record::Token(issued.record.clone())).await? {

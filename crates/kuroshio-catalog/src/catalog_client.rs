@@ -62,7 +62,8 @@ pub(crate) struct Page {
 #[derive(Clone)]
 pub struct CatalogClient {
     pub(crate) cluster: Arc<dyn ClusterClient>,
-    clock: Arc<Mutex<ClusterClock>>,
+    /// `None` until the first commit time arrives.
+    clock: Arc<Mutex<Option<ClusterClock>>>,
     /// The lead of the catalog's time over `clock` when the catalog last refused an id as expired.
     pub(crate) catalog_lead_ms: Arc<Mutex<u64>>,
 }
@@ -109,12 +110,7 @@ fn compute_window_bytes(previous_bytes: usize, elapsed_us: u64) -> usize {
 impl CatalogClient {
     /// Creates a client whose time starts at the node's wall clock.
     pub fn new(cluster: Arc<dyn ClusterClient>) -> Self {
-        let now = cluster.read_clock();
-        Self {
-            cluster,
-            clock: Arc::new(Mutex::new(ClusterClock::new(now.wall_ms, now))),
-            catalog_lead_ms: Arc::default(),
-        }
+        Self { cluster, clock: Arc::default(), catalog_lead_ms: Arc::default() }
     }
 
     /// Returns the access to shards, clocks and randomness.
@@ -124,12 +120,12 @@ impl CatalogClient {
 
     /// Takes the commit time of a reply that has just arrived.
     pub fn observe_commit_time(&self, commit_time_ms: u64) {
-        *self.clock.lock() = ClusterClock::new(commit_time_ms, self.cluster.read_clock());
+        *self.clock.lock() = Some(ClusterClock::new(commit_time_ms, self.cluster.read_clock()));
     }
 
     pub(crate) fn estimate_time_ms(&self) -> u64 {
         let now = self.cluster.read_clock();
-        self.clock.lock().estimate_time_ms(now)
+        self.clock.lock().as_ref().map_or(now.wall_ms, |clock| clock.estimate_time_ms(now))
     }
 
     pub(crate) fn generate_random_bytes<const N: usize>(&self) -> [u8; N] {

@@ -93,7 +93,7 @@ mod tests {
         let build_now = |wall_hours: i64, monotonic_hours: u64| Now {
             wall_ms: COMMIT_TIME_MS.saturating_add_signed(wall_hours * HOUR_MS),
             monotonic_us: monotonic_hours * 3_600_000_000,
-            pending_step_ms: 0,
+            ..Now::default()
         };
         // The clocks, in hours from the commit time, at the observation and 20 hours later.
         for (case, observed_wall_hours, wall_hours, monotonic_hours) in [

@@ -29,7 +29,7 @@ mod watermarks;
 
 pub use config::CoreConfig;
 pub use node_clock::{
-    CLOCK_AGREEMENT_DURATION, CLOCK_SLEW_DIVISOR, CLOCK_UPDATE_INTERVAL, NodeClock, SystemReading,
+    CLOCK_AGREEMENT_DURATION, CLOCK_START_POLL_INTERVAL, CLOCK_UPDATE_INTERVAL, NodeClock, SystemReading,
 };
 pub use node_core::NodeCore;
 pub use output::{NodeOutput, Outputs};

@@ -1,35 +1,43 @@
-//! The node's time, which does not follow the steps of its wall clock.
+//! The node's time, which follows neither the steps of its wall clock nor a wall clock that is wrong at the start.
 //!
-//! It is the wall clock's reading at the start of the process plus the elapsed time. It moves only toward the wall clock:
+//! It is the wall clock's reading at the start of the process plus the elapsed time. The node compares it with the times
+//! of its peers before its replicas run, and regularly afterwards:
 //!
-//! - A difference of up to [`MAX_AGREED_DIFFERENCE_US`] is slewed at 0.1%.
-//! - A step is adopted at once as far as it leads to the time of a majority of the region's nodes.
-//! - A step is adopted in full once the wall clocks of such a majority have agreed on it for [`CLOCK_AGREEMENT_DURATION`].
+//! - A time that is ahead of a majority's goes back, which expires nothing.
+//! - A time that is behind a majority's goes forward. It passes the wall clock only if no node of the region shares it.
+//! - A step is adopted once the wall clocks of a majority of all regions have agreed on it for [`CLOCK_AGREEMENT_DURATION`].
 //!
-//! Until then, [`Now::pending_step_ms`] makes TTLs count from the later time. A node queries its peers only while its wall
-//! clock differs from its time. `journal/decisions/node-clock.md` has the alternatives.
+//! Where that leaves several times that may be correct, deadlines pass by the earliest, and TTLs count from the latest or
+//! are refused. `journal/decisions/node-clock.md` has the alternatives.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicI64, Ordering};
+mod round;
+
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use kuroshio_catalog::Topology;
-use kuroshio_proto::{NodeId, Now, codec};
+use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, NodeId, Now, codec};
 use kuroshio_replica::MessagePriority;
 use kuroshio_routing::{ServiceId, encode_service_message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::round::{Answer, MAX_AGREED_DIFFERENCE_US, OriginBounds, Round};
 use crate::Outputs;
 
-/// The interval at which the host calls [`NodeClock::update_time`].
+/// The longest interval between two calls of [`NodeClock::update_time`].
 pub const CLOCK_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval at which a host tests whether [`ClockState::Starting`] has ended. Until then it runs no turn of a replica,
+/// which would report the time and act on it.
+pub const CLOCK_START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// It outlasts a wrong answer of a time server until the next poll, and ends soon after a boot before NTP.
 pub const CLOCK_AGREEMENT_DURATION: Duration = Duration::from_secs(300);
-/// The elapsed time in which slewing changes the node's time by one unit.
-pub const CLOCK_SLEW_DIVISOR: i64 = 1000;
-/// Two clocks agree if they differ by at most this.
-const MAX_AGREED_DIFFERENCE_US: i64 = 1_000_000;
+/// The interval at which a starting node repeats its queries, whose links may not exist yet.
+const START_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// The time for which a starting node waits for a majority. It covers a handshake and a query between distant regions.
+const START_TIMEOUT_US: i64 = 2_000_000;
+/// The interval between rounds while the clocks agree. They reveal a time that has drifted or stood still.
+const IDLE_ROUND_INTERVAL_US: i64 = 30_000_000;
 /// A smaller difference is not worth messages, whose delay would be similar.
 const MIN_QUERIED_DIFFERENCE_US: i64 = 10_000;
 /// An agreement continues across rounds with lost messages for this time.
@@ -61,46 +69,101 @@ struct PeerReading {
     wall_us: i64,
 }
 
-/// Each variant holds [`Round::start_us`].
+/// Each variant holds the [`SystemReading::elapsed_us`] at which the query was sent.
 #[derive(Serialize, Deserialize)]
 enum ClockMessage {
     Query(i64),
     Answer(i64, PeerReading),
 }
 
-/// One query to each live node of the region. All its local times are values of [`SystemReading::elapsed_us`].
-struct Round {
-    start_us: i64,
-    /// The answer of each peer, with the time of its receipt.
-    answers: BTreeMap<NodeId, Option<(PeerReading, i64)>>,
+/// The result of the rounds so far.
+#[derive(Debug, Clone, Copy)]
+struct Estimate {
+    /// The node's time at which [`SystemReading::elapsed_us`] was 0.
+    origin_us: i64,
+    /// How far the time may be behind, because it was taken from answers with a delay.
+    max_delay_us: i64,
+    /// How far the time is ahead of peers that may be correct, and how far it is behind such peers.
+    lead_us: i64,
+    lag_us: i64,
+    /// The origin of a wall clock that is ahead of a majority's.
+    outvoted_wall: Option<OutvotedWall>,
+    is_compared: bool,
+    /// Whether a majority of all regions has agreed with the time. A later tie then does not put it in doubt.
+    is_confirmed: bool,
 }
 
-impl Round {
-    /// Returns the size of a majority of the peers and this node.
-    fn get_majority_count(&self) -> usize {
-        self.answers.len().div_ceil(2) + 1
+#[derive(Debug, Clone, Copy)]
+struct OutvotedWall {
+    origin_us: i64,
+    /// See [`Round::is_local_outlier`].
+    is_local_outlier: bool,
+}
+
+impl Estimate {
+    fn from_origin(origin_us: i64) -> Self {
+        Self {
+            origin_us,
+            max_delay_us: 0,
+            lead_us: 0,
+            lag_us: 0,
+            outvoted_wall: None,
+            is_compared: false,
+            is_confirmed: false,
+        }
     }
 
-    /// Returns the origin nearest to `origin_us` whose time may be that of a majority, which consists only of peers.
-    fn clamp_to_majority(&self, origin_us: i64, elapsed_us: i64) -> i64 {
-        let mut times_us: Vec<_> = self.answers.values().flatten().map(|(peer, _)| peer.time_us).collect();
-        times_us.sort_unstable();
-        let Some(excess_count) = times_us.len().checked_sub(self.get_majority_count()) else {
-            return origin_us;
+    /// Takes the time of the peers at `median`, exactly if the wall clock has it too.
+    fn adopt_median(&mut self, median: OriginBounds, wall_origin_us: i64) {
+        (self.origin_us, self.max_delay_us) = match (median.min_us..=median.max_us).contains(&wall_origin_us)
+        {
+            true => (wall_origin_us, 0),
+            false => (median.min_us, median.max_us - median.min_us),
         };
-        // Each peer read its clocks between the start of the round and the present.
-        let min_origin_us = times_us[excess_count] - elapsed_us;
-        let max_origin_us = times_us[self.get_majority_count() - 1] - self.start_us;
-        origin_us.max(min_origin_us).min(max_origin_us)
     }
 
-    /// Returns whether a majority's wall clocks, with that of this node, agree on `wall_origin_us`.
-    fn has_wall_majority(&self, wall_origin_us: i64) -> bool {
-        let agreeing_peers = self.answers.values().flatten().filter(|(peer, receipt_us)| {
-            (self.start_us - MAX_AGREED_DIFFERENCE_US..=receipt_us + MAX_AGREED_DIFFERENCE_US)
-                .contains(&(peer.wall_us - wall_origin_us))
-        });
-        agreeing_peers.count() + 1 >= self.get_majority_count()
+    /// Moves the time as far as the times in `round` permit, and records the doubt that remains.
+    fn compare_times(&mut self, round: &Round, wall_origin_us: i64) {
+        let find_medians = |origin_us| round.find_medians(|peer| peer.time, origin_us);
+        let Some(medians) = find_medians(self.origin_us) else { return };
+        let origin_us = self.origin_us;
+        if medians.upper.is_before(origin_us) {
+            self.adopt_median(medians.upper, wall_origin_us);
+        } else if medians.lower.is_after(origin_us)
+            && (!medians.lower.is_after(wall_origin_us)
+                || round.is_local_outlier(|peer| peer.time, origin_us))
+        {
+            self.adopt_median(medians.lower, wall_origin_us);
+        } else if !self.is_confirmed
+            && medians.upper.is_after(origin_us)
+            && !medians.upper.is_after(wall_origin_us)
+        {
+            // The wall clock decides the tie.
+            self.adopt_median(medians.upper, wall_origin_us);
+        } else {
+            self.origin_us = (origin_us.max(medians.lower.min_us).min(medians.upper.max_us))
+                .clamp(origin_us.min(wall_origin_us), origin_us.max(wall_origin_us));
+        }
+        let origin_us = self.origin_us;
+        let medians = find_medians(origin_us).expect("the same peers have answered");
+        self.is_confirmed |= round.confirms_origin(|peer| peer.time, origin_us);
+        let is_leading = !self.is_confirmed && medians.lower.is_before(origin_us);
+        self.lead_us = if is_leading { origin_us - medians.lower.min_us } else { 0 };
+        let later_median = if self.is_confirmed { medians.lower } else { medians.upper };
+        self.lag_us = if later_median.is_after(origin_us) { later_median.max_us - origin_us } else { 0 };
+    }
+
+    /// Records whether the wall clocks in `round` refute a step forward. A tie leaves the previous result.
+    fn compare_wall_clocks(&mut self, round: &Round, wall_origin_us: i64) {
+        let Some(medians) = round.find_medians(|peer| peer.wall, wall_origin_us) else {
+            return;
+        };
+        if medians.upper.is_before(wall_origin_us) {
+            let is_local_outlier = round.is_local_outlier(|peer| peer.wall, wall_origin_us);
+            self.outvoted_wall = Some(OutvotedWall { origin_us: wall_origin_us, is_local_outlier });
+        } else if !medians.lower.is_before(wall_origin_us) {
+            self.outvoted_wall = None;
+        }
     }
 }
 
@@ -111,50 +174,74 @@ struct Agreement {
     last_round_us: i64,
 }
 
-struct Adoption {
-    last_update_us: i64,
+#[derive(Default)]
+struct Comparison {
     round: Option<Round>,
     agreement: Option<Agreement>,
+    /// The elapsed time of the next round, unless the wall clock differs from the time before.
+    next_round_us: i64,
 }
 
 /// The source of every [`Now`] of a process. See the module documentation.
 pub struct NodeClock {
     node: NodeId,
-    /// The node's time at which [`SystemReading::elapsed_us`] was 0. It changes only under the lock of `adoption`.
-    origin_us: AtomicI64,
-    adoption: Mutex<Adoption>,
+    /// It changes only under the lock of `comparison`.
+    estimate: ArcSwap<Estimate>,
+    comparison: Mutex<Comparison>,
 }
 
 impl NodeClock {
-    /// Starts at the wall clock's time.
+    /// Starts at the wall clock's time, in [`ClockState::Starting`].
     pub fn new(node: NodeId, reading: SystemReading) -> Self {
-        let adoption = Adoption { last_update_us: reading.elapsed_us, round: None, agreement: None };
-        Self { node, origin_us: reading.get_wall_origin_us().into(), adoption: adoption.into() }
+        let estimate = ArcSwap::from_pointee(Estimate::from_origin(reading.get_wall_origin_us()));
+        Self { node, estimate, comparison: Mutex::default() }
     }
 
-    /// Takes the wall clock's time, as a start of the process does. Only fault injection calls this.
-    pub fn reset_time(&self, reading: SystemReading) {
-        let _adoption = self.adoption.lock();
-        self.origin_us.store(reading.get_wall_origin_us(), Ordering::Relaxed);
+    /// Takes the wall clock's time, and compares it after `delay` at the latest. Only fault injection calls this.
+    pub fn reset_time(&self, reading: SystemReading, delay: Duration) {
+        let mut comparison = self.comparison.lock();
+        let next_round_us = reading.elapsed_us + delay.as_micros() as i64;
+        *comparison = Comparison { next_round_us, ..Comparison::default() };
+        let estimate = Estimate { is_compared: true, ..Estimate::from_origin(reading.get_wall_origin_us()) };
+        self.estimate.store(estimate.into());
     }
 
     /// Returns the node's Unix time.
     pub fn get_time_us(&self, reading: SystemReading) -> i64 {
-        self.origin_us.load(Ordering::Relaxed) + reading.elapsed_us
+        self.estimate.load().origin_us + reading.elapsed_us
     }
 
     /// Returns the time in the form that the protocols take. It takes no lock.
     pub fn convert_reading(&self, reading: SystemReading) -> Now {
-        let time_us = self.get_time_us(reading);
+        let estimate = **self.estimate.load();
+        let wall_origin_us = reading.get_wall_origin_us();
+        let outvoted_wall = estimate
+            .outvoted_wall
+            .filter(|wall| (wall.origin_us - wall_origin_us).abs() <= MAX_AGREED_DIFFERENCE_US);
+        let min_origin_us = estimate.origin_us - estimate.lead_us;
+        let max_lag_us = estimate.lead_us + estimate.lag_us.max(estimate.max_delay_us);
+        let pending_step_us = match outvoted_wall {
+            Some(OutvotedWall { is_local_outlier: true, .. }) => max_lag_us,
+            _ => max_lag_us.max(wall_origin_us - min_origin_us),
+        };
+        let disputed_us = if outvoted_wall.is_some() { pending_step_us } else { max_lag_us };
         Now {
             monotonic_us: reading.monotonic_us,
-            wall_ms: time_us.max(0) as u64 / 1000,
-            pending_step_ms: (reading.wall_us.clamp(0, MAX_TIME_US) - time_us).max(0) as u64 / 1000,
+            wall_ms: (min_origin_us + reading.elapsed_us).max(0) as u64 / 1000,
+            pending_step_ms: pending_step_us as u64 / 1000,
+            max_lag_ms: max_lag_us as u64 / 1000,
+            state: if !estimate.is_compared {
+                ClockState::Starting
+            } else if disputed_us as u64 / 1000 > MAX_TTL_EXTENSION_MS {
+                ClockState::Disputed
+            } else {
+                ClockState::Undisputed
+            },
         }
     }
 
     fn measure_wall_lead_us(&self, reading: SystemReading) -> i64 {
-        reading.get_wall_origin_us() - self.origin_us.load(Ordering::Relaxed)
+        reading.get_wall_origin_us() - self.estimate.load().origin_us
     }
 
     /// Returns how far the wall clock is ahead of the node's time, or behind it if negative, unless the two agree.
@@ -162,30 +249,35 @@ impl NodeClock {
         Some(self.measure_wall_lead_us(reading)).filter(|lead_us| lead_us.abs() > MAX_AGREED_DIFFERENCE_US)
     }
 
-    /// Slews the time, and queries the live nodes of the region if the wall clock still differs from it.
-    pub fn update_time(&self, reading: SystemReading, topology: &Topology, outputs: &mut Outputs) {
-        let mut adoption = self.adoption.lock();
-        let interval_us =
-            reading.elapsed_us - std::mem::replace(&mut adoption.last_update_us, reading.elapsed_us);
-        if self.find_disagreement_us(reading).is_none() {
-            let max_slew_us = interval_us.max(0) / CLOCK_SLEW_DIVISOR;
-            let slew_us = self.measure_wall_lead_us(reading).clamp(-max_slew_us, max_slew_us);
-            self.origin_us.fetch_add(slew_us, Ordering::Relaxed);
+    /// Ends an unfinished round, and begins one if it is due. The host calls it at the start, and then after each
+    /// returned delay.
+    pub fn update_time(
+        &self,
+        reading: SystemReading,
+        topology: &Topology,
+        outputs: &mut Outputs,
+    ) -> Duration {
+        let mut comparison = self.comparison.lock();
+        let is_starting = || !self.estimate.load().is_compared;
+        let has_ended =
+            |round: &Round| !is_starting() || reading.elapsed_us - round.start_us >= START_TIMEOUT_US;
+        if comparison.round.as_ref().is_some_and(has_ended) {
+            self.finish_round(&mut comparison, reading);
         }
-        if self.measure_wall_lead_us(reading).abs() < MIN_QUERIED_DIFFERENCE_US {
-            (adoption.round, adoption.agreement) = (None, None);
-            return;
-        }
-        let mut round = Round { start_us: reading.elapsed_us, answers: BTreeMap::new() };
-        for (&peer, record) in &topology.nodes {
-            if peer != self.node && peer.get_region() == self.node.get_region() && !record.is_dead {
-                round.answers.insert(peer, None);
-                send_clock_message(peer, &ClockMessage::Query(round.start_us), outputs);
+        if reading.elapsed_us >= comparison.next_round_us
+            || self.measure_wall_lead_us(reading).abs() >= MIN_QUERIED_DIFFERENCE_US
+            || is_starting()
+        {
+            let round =
+                comparison.round.get_or_insert_with(|| Round::new(self.node, reading.elapsed_us, topology));
+            for peer in round.iter_silent_peers() {
+                send_clock_message(peer, &ClockMessage::Query(reading.elapsed_us), outputs);
+            }
+            if round.answers.is_empty() {
+                self.finish_round(&mut comparison, reading);
             }
         }
-        adoption.round = Some(round);
-        // The only node of a region is its majority.
-        self.adopt_step(&mut adoption, reading);
+        if is_starting() { START_QUERY_INTERVAL } else { CLOCK_UPDATE_INTERVAL }
     }
 
     /// Handles a message for [`ServiceId::Clock`]. Ignores a malformed one, and an answer to an earlier round.
@@ -197,43 +289,61 @@ impl NodeClock {
         outputs: &mut Outputs,
     ) {
         match codec::decode(message) {
-            Ok(ClockMessage::Query(start_us)) => {
+            Ok(ClockMessage::Query(query_us)) => {
                 let own = PeerReading { time_us: self.get_time_us(reading), wall_us: reading.wall_us };
-                send_clock_message(sender, &ClockMessage::Answer(start_us, own), outputs);
+                send_clock_message(sender, &ClockMessage::Answer(query_us, own), outputs);
             }
-            Ok(ClockMessage::Answer(start_us, PeerReading { time_us, wall_us })) => {
-                let [time_us, wall_us] = [time_us, wall_us].map(|value_us| value_us.clamp(0, MAX_TIME_US));
-                let mut adoption = self.adoption.lock();
-                let round = adoption.round.as_mut().filter(|round| round.start_us == start_us);
-                if let Some(answer) = round.and_then(|round| round.answers.get_mut(&sender)) {
-                    *answer = Some((PeerReading { time_us, wall_us }, reading.elapsed_us));
-                    self.adopt_step(&mut adoption, reading);
-                }
-            }
+            Ok(ClockMessage::Answer(query_us, peer)) => self.record_answer(reading, sender, query_us, peer),
             Err(_) => {}
         }
     }
 
-    /// Moves the time toward the wall clock as far as the answers of the current round permit.
-    fn adopt_step(&self, Adoption { round, agreement, .. }: &mut Adoption, reading: SystemReading) {
-        let Some(round) = round else { return };
-        let (origin_us, wall_origin_us) =
-            (self.origin_us.load(Ordering::Relaxed), reading.get_wall_origin_us());
-        let mut next_origin_us = (round.clamp_to_majority(origin_us, reading.elapsed_us))
-            .clamp(origin_us.min(wall_origin_us), origin_us.max(wall_origin_us));
+    fn record_answer(&self, reading: SystemReading, sender: NodeId, query_us: i64, peer: PeerReading) {
+        let mut comparison = self.comparison.lock();
+        let round = comparison.round.as_mut();
+        let Some(round) = round.filter(|round| (round.start_us..=reading.elapsed_us).contains(&query_us))
+        else {
+            return;
+        };
+        let Some(answer) = round.answers.get_mut(&sender) else { return };
+        let [time, wall] = [peer.time_us, peer.wall_us].map(|time_us| {
+            let time_us = time_us.clamp(0, MAX_TIME_US);
+            OriginBounds { min_us: time_us - reading.elapsed_us, max_us: time_us - query_us }
+        });
+        *answer = Some(Answer { time, wall });
+        // Further answers cannot outvote a majority of all regions, so a start does not wait for them.
+        let estimate = **self.estimate.load();
+        if round.iter_silent_peers().next().is_none()
+            || (!estimate.is_compared && round.confirms_origin(|peer| peer.time, estimate.origin_us))
+        {
+            self.finish_round(&mut comparison, reading);
+        }
+    }
+
+    fn finish_round(&self, comparison: &mut Comparison, reading: SystemReading) {
+        let round = comparison.round.take().expect("a round has begun");
+        let (mut estimate, wall_origin_us) = (**self.estimate.load(), reading.get_wall_origin_us());
+        let is_settled = (wall_origin_us - estimate.origin_us).abs() < MIN_QUERIED_DIFFERENCE_US
+            && round.confirms_origin(|peer| peer.time, estimate.origin_us);
+        estimate.compare_times(&round, wall_origin_us);
+        estimate.compare_wall_clocks(&round, wall_origin_us);
+
+        let agreement = &mut comparison.agreement;
         agreement.take_if(|agreement| {
-            (agreement.wall_origin_us - wall_origin_us).abs() > MAX_AGREED_DIFFERENCE_US
+            is_settled
+                || (agreement.wall_origin_us - wall_origin_us).abs() > MAX_AGREED_DIFFERENCE_US
                 || round.start_us - agreement.last_round_us > MAX_AGREEMENT_GAP_US
         });
-        if round.has_wall_majority(wall_origin_us) {
+        if !is_settled && round.confirms_origin(|peer| peer.wall, wall_origin_us) {
             let first_round_us =
                 agreement.as_ref().map_or(round.start_us, |agreement| agreement.first_round_us);
             *agreement = Some(Agreement { wall_origin_us, first_round_us, last_round_us: round.start_us });
             if round.start_us - first_round_us >= CLOCK_AGREEMENT_DURATION.as_micros() as i64 {
-                next_origin_us = wall_origin_us;
+                estimate = Estimate { is_confirmed: true, ..Estimate::from_origin(wall_origin_us) };
             }
         }
-        self.origin_us.store(next_origin_us, Ordering::Relaxed);
+        self.estimate.store(Estimate { is_compared: true, ..estimate }.into());
+        comparison.next_round_us = reading.elapsed_us + if is_settled { IDLE_ROUND_INTERVAL_US } else { 0 };
     }
 }
 

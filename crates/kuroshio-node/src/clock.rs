@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
-use kuroshio_core::{CLOCK_AGREEMENT_DURATION, CLOCK_UPDATE_INTERVAL, NodeClock, SystemReading};
-use kuroshio_proto::{NodeId, Now};
+use kuroshio_core::{
+    CLOCK_AGREEMENT_DURATION, CLOCK_START_POLL_INTERVAL, CLOCK_UPDATE_INTERVAL, NodeClock, SystemReading,
+};
+use kuroshio_proto::{ClockState, NodeId, Now};
 
 use crate::node::Node;
 
@@ -77,24 +79,30 @@ impl Clock {
         self.time.convert_reading(self.system.read_clocks())
     }
 
+    pub async fn wait_for_first_comparison(&self) {
+        while self.read_now().state == ClockState::Starting {
+            tokio::time::sleep(CLOCK_START_POLL_INTERVAL).await;
+        }
+    }
+
     /// Converts a deadline to a timer's form. A distant one becomes one hour after `now`.
     pub fn convert_deadline(&self, now: Now, deadline_us: u64) -> tokio::time::Instant {
         (self.system.origin + Duration::from_micros(deadline_us.min(now.monotonic_us + 3_600_000_000))).into()
     }
 
-    /// Steps the wall clock. With `resets_time`, the node's time follows at once, as at a start.
+    /// Steps the wall clock. With `resets_time`, the node's time follows at once, until its next comparison.
     pub fn inject_wall_offset(&self, offset_ms: i64, resets_time: bool) {
         self.system.wall_offset_us.store(offset_ms.saturating_mul(1000), Ordering::Relaxed);
         if resets_time {
-            self.time.reset_time(self.system.read_clocks_precisely());
+            self.time.reset_time(self.system.read_clocks_precisely(), CLOCK_UPDATE_INTERVAL);
         }
     }
 
     pub fn describe_disagreement(&self) -> Option<String> {
         let lead_us = self.time.find_disagreement_us(self.system.read_clocks_precisely())?;
         Some(format!(
-            "its wall clock has stepped, and is {} the node's time; the node adopts the step once the wall clocks of most \
-             nodes of its region have agreed on it for {} s",
+            "its wall clock is {} the node's time; the node adopts that clock once the wall clocks of most \
+             nodes of most regions have agreed on it for {} s",
             describe_lead(lead_us / 1000),
             CLOCK_AGREEMENT_DURATION.as_secs()
         ))
@@ -109,11 +117,11 @@ pub(crate) fn describe_lead(lead_ms: i64) -> String {
 impl Node {
     pub(crate) async fn run_clock_updates(&self) {
         loop {
-            tokio::time::sleep(CLOCK_UPDATE_INTERVAL).await;
             let (Clock { system, time }, topology) = (&self.clock, self.get_catalog().get_topology());
-            self.update_core(|_, _, outputs| {
+            let delay = self.update_core(|_, _, outputs| {
                 time.update_time(system.read_clocks_precisely(), &topology, outputs)
             });
+            tokio::time::sleep(delay).await;
         }
     }
 

@@ -22,6 +22,7 @@ const MIN_DEDICATED_LOOP_COUNT: usize = 3;
 
 /// Runs `shard_loop` until its replica is removed.
 pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
+    node.clock.wait_for_first_comparison().await;
     while run_turns(&node, &mut shard_loop, None).await.is_continue() {
         let (output_node, handle) = (node.clone(), shard_loop.get_handle().clone());
         let (sender, output_task) = spawn_output_task(move |mut replica_outputs| {

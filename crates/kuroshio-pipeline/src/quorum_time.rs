@@ -27,6 +27,8 @@ pub struct QuorumTime {
     pub completed_round: u64,
     /// A time that the clocks of a quorum had not passed when `completed_round` began.
     pub round_limit_ms: u64,
+    /// Whether a TTL that counts from `round_limit_ms` may last much too long, because clocks contradict that time.
+    pub is_disputed: bool,
 }
 
 impl From<u64> for QuorumTime {

@@ -106,6 +106,8 @@ pub(crate) enum Refusal {
     LateExpiry {
         delay_ms: u64,
     },
+    /// See [`QuorumTime::is_disputed`](crate::QuorumTime::is_disputed).
+    DisputedClocks,
     /// The copy on this shard may have other commits.
     DivergedCopy(ShardId),
     /// The request does not belong to the load of the settings.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kuroshio_budget::DiskCredit;
 use kuroshio_proto::codec::{self, DecodeError};
-use kuroshio_proto::{FenceSet, NodeId, TransitGuard};
+use kuroshio_proto::{ClockState, FenceSet, NodeId, Now, ProtocolVersion, TransitGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::entry_log::{Entry, EntryPosition};
@@ -19,6 +19,8 @@ const WIRE_VERSION: u8 = 1;
 
 /// The limit of terms, indexes and times, far below an arithmetic overflow.
 const MAX_NUMBER: u64 = 1 << 62;
+/// Marks a sender in [`ClockState::Disputed`].
+const DISPUTED_CLOCK_BIT: u64 = MAX_NUMBER >> 1;
 /// The appends that a leader may have in flight to one follower.
 pub(crate) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 4096;
 
@@ -30,7 +32,31 @@ pub(crate) struct Header {
     pub term: u64,
     /// The fields of the sender's `Now`, from which the leader derives the quorum time.
     pub wall_ms: u64,
-    pub pending_step_ms: u64,
+    /// From cluster version 8, it may include [`DISPUTED_CLOCK_BIT`].
+    pending_step_ms: u64,
+}
+
+impl Header {
+    pub fn new(
+        sender: ReplicaId,
+        recipient: ReplicaId,
+        term: u64,
+        now: Now,
+        version: ProtocolVersion,
+    ) -> Self {
+        let is_disputed = now.state == ClockState::Disputed && version >= ProtocolVersion::V8;
+        let pending_step_ms = now.pending_step_ms | if is_disputed { DISPUTED_CLOCK_BIT } else { 0 };
+        Self { sender, recipient, term, wall_ms: now.wall_ms, pending_step_ms }
+    }
+
+    /// See [`Now::get_later_time_ms`].
+    pub fn get_later_time_ms(self) -> u64 {
+        self.wall_ms + (self.pending_step_ms & !DISPUTED_CLOCK_BIT)
+    }
+
+    pub fn is_clock_disputed(self) -> bool {
+        self.pending_step_ms & DISPUTED_CLOCK_BIT != 0
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

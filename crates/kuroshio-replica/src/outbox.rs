@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
 use kuroshio_proto::{
-    Flow, LivenessProbe, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown,
-    UnknownReason,
+    Flow, LivenessProbe, MoveAssignment, NodeId, Now, ProtocolVersion, ReplyAddress, ShardReply,
+    TransitGuard, Unknown, UnknownReason,
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
@@ -72,6 +72,7 @@ pub(crate) struct Outbox {
     /// The header fields of the messages that are sent next.
     pub sender: ReplicaId,
     pub now: Now,
+    pub cluster_version: ProtocolVersion,
     pub outputs: Vec<ReplicaOutput>,
     pub replies: Vec<(ReplyAddress, ShardReply)>,
     pub sent_message_count: u64,
@@ -79,7 +80,15 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(instance: u64, sender: ReplicaId, now: Now) -> Self {
-        Self { instance, sender, now, outputs: Vec::new(), replies: Vec::new(), sent_message_count: 0 }
+        Self {
+            instance,
+            sender,
+            now,
+            cluster_version: ProtocolVersion::FIRST,
+            outputs: Vec::new(),
+            replies: Vec::new(),
+            sent_message_count: 0,
+        }
     }
 
     pub fn send_message(&mut self, to: Address, term: u64, body: &Body) {
@@ -114,8 +123,7 @@ impl Outbox {
             Body::Append(_) => MessagePriority::Replication,
             _ => MessagePriority::Control,
         };
-        let Now { wall_ms, pending_step_ms, .. } = self.now;
-        let header = Header { sender, recipient: to.id, term, wall_ms, pending_step_ms };
+        let header = Header::new(sender, to.id, term, self.now, self.cluster_version);
         self.sent_message_count += 1;
         self.outputs.push(ReplicaOutput::Send {
             to: to.node,

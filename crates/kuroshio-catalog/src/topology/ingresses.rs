@@ -55,6 +55,14 @@ impl Topology {
         nodes
     }
 
+    /// Iterates over the nodes of another `region` in the order in which `gateway` uses them as ingresses.
+    pub fn iter_ingresses(&self, region: RegionId, gateway: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        let mut nodes = self.order_ingress_nodes(region, gateway);
+        let first_index = get_first_ingress_index(gateway, nodes.len());
+        nodes.rotate_left(first_index);
+        nodes.into_iter()
+    }
+
     /// Tells the `router` of `node` about the regions and shards. Returns the peers that need a warm link.
     pub fn configure_router<C>(&self, node: NodeId, router: &mut Router<C>) -> BTreeSet<NodeId> {
         let local_region = node.get_region();

@@ -300,6 +300,14 @@ impl Database {
                      expected at most {MAX_TIME_LEAD_MS}; bundles without a TTL are accepted"
                 ),
             ),
+            Refusal::DisputedClocks => encode_unknown(
+                UnknownReason::Unavailable,
+                format!(
+                    "the clocks of the replicas or regions differ by more than {} ms, and it is unknown which are correct; \
+                     bundles without a TTL are accepted",
+                    kuroshio_proto::MAX_TTL_EXTENSION_MS
+                ),
+            ),
             Refusal::DivergedCopy(shard) => encode_diverged_copy(shard),
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::SubstituteBundle => encode_unknown(

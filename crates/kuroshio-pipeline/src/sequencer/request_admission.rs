@@ -1,7 +1,7 @@
 //! Decides whether a bundle or cancellation takes a sequence number, and reserves what its evaluation may write.
 
-use kuroshio_proto::Bundle;
 use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
+use kuroshio_proto::{Bundle, Expiry};
 
 use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
 use crate::format::descriptor::select_earliest;
@@ -13,9 +13,16 @@ use crate::requests::RequestIndex;
 const BURST_NS: u64 = 1_000_000_000;
 
 /// Refuses a tenant's `bundle` if one of its keys would expire much too late. The cluster needs its own keys in any case.
-fn require_timely_expiries(bundle: &Bundle, Cut { database, batch, .. }: &Cut<'_>) -> Result<(), Refusal> {
-    if batch.time.clock_ms == batch.time.commit_ms || database.is_system() {
+fn require_timely_expiries(
+    bundle: &Bundle,
+    Cut { database, batch, context, .. }: &Cut<'_>,
+) -> Result<(), Refusal> {
+    let is_disputed = context.quorum_time.is_disputed;
+    if (batch.time.clock_ms == batch.time.commit_ms && !is_disputed) || database.is_system() {
         return Ok(());
+    }
+    if is_disputed && bundle.iter_expiries().any(|expiry| matches!(expiry, Expiry::AfterMs(_))) {
+        return Err(Refusal::DisputedClocks);
     }
     let delay_ms = bundle.iter_expiries().find_map(|expiry| batch.time.find_excessive_delay_ms(expiry));
     delay_ms.map_or(Ok(()), |delay_ms| Err(Refusal::LateExpiry { delay_ms }))

@@ -3,12 +3,12 @@
 //! Every quorum has a correct clock. The lowest reading of a quorum is therefore not after the present, and the highest
 //! reading of a quorum that answered a heartbeat round is not before the start of that round. Neither bound depends on
 //! the leader's monotonic clock, on pauses or on the delay of messages. The upper bound also covers a step of the wall
-//! clocks that the voters have not adopted yet.
+//! clocks that the voters have not adopted yet. A limit that no quorum of undisputed clocks supports starts no TTL.
 
 use std::collections::VecDeque;
 
 use kuroshio_pipeline::QuorumTime;
-use kuroshio_proto::Now;
+use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, Now};
 
 use super::Leader;
 use super::replication::Peer;
@@ -20,6 +20,8 @@ pub(super) struct ClockReading {
     pub wall_ms: u64,
     /// See [`Now::get_later_time_ms`].
     pub later_time_ms: u64,
+    /// See [`ClockState::Disputed`].
+    pub is_disputed: bool,
     /// The leader's clocks at the receipt.
     pub received_at: Now,
 }
@@ -34,10 +36,18 @@ struct RoundBounds {
     confirmed_ms: u64,
     /// A time that a quorum had not passed at the start, or `u64::MAX` until a quorum has answered.
     limit_ms: u64,
+    /// A time that the later times of a quorum of undisputed clocks have reached, or 0.
+    supported_limit_ms: u64,
     /// The first round after `limit_ms` became known, and whether a quorum has answered it. Correct clocks have then
     /// reached the limit, even if their first answers were far apart.
     recheck_round: Option<u64>,
     is_rechecked: bool,
+}
+
+impl RoundBounds {
+    fn is_disputed(&self) -> bool {
+        self.limit_ms.saturating_sub(self.supported_limit_ms) > MAX_TTL_EXTENSION_MS
+    }
 }
 
 #[derive(Default)]
@@ -74,9 +84,14 @@ fn is_peer_reachable(context: &Context, peer: &Peer) -> bool {
 
 impl Leader {
     /// Returns the highest time that a quorum has reached, or 0 if too few clocks are known.
-    fn find_lower_bound_ms(&self, context: &Context, get_time_ms: impl Fn(&Peer) -> Option<u64>) -> u64 {
+    fn find_lower_bound_ms(
+        &self,
+        context: &Context,
+        own_time_ms: u64,
+        get_time_ms: impl Fn(&Peer) -> Option<u64>,
+    ) -> u64 {
         context.membership.find_quorum_value(|voter| {
-            self.peers.get(&voter.id).map_or(context.clock.now.wall_ms, |peer| get_time_ms(peer).unwrap_or(0))
+            self.peers.get(&voter.id).map_or(own_time_ms, |peer| get_time_ms(peer).unwrap_or(0))
         })
     }
 
@@ -131,7 +146,8 @@ impl Leader {
 
     /// Applies the answers so far to the incomplete rounds up to `last_round`.
     pub(super) fn narrow_round_bounds(&mut self, context: &Context, last_round: u64) {
-        let answered_round = self.find_answered_round(context);
+        let (answered_round, now) = (self.find_answered_round(context), context.clock.now);
+        let own_limit_ms = if now.state == ClockState::Disputed { 0 } else { now.get_later_time_ms() };
         let mut rounds = std::mem::take(&mut self.quorum_clock.rounds);
         let first_index =
             rounds.partition_point(|(bounds, _)| bounds.round <= self.quorum_clock.completed.round);
@@ -140,7 +156,11 @@ impl Leader {
         {
             let get_answer =
                 |peer: &Peer| (peer.answered_round >= bounds.round).then_some(peer.answered_reading);
-            bounds.confirmed_ms = self.find_lower_bound_ms(context, |peer| Some(get_answer(peer)?.wall_ms));
+            bounds.confirmed_ms =
+                self.find_lower_bound_ms(context, now.wall_ms, |peer| Some(get_answer(peer)?.wall_ms));
+            bounds.supported_limit_ms = self.find_lower_bound_ms(context, own_limit_ms, |peer| {
+                Some(get_answer(peer).filter(|reading| !reading.is_disputed)?.later_time_ms)
+            });
             let limit_ms = self.find_upper_bound_ms(context, started_at.get_later_time_ms(), |peer| {
                 Some(get_answer(peer)?.later_time_ms)
             });
@@ -164,7 +184,8 @@ impl Leader {
                 < timing.election_timeout_us + timing.stall_timeout_us
                 && self.has_reachable_voter(context, |peer| peer.answered_round < bounds.round)
         };
-        skew_ms == 0 || (bounds.is_rechecked && !can_await_skew && !can_await_voter())
+        (skew_ms == 0 && !bounds.is_disputed())
+            || (bounds.is_rechecked && !can_await_skew && !can_await_voter())
     }
 
     /// Completes rounds, and returns the present time.
@@ -187,6 +208,7 @@ impl Leader {
                 next_round,
                 completed_round: next_round,
                 round_limit_ms,
+                is_disputed: now.state == ClockState::Disputed,
                 ..now.wall_ms.into()
             };
         }
@@ -212,10 +234,11 @@ impl Leader {
             (!is_outdated).then_some(time_ms)
         };
         let completed = self.quorum_clock.completed;
-        let confirmed_ms =
-            self.find_lower_bound_ms(context, get_reading_ms).max(self.quorum_clock.confirmed_ms);
+        let confirmed_ms = self
+            .find_lower_bound_ms(context, now.wall_ms, get_reading_ms)
+            .max(self.quorum_clock.confirmed_ms);
         self.quorum_clock.confirmed_ms = confirmed_ms;
-        let estimate_ms = self.find_lower_bound_ms(context, estimate_time_ms);
+        let estimate_ms = self.find_lower_bound_ms(context, now.wall_ms, estimate_time_ms);
         let skew_ms =
             self.find_upper_bound_ms(context, now.wall_ms, estimate_time_ms).saturating_sub(estimate_ms);
         let needs_further_reading = skew_ms > timing.retransmit_timeout_us / 1000
@@ -228,6 +251,7 @@ impl Leader {
             next_round,
             completed_round: completed.round,
             round_limit_ms: completed.limit_ms,
+            is_disputed: completed.is_disputed(),
         }
     }
 

@@ -26,7 +26,7 @@ impl Leader {
         if self.find_peer(header.term, sender.id).is_some_and(|peer| peer.address == sender)
             && self.read_indexes.len() < MAX_WAITING_REQUEST_COUNT
         {
-            let (sender_time_ms, round) = (header.wall_ms + header.pending_step_ms, self.round + 1);
+            let (sender_time_ms, round) = (header.get_later_time_ms(), self.round + 1);
             self.read_indexes.push(WaitingReadIndex { sender, request, sender_time_ms, round });
         }
     }

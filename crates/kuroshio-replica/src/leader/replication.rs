@@ -111,10 +111,14 @@ impl Peer {
         }
     }
 
-    pub fn record_contact(&mut self, clock: &Clock, Header { wall_ms, pending_step_ms, .. }: Header) {
+    pub fn record_contact(&mut self, clock: &Clock, header: Header) {
         (self.contact_us, self.is_unavailable, self.is_disconnected) = (clock.time_us, false, false);
-        self.last_reading =
-            Some(ClockReading { wall_ms, later_time_ms: wall_ms + pending_step_ms, received_at: clock.now });
+        self.last_reading = Some(ClockReading {
+            wall_ms: header.wall_ms,
+            later_time_ms: header.get_later_time_ms(),
+            is_disputed: header.is_clock_disputed(),
+            received_at: clock.now,
+        });
     }
 
     /// Returns whether the peer is presumed to receive messages.

@@ -34,6 +34,17 @@ async fn wait_for_status(cluster: &TestCluster, expected_text: Option<&str>) {
     .await;
 }
 
+/// Restarts the first node, and returns its name.
+async fn restart_with_wall_offset(cluster: &mut TestCluster, offset_s: i64) -> String {
+    let name = cluster.file.nodes[0].name.clone();
+    let preload = format!("LD_PRELOAD={}", build_preload_library("cli", "clock_offset").display());
+    let command = cluster.file.nodes[0].command.as_mut().unwrap();
+    command.splice(..0, ["env".into(), preload, format!("CLOCK_OFFSET_S={offset_s}")]);
+    cluster.kill_node(&name).await;
+    cluster.restart_node(&name);
+    name
+}
+
 async fn set_expiring_key(cluster: &TestCluster, name: &str, ttl_ms: u64) -> Json {
     let mutation = json!({"op": "set", "key": [name], "value": {"int": 1}, "ttl_ms": ttl_ms});
     let bundle = json!({"request_id": name, "mutations": [mutation]});
@@ -50,7 +61,7 @@ async fn step_of_most_wall_clocks_neither_removes_nor_retains_a_key() {
     assert_eq!(set_expiring_key(&cluster, "long", 3_600_000).await["status"], "committed");
     for node_count in [2, 3] {
         step_wall_clocks(&cluster, &names[..node_count], DAY_MS as i64).await;
-        let warning = format!("{}: its wall clock has stepped, and is 86400 s ahead", names[node_count - 1]);
+        let warning = format!("{}: its wall clock is 86400 s ahead", names[node_count - 1]);
         wait_for_status(&cluster, Some(&warning)).await;
         // The nodes compare their clocks once per second.
         tokio::time::sleep(Duration::from_secs(3)).await;
@@ -76,16 +87,33 @@ async fn step_of_most_wall_clocks_neither_removes_nor_retains_a_key() {
 #[tokio::test(flavor = "multi_thread")]
 async fn node_that_started_with_a_wrong_wall_clock_is_reported_and_adopts_its_correction() {
     let mut cluster = TestCluster::start(&["--regions=1"]).await;
-    let name = cluster.file.nodes[0].name.clone();
-    let preload = format!("LD_PRELOAD={}", build_preload_library("cli", "clock_offset").display());
-    let command = cluster.file.nodes[0].command.as_mut().unwrap();
-    command.splice(..0, ["env".into(), preload, "CLOCK_OFFSET_S=86400".into()]);
-    cluster.kill_node(&name).await;
-    cluster.restart_node(&name);
-    wait_for_status(&cluster, Some(&format!("{name}: its time is 86400 s ahead of the cluster's median")))
+    let name = restart_with_wall_offset(&mut cluster, 86_400).await;
+    wait_for_status(&cluster, Some(&format!("{name}: its wall clock is 86400 s ahead of the node's time")))
         .await;
     step_wall_clocks(&cluster, &[name], -(DAY_MS as i64)).await;
     wait_for_status(&cluster, None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn region_that_starts_with_fast_wall_clocks_keeps_its_keys() {
+    let mut cluster = TestCluster::start(&["--regions=3", "--nodes-per-region=1"]).await;
+    let database = cluster.create_database("game", "us-east").await;
+    assert_eq!(set_expiring_key(&cluster, "lock", 3_600_000).await["status"], "committed");
+    let name = restart_with_wall_offset(&mut cluster, 86_400).await;
+    wait_for_status(&cluster, Some(&format!("{name}: its wall clock is 86400 s ahead"))).await;
+    assert!(database.get_entry(key!["lock"]).await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_whose_time_stays_behind_the_others_are_reported() {
+    let cluster = TestCluster::start(&["--regions=2"]).await;
+    for node in &cluster.file.nodes[..2] {
+        let faults = Faults { clock_offset_ms: -(DAY_MS as i64), resets_time: true, ..Faults::default() };
+        cluster.inject_faults(&node.name, faults).await;
+    }
+    let name = &cluster.file.nodes[1].name;
+    wait_for_status(&cluster, Some(&format!("{name}: its time is 86400 s behind the cluster's median")))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -131,7 +131,7 @@ impl Simulation {
         }
     }
 
-    /// Like [`Self::step_wall_clock`], and the node's time follows at once, as at a start.
+    /// Like [`Self::step_wall_clock`], and the node's time follows at once, without a comparison with its peers.
     pub fn set_clock_offset(&mut self, node: NodeId, offset_ms: i64) {
         self.step_wall_clock(node, offset_ms);
         let (node, environment) = self.get_node(node);

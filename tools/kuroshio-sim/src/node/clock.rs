@@ -1,11 +1,16 @@
 //! The clocks of one machine, as functions of the virtual time, and the node's time that follows from them.
 
+use std::time::Duration;
+
 use kuroshio_core::{CLOCK_AGREEMENT_DURATION, NodeClock, SystemReading};
 use kuroshio_proto::{NodeId, Now};
 
 /// The Unix time at which every run starts.
 pub(crate) const START_WALL_MS: u64 = 1_800_000_000_000;
 pub(crate) const NOMINAL_RATE: u64 = 1000;
+/// Longer than the faults and scenarios that reset a time, so that they test the quorum time without the node's correction.
+const UNNOTICED_RESET_DURATION: Duration = Duration::from_secs(120);
+const FOUNDER_COMPARISON_DELAY: Duration = Duration::from_secs(30);
 
 /// How wrong the clocks of a machine have been in one direction.
 #[derive(Debug, Clone, Copy, Default)]
@@ -65,10 +70,15 @@ impl Clock {
     }
 
     /// Calls `update`, which may change the node's time.
-    pub fn update_node_clock(&mut self, time_us: u64, update: impl FnOnce(&NodeClock, SystemReading)) {
+    pub fn update_node_clock<T>(
+        &mut self,
+        time_us: u64,
+        update: impl FnOnce(&NodeClock, SystemReading) -> T,
+    ) -> T {
         self.move_base(time_us);
-        update(&self.node_clock, self.base);
+        let result = update(&self.node_clock, self.base);
         self.move_base(time_us);
+        result
     }
 
     /// Sets the wall clock to the correct time plus `offset_ms`.
@@ -85,16 +95,22 @@ impl Clock {
         self.rate = rate;
     }
 
-    /// Starts the monotonic clock at zero, and the node's time at the wall clock.
+    /// Starts the monotonic clock at zero, and the node's time at the wall clock. The founders of a run have exact clocks,
+    /// and defer their comparison, so that a scenario's set-up does not depend on it.
     pub fn start_process(&mut self, time_us: u64) {
         self.move_base(time_us);
         self.base.monotonic_us = 0;
-        self.reset_node_time(time_us);
+        self.node_clock = NodeClock::new(self.node, self.base);
+        if time_us == 0 {
+            self.node_clock.reset_time(self.base, FOUNDER_COMPARISON_DELAY);
+        }
+        self.record_trusted_error();
     }
 
+    /// Sets the node's time to the wall clock, unnoticed for `UNNOTICED_RESET_DURATION`.
     pub fn reset_node_time(&mut self, time_us: u64) {
         self.move_base(time_us);
-        self.node_clock = NodeClock::new(self.node, self.base);
+        self.node_clock.reset_time(self.base, UNNOTICED_RESET_DURATION);
         self.record_trusted_error();
     }
 
@@ -111,7 +127,12 @@ impl Clock {
         let drift_us = reading.elapsed_us - self.base.elapsed_us - (time_us - self.base_time_us) as i64;
         self.select_errors(drift_us).drift_us += drift_us.unsigned_abs();
         (self.base_time_us, self.base) = (time_us, reading);
-        for clock_time_us in [reading.wall_us, self.node_clock.get_time_us(reading)] {
+        let (now, node_time_us) =
+            (self.node_clock.convert_reading(reading), self.node_clock.get_time_us(reading));
+        // The node's bounds differ from its time while peers may be correct instead.
+        let bounds_us = [now.wall_ms, now.wall_ms + now.max_lag_ms].map(|time_ms| time_ms as i64 * 1000);
+        let bounds_us = bounds_us.into_iter().filter(|_| now.max_lag_ms > 0);
+        for clock_time_us in bounds_us.chain([reading.wall_us, node_time_us]) {
             let error_us = clock_time_us - get_correct_time_us(time_us);
             let errors = self.select_errors(error_us);
             errors.max_us = errors.max_us.max(error_us.unsigned_abs());

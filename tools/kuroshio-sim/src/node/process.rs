@@ -41,7 +41,6 @@ use crate::{RarePath, SimulationConfig};
 
 /// The interval at which a process looks for shards that pin its log.
 const MAINTENANCE_INTERVAL_US: u64 = 500_000;
-const CLOCK_UPDATE_INTERVAL_US: u64 = kuroshio_core::CLOCK_UPDATE_INTERVAL.as_micros() as u64;
 /// The shortest delay of a timer, which keeps a deadline in the past from stopping the virtual clock.
 const MIN_TIMER_DELAY_US: u64 = 5;
 
@@ -226,7 +225,10 @@ impl Process {
         process.perform_outputs(now, outputs.into_outputs(), environment)?;
         process.spawn_catalog_tasks(environment);
         environment.schedule_input(MAINTENANCE_INTERVAL_US, id, ProcessInput::RunMaintenance);
-        environment.schedule_input(CLOCK_UPDATE_INTERVAL_US, id, ProcessInput::UpdateClock);
+        let is_starting = now.state == kuroshio_proto::ClockState::Starting;
+        let clock_delay_us =
+            if is_starting { 0 } else { kuroshio_core::CLOCK_UPDATE_INTERVAL.as_micros() as u64 };
+        environment.schedule_input(clock_delay_us, id, ProcessInput::UpdateClock);
         environment.schedule_input(0, id, ProcessInput::RunSpeedRound);
         Ok(process)
     }
@@ -467,10 +469,10 @@ impl Process {
             ProcessInput::UpdateClock => {
                 let topology = self.catalog.as_deref().map(Catalog::get_topology);
                 let topology = topology.as_ref().unwrap_or(&environment.founding_topology);
-                self.clock.lock().update_node_clock(environment.time_us, |clock, reading| {
+                let delay = self.clock.lock().update_node_clock(environment.time_us, |clock, reading| {
                     clock.update_time(reading, topology, outputs)
                 });
-                environment.schedule_input(CLOCK_UPDATE_INTERVAL_US, self.id, ProcessInput::UpdateClock);
+                environment.schedule_input(delay.as_micros() as u64, self.id, ProcessInput::UpdateClock);
             }
             ProcessInput::RunSpeedRound => {
                 let cpu_times_us = vec![self.cpu.used_ns / 1000 / environment.config.core_count as u64];
@@ -597,6 +599,10 @@ impl Process {
         let (shard, Some(host)) = (handle.shard, find_host(&mut self.replicas, handle)) else {
             return Ok(None);
         };
+        if now.state == kuroshio_proto::ClockState::Starting {
+            host.set_timer(kuroshio_core::CLOCK_START_POLL_INTERVAL.as_micros() as u64, environment);
+            return Ok(None);
+        }
         if environment.time_us < host.stalled_until_us {
             host.set_timer(host.stalled_until_us - environment.time_us, environment);
             return Ok(None);

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, check_history};
-use kuroshio_core::CLOCK_SLEW_DIVISOR;
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, DatabaseHead, DatabaseId, DatabaseSettings, FeedPosition, NodeId,
-    Operation, OperationResult, RequestError, Response, Route, ShardId, UnknownReason,
+    ChangesRequest, ChangesResponse, DatabaseHead, DatabaseId, DatabaseSettings, FeedPosition,
+    MAX_TTL_EXTENSION_MS, NodeId, Operation, OperationResult, RequestError, Response, Route, ShardId,
+    UnknownReason,
 };
 use kuroshio_replica::Timing;
 
@@ -31,6 +31,7 @@ struct Recorder {
     is_created: Cell<bool>,
     has_accepted_loss: Cell<bool>,
     has_refused_ttl: Cell<bool>,
+    has_disputed_ttl: Cell<bool>,
     calls: RefCell<Vec<Call>>,
     heads: RefCell<Vec<DatabaseHead>>,
 }
@@ -60,6 +61,7 @@ impl DatabaseClient {
             is_created: Cell::new(false),
             has_accepted_loss: Cell::new(false),
             has_refused_ttl: Cell::new(false),
+            has_disputed_ttl: Cell::new(false),
             calls: RefCell::default(),
             heads: RefCell::default(),
         }))
@@ -147,6 +149,9 @@ impl DatabaseClient {
         {
             self.0.has_refused_ttl.set(true);
         }
+        if is_ttl_disputed(&result) {
+            self.0.has_disputed_ttl.set(true);
+        }
         if !is_step && !matches!(operation, Operation::Configure { .. }) {
             calls.borrow_mut().push(Call {
                 operation,
@@ -207,6 +212,7 @@ impl DatabaseClient {
             let result = self.clone().attempt_operation(operation.clone(), timeout).await;
             if get_unknown_reason(&result)
                 .is_none_or(|reason| !reason.is_retryable() || reason == UnknownReason::NotSeen)
+                || is_ttl_disputed(&result)
             {
                 return result;
             }
@@ -264,6 +270,10 @@ impl DatabaseClient {
                 || bounds.max_lead_ms + bounds.max_majority_lag_ms > MAX_TIME_LEAD_MS,
             "history: a TTL was refused as late, although the clocks were within {bounds:?}"
         );
+        assert!(
+            !self.0.has_disputed_ttl.get() || bounds.max_skew_ms > MAX_TTL_EXTENSION_MS,
+            "history: a TTL was refused as disputed, although the clocks were within {bounds:?}"
+        );
         self.check_heads(&positions, bounds, highest_lag_ms);
         history.set_clock_bounds(bounds);
         check_history(&history)
@@ -271,12 +281,17 @@ impl DatabaseClient {
     }
 }
 
+/// Returns whether clocks that differ have refused a TTL. They may differ until the end of the run.
+fn is_ttl_disputed(result: &OperationResult) -> bool {
+    matches!(result, Err(RequestError::Unknown(error)) if error.message.contains("unknown which are correct"))
+}
+
 /// Returns the largest error in one direction that the times of a majority may have had, and that of any clock. Each of
 /// `clocks` tells whether its node was the only voter.
 ///
 /// The first is also bounded by what the injected faults justify, so a node that follows a step of its wall clock does not
 /// excuse the result.
-fn bound_clock_errors(clocks: &[(ClockErrors, bool)], max_slew_us: u64) -> [u64; 2] {
+fn bound_clock_errors(clocks: &[(ClockErrors, bool)]) -> [u64; 2] {
     let find_highest_two = |get_error_us: fn(&ClockErrors) -> u64| -> [u64; 2] {
         let mut errors_us = vec![0];
         for (errors, was_sole_voter) in clocks {
@@ -287,7 +302,7 @@ fn bound_clock_errors(clocks: &[(ClockErrors, bool)], max_slew_us: u64) -> [u64;
     };
     let [majority_error_us, highest_error_us] = find_highest_two(|errors| errors.max_us);
     let drift_us: u64 = clocks.iter().map(|(errors, _)| errors.drift_us).sum();
-    let justified_error_us = find_highest_two(|errors| errors.max_trusted_us)[0] + drift_us + max_slew_us;
+    let justified_error_us = find_highest_two(|errors| errors.max_trusted_us)[0] + drift_us;
     [majority_error_us.min(justified_error_us), highest_error_us].map(|error_us| error_us.div_ceil(1000))
 }
 
@@ -305,9 +320,8 @@ fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> (Clock
         leads.push((clock.leads, was_sole_voter));
         lags.push((clock.lags, was_sole_voter));
     }
-    let max_slew_us = simulation.environment.time_us * max_rate / NOMINAL_RATE / CLOCK_SLEW_DIVISOR as u64;
     let [[max_majority_lead_ms, highest_lead_ms], [max_majority_lag_ms, highest_lag_ms]] =
-        [leads, lags].map(|clocks| bound_clock_errors(&clocks, max_slew_us));
+        [leads, lags].map(|clocks| bound_clock_errors(&clocks));
     // A leader extrapolates a follower's reading by up to `max_age_us` of its own clock, of which only a part has passed.
     let rtts_ms = simulation.environment.spec.regions.iter().flat_map(|region| &region.rtt_ms);
     let timing =

@@ -8,7 +8,7 @@ use kuroshio_sim::{LinkFault, SimulationConfig};
 
 use crate::scenario::*;
 
-const HOUR_MS: i64 = 3_600_000;
+pub const HOUR_MS: i64 = 3_600_000;
 const NEAR_VOTER: NodeId = NodeId::new(RegionId(1), 0);
 const DISTANT_VOTER: NodeId = NodeId::new(RegionId(2), 0);
 
@@ -114,7 +114,7 @@ fn expired_key_stays_absent_after_the_clocks_return_and_the_leader_stops() {
 }
 
 /// Returns whether a request through the node `A` has acquired the lock.
-fn try_acquire_lock(scenario: &mut Scenario, expiry: Expiry) -> bool {
+pub fn try_acquire_lock(scenario: &mut Scenario, expiry: Expiry) -> bool {
     let checks = vec![Check::Versionstamp { key: key!["lock"], expected: None }];
     let mutations = vec![Mutation::Set { key: key!["lock"], value: Value::Int(1), expiry: Some(expiry) }];
     let operation = scenario.build_commit(checks, mutations);
@@ -124,7 +124,17 @@ fn try_acquire_lock(scenario: &mut Scenario, expiry: Expiry) -> bool {
     }
 }
 
-fn get_correct_time_ms(scenario: &Scenario) -> u64 {
+/// Requires the retryable refusal of disputed clocks.
+pub fn assert_ttl_is_refused(scenario: &mut Scenario) {
+    let expiry = Some(Expiry::AfterMs(1_000));
+    let operation = scenario
+        .build_commit(Vec::new(), vec![Mutation::Set { key: key!["lock"], value: Value::Int(1), expiry }]);
+    let result = scenario.call_operation(A, &operation);
+    assert!(format!("{result:?}").contains("it is unknown which are correct"), "result is {result:?}");
+    assert_eq!(expect_unknown(result), UnknownReason::Unavailable);
+}
+
+pub fn get_correct_time_ms(scenario: &Scenario) -> u64 {
     scenario.simulation.get_handle().get_wall_ms()
 }
 
@@ -169,6 +179,8 @@ fn lock_that_is_acquired_beside_a_slow_clock_survives_the_return_of_the_third_vo
         scenario.commit_increments(1);
         scenario.simulation.kill_node(C);
         scenario.simulation.run_for(18 * SECOND);
+        assert_ttl_is_refused(&mut scenario);
+        scenario.simulation.set_clock_offset(slow_node, -9_000);
         assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(15_000)));
         scenario.simulation.start_node(C);
         scenario.simulation.run_for(14 * SECOND);
@@ -286,12 +298,12 @@ fn step_back_of_all_clocks_expires_no_key_early() {
     }
 }
 
-fn step_wall_clocks(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
+pub fn step_wall_clocks(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
     nodes.iter().for_each(|&node| scenario.simulation.step_wall_clock(node, offset_ms));
 }
 
 /// Restarts `nodes` with wall clocks that are wrong by `offset_ms`.
-fn boot_with_offset(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
+pub fn boot_with_offset(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
     nodes.iter().for_each(|&node| scenario.simulation.kill_node(node));
     step_wall_clocks(scenario, nodes, offset_ms);
     nodes.iter().for_each(|&node| scenario.simulation.start_node(node));
@@ -299,7 +311,7 @@ fn boot_with_offset(scenario: &mut Scenario, nodes: &[NodeId], offset_ms: i64) {
 }
 
 /// Returns the error of the time of each node, to the nearest second.
-fn list_time_errors_s(scenario: &Scenario) -> Vec<i64> {
+pub fn list_time_errors_s(scenario: &Scenario) -> Vec<i64> {
     let times_ms =
         scenario.simulation.list_nodes().into_iter().map(|node| scenario.simulation.get_node_time_ms(node));
     times_ms
@@ -347,28 +359,28 @@ fn step_is_adopted_only_if_the_wall_clocks_of_a_majority_agree_on_it() {
 }
 
 #[test]
-fn node_that_booted_with_a_wrong_clock_adopts_a_step_as_far_as_the_time_of_its_peers() {
-    for (boot_offset_s, next_offset_s, expected_error_s) in
-        [(3600, 0, 0), (-3600, 0, 0), (3600, -60, 0), (-3600, 60, 0), (3600, 60, 60), (3600, 7200, 3600)]
+fn node_that_booted_with_a_wrong_clock_keeps_the_time_of_its_peers() {
+    for (boot_offset_s, next_offset_s) in
+        [(3600, 0), (-3600, 0), (3600, -60), (-3600, 60), (3600, 60), (3600, 7200)]
     {
         let mut scenario = Scenario::start(|_| {});
         boot_with_offset(&mut scenario, &[A], 1000 * boot_offset_s);
-        assert_eq!(list_time_errors_s(&scenario), [boot_offset_s, 0, 0, 0, 0]);
-        // One peer with the same time is no majority.
+        assert_eq!(list_time_errors_s(&scenario), [0; 5]);
+        // One peer with the same wall clock is no majority.
         step_wall_clocks(&mut scenario, &[B], 1000 * boot_offset_s);
         scenario.simulation.run_for(2 * SECOND);
         step_wall_clocks(&mut scenario, &[A], 1000 * next_offset_s);
         scenario.simulation.run_for(2 * SECOND);
-        assert_eq!(list_time_errors_s(&scenario), [expected_error_s, 0, 0, 0, 0]);
+        assert_eq!(list_time_errors_s(&scenario), [0; 5]);
     }
 }
 
 #[test]
-fn small_step_of_one_wall_clock_is_slewed() {
+fn small_step_of_one_wall_clock_is_adopted_after_5_minutes() {
     let mut scenario = Scenario::start(|_| {});
     step_wall_clocks(&mut scenario, &[A], 200);
-    for expected_lead_ms in [100, 200, 200] {
-        scenario.simulation.run_for(100 * SECOND);
+    for (duration_s, expected_lead_ms) in [(100, 0), (199, 0), (5, 200), (100, 200)] {
+        scenario.simulation.run_for(duration_s * SECOND);
         let lead_ms = scenario.simulation.get_node_time_ms(A) - get_correct_time_ms(&scenario);
         assert!(lead_ms.abs_diff(expected_lead_ms) <= 1, "lead_ms is {lead_ms}, expected {expected_lead_ms}");
     }

@@ -19,6 +19,7 @@ mod move_targets;
 mod moves;
 mod new_regions;
 mod old_disks;
+mod outvoted_clocks;
 mod overload;
 mod paths;
 mod pending_creations;

@@ -53,8 +53,13 @@ const OVERLOADS: [(OperationKind, u64); 2] = [(OperationKind::Commit, 30_000), (
 
 /// Overloads a database for 3 s with clients that ignore credits, and checks that its neighbor loses no request. Returns the
 /// results of the neighbor and of that database, without the first second.
-fn run_overload(kind: OperationKind, operations_per_s: u64, gateway_slowdown: u64) -> [LoadStatistics; 2] {
-    let mut scenario = start_scenario();
+fn run_overload(
+    kind: OperationKind,
+    operations_per_s: u64,
+    gateway_slowdown: u64,
+    seed: u64,
+) -> [LoadStatistics; 2] {
+    let mut scenario = start_seeded_scenario(seed);
     [GATEWAY, SPARE]
         .into_iter()
         .for_each(|node| scenario.simulation.set_cpu_slowdown(node, gateway_slowdown));
@@ -91,8 +96,18 @@ fn run_overload(kind: OperationKind, operations_per_s: u64, gateway_slowdown: u6
 #[test]
 fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() {
     for (kind, operations_per_s) in OVERLOADS {
-        let [neighbor, _] = run_overload(kind, operations_per_s, CPU_SLOWDOWN);
+        let [neighbor, _] = run_overload(kind, operations_per_s, CPU_SLOWDOWN, 0);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
+    }
+}
+
+/// A known issue: see `journal/bugs/open/saturated-gateway-refuses-late.md`. About one seed in four fails.
+#[test]
+#[should_panic(expected = "was late")]
+fn saturated_gateways_refuse_within_a_second_with_every_seed() {
+    let (kind, operations_per_s) = OVERLOADS[0];
+    for seed in 1..60 {
+        run_overload(kind, operations_per_s, CPU_SLOWDOWN, seed);
     }
 }
 
@@ -100,7 +115,7 @@ fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() 
 fn overloaded_database_keeps_its_goodput_and_short_queues() {
     // In two seconds, the leader can complete about 24,000 commits or 1,000 scans.
     for ((kind, operations_per_s), min_success_count) in OVERLOADS.into_iter().zip([21_600, 900]) {
-        let [neighbor, overloaded] = run_overload(kind, operations_per_s, 1);
+        let [neighbor, overloaded] = run_overload(kind, operations_per_s, 1, 0);
         tracing::info!(?kind, ?neighbor, ?overloaded);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
         assert!(

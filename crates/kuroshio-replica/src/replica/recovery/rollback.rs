@@ -65,6 +65,7 @@ impl Replica {
         self.set_drops_peer_requests(view.drops_peer_requests);
         let cluster_version = &mut self.context.config.pipeline.cluster_version;
         *cluster_version = view.cluster_version.max(*cluster_version);
+        self.context.outbox.cluster_version = *cluster_version;
     }
 
     /// Lets the replica continue although its log lacks committed entries. If it is elected, they are lost.
