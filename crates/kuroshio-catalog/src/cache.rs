@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dashmap::DashMap;
 use futures::channel::mpsc;
-use kuroshio_proto::{DatabaseId, FenceSet, FenceSubject, Key, SecretId};
+use kuroshio_proto::{DatabaseId, FenceSet, FenceSubject, Key, SecretId, ShardId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
@@ -31,6 +31,10 @@ pub(crate) struct CatalogCache {
     topology_subscribers: Mutex<Vec<mpsc::Sender<()>>>,
     /// Has each deletion before the copy does.
     pub(crate) successions: SuccessionLog,
+    /// The losses of commits that the catalog had at this node's latest creation of a database or token.
+    pub(crate) loss_count: AtomicU64,
+    /// The previous and the new shard of each name whose route has changed since they were last taken.
+    route_changes: Mutex<BTreeMap<String, [ShardId; 2]>>,
 }
 
 struct CachedDatabase {
@@ -83,6 +87,8 @@ impl CatalogCache {
             token_revision: AtomicU64::new(0),
             topology_subscribers: Mutex::default(),
             successions: SuccessionLog::new(|| 0),
+            loss_count: AtomicU64::new(0),
+            route_changes: Mutex::default(),
         }
     }
 
@@ -154,11 +160,23 @@ impl CatalogCache {
         let build_entry = || CachedDatabase { record: record.clone(), write_sequence };
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(build_entry);
         if current.record.get_version() < record.get_version() {
+            // A pending deletion is discarded if the shard has a later revision.
+            if incarnation < current.record.get_current_or_next_incarnation() {
+                self.successions.revert_deletions(record.route.database, incarnation);
+            }
+            if record.route.shard != current.record.route.shard {
+                let shards = [current.record.route.shard, record.route.shard];
+                self.route_changes.lock().insert(record.name.clone(), shards);
+            }
             *current = build_entry();
         } else if write_sequence == 0 && current.record == *record {
             current.write_sequence = 0;
         }
         self.may_have_undelivered_records.fetch_or(current.write_sequence > 0, Ordering::AcqRel);
+    }
+
+    pub(crate) fn take_route_changes(&self) -> BTreeMap<String, [ShardId; 2]> {
+        std::mem::take(&mut self.route_changes.lock())
     }
 
     /// Returns the sequence numbers of the database records that the feed has not delivered.
@@ -195,6 +213,7 @@ impl CatalogCache {
             if record.route.shard != cached.record.route.shard {
                 let (name, shard) = (&record.name, cached.record.route.shard);
                 tracing::warn!(name, %shard, "the catalog has lost the move of a database to this shard");
+                self.route_changes.lock().insert(name.clone(), [shard, record.route.shard]);
             }
             self.successions
                 .revert_deletions(record.route.database, record.get_current_or_next_incarnation());

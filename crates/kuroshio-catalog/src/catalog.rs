@@ -343,11 +343,10 @@ impl Catalog {
             let names: Vec<&str> = indexes.iter().map(|&index| definitions[index].name.as_str()).collect();
             let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
                 let (name, definition) = (names[position], &definitions[indexes[position]]);
-                let incarnation =
-                    current.map(DatabaseRecord::get_current_or_next_incarnation).unwrap_or_default();
+                let incarnation = self.lifecycle.select_incarnation(current);
                 grant.authorize_incarnation(name, incarnation)?;
                 let change = definition.plan_change(home_regions[indexes[position]], current)?;
-                definition.get_binding(&change).require_match(grant, name, incarnation)?;
+                definition.get_binding(&change, incarnation).require_match(grant, name, incarnation)?;
                 if let Some(record) = current {
                     self.require_receipt_after_deletion(definition, record, received_us)?;
                 }
@@ -439,7 +438,14 @@ impl Catalog {
             )),
         };
         if self.begin_own_deletion(grant, name, &plan_deletion).await? {
-            return self.lifecycle.finish_changes(&[name]).await.map(drop);
+            let progress = self.lifecycle.finish_changes(&[name]).await?.remove(0);
+            // The deletion is discarded if the shard has a later revision.
+            return match progress.get_record().filter(|record| record.state.is_visible()) {
+                Some(record) if grant.get_incarnation(name) == Some(record.get_incarnation()) => Err(
+                    build_conflict(format!("database {name:?} has the later revision {}", record.revision)),
+                ),
+                _ => Ok(()),
+            };
         }
         self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
     }

@@ -7,6 +7,7 @@ use kuroshio_proto::limits::MAX_TTL_MS;
 use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{
     DatabaseSettings, InvalidRequest, Operation, RegionId, RequestError, Route, Unknown, UnknownReason,
+    is_first_revision,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +21,6 @@ pub const MAX_DATABASE_NAME_BYTES: usize = 128;
 pub const MAX_INITIAL_SEQUENCE: u64 = 1 << 62;
 /// A load starts above its source's last sequence number, so it may use half of that room.
 const MAX_LOAD_INITIAL_SEQUENCE: u64 = 3 << 61;
-
-/// The revision and the state with which a new name is inserted.
-pub(crate) const FIRST_CREATION: (u64, DatabaseState) = (1, DatabaseState::Creating);
 
 /// Accepts 1 to 128 characters from `A-Z a-z 0-9 - _ .` that begin with a letter or digit. Such a name needs
 /// no escaping in a URL path.
@@ -115,7 +113,7 @@ impl DatabaseRecord {
 
     /// Returns whether the name's first creation is pending. No node has then sent a client's request to `route`.
     pub(crate) fn is_first_creation(&self) -> bool {
-        (self.revision, self.state) == FIRST_CREATION
+        self.state == DatabaseState::Creating && is_first_revision(self.revision)
     }
 
     /// Returns whether a [`LoadEnd`] is pending. Only the shard then knows whether the database is open.
@@ -141,6 +139,13 @@ impl DatabaseRecord {
             DatabaseState::Deleted => self.get_incarnation().get_successor(),
             _ => self.get_incarnation(),
         }
+    }
+
+    /// Returns whether the catalog has deleted the database of `incarnation`. It may have lost one that precedes a loss.
+    pub(crate) fn has_deleted(&self, incarnation: Incarnation) -> bool {
+        !self.state.is_pending()
+            && incarnation < self.get_current_or_next_incarnation()
+            && incarnation.get_loss_count() == self.get_incarnation().get_loss_count()
     }
 
     /// Returns whether the database has this placement and is not moving.
@@ -293,16 +298,22 @@ impl DatabaseDefinition {
         }
     }
 
-    /// Returns the binding under which the request may make `change`. Only an update can harm a later database.
-    pub(crate) fn get_binding(&self, change: &PlannedChange) -> Binding {
+    /// Returns the binding under which the request may make `change` to the `current` incarnation. Only an update can harm
+    /// a later database, so a creation may name its incarnation without the losses of the catalog.
+    pub(crate) fn get_binding(&self, change: &PlannedChange, current: Incarnation) -> Binding {
         match change {
             PlannedChange::Replace(record)
                 if record.state == DatabaseState::Updating && self.revision.is_none() =>
             {
                 Binding::for_change(self.incarnation)
             }
-            _ => Binding::for_query(self.incarnation),
+            _ => self.get_creation_binding(current),
         }
+    }
+
+    pub(crate) fn get_creation_binding(&self, current: Incarnation) -> Binding {
+        let bound = self.incarnation.map(|number| Incarnation(number).skip_losses(current.get_loss_count()));
+        bound.map_or(Binding::Any, Binding::Explicit)
     }
 
     /// Plans the creation or update. `home_region` is the id of `self.home_region`.

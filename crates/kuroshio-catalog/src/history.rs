@@ -6,17 +6,22 @@
 //!
 //! On a mismatch, the node makes the catalog skip [`SEQUENCE_GAP`] sequence numbers. Every position in the lost history
 //! is then before the feed's start, so every node takes a snapshot, and no earlier confirmation or suspension counts.
+//!
+//! The lost history may have created any name. So every later creation skips incarnations, which no earlier request or token names.
+
+use std::sync::atomic::Ordering;
 
 use kuroshio_proto::limits::MAX_CHECK_COUNT;
 use kuroshio_proto::{
-    CounterOperation, DatabaseSettings, DatabaseStatus, Mutation, Operation, ShardId, ShardRequest, Unknown,
+    CounterOperation, DatabaseSettings, DatabaseStatus, Mutation, Operation, ProtocolVersion, ShardId,
+    ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown,
 };
 
 use crate::catalog_client::{CATALOG_ROUTE, CatalogClient, Stored, build_catalog_error};
-use crate::lifecycle::build_contention_error;
+use crate::lifecycle::{Lifecycle, build_contention_error};
 use crate::record::{Record, RecordChange};
 use crate::shard_comparison::Presence;
-use crate::{Catalog, ShardState};
+use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation, ShardState};
 
 /// More than twice the number of commits that a catalog can lose.
 pub(crate) const SEQUENCE_GAP: u64 = 1 << 32;
@@ -86,6 +91,31 @@ fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
             copied.active > current.active
         }
         _ => false,
+    }
+}
+
+impl Lifecycle {
+    /// Learns how often the catalog has lost commits, by the operator's override or as its skipped sequence numbers show.
+    pub(crate) async fn refresh_loss_count(&self) -> Result<(), Unknown> {
+        if self.get_cluster_version() >= ProtocolVersion::V8 {
+            let moves = self.inspect_copy(CATALOG_ROUTE).await.map_err(build_catalog_error)?.moves;
+            let loss_count = moves.term / TERMS_PER_ACCEPTED_LOSS + moves.last_event.sequence / SEQUENCE_GAP;
+            self.cache.loss_count.fetch_max(loss_count, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the incarnation that has the name of `record`, or that its next creation gets after the known losses.
+    pub(crate) fn select_incarnation(&self, record: Option<&DatabaseRecord>) -> Incarnation {
+        let incarnation = record.map(DatabaseRecord::get_current_or_next_incarnation).unwrap_or_default();
+        match record.map(|record| record.state.get_confirmed_state()) {
+            Some(DatabaseState::Active) => incarnation,
+            _ => self.skip_lost_incarnations(incarnation),
+        }
+    }
+
+    pub(crate) fn skip_lost_incarnations(&self, incarnation: Incarnation) -> Incarnation {
+        incarnation.skip_losses(self.cache.loss_count.load(Ordering::Relaxed))
     }
 }
 

@@ -4,14 +4,18 @@
 //! request that could take effect twice therefore names its incarnation, by a parameter or by its token. One that names
 //! none reaches only the first. Equal requests thus never take effect in two databases, however long they are delayed.
 
-use kuroshio_proto::{Operation, REVISIONS_PER_INCARNATION, RequestError, RequestId, Unknown, UnknownReason};
+use kuroshio_proto::{
+    INCARNATIONS_PER_CATALOG_LOSS, Operation, REVISIONS_PER_INCARNATION, RequestError, RequestId, Unknown,
+    UnknownReason,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Grant;
 use crate::membership::build_conflict;
 
-/// The number of times that a name was created again. Each incarnation owns an interval of revisions, so a shard
-/// tells incarnations apart by the revision alone.
+/// The number of times that a name was created again, plus [`INCARNATIONS_PER_CATALOG_LOSS`] for each loss of the catalog's
+/// commits before the creation. Each incarnation owns an interval of revisions, so a shard tells incarnations apart by the
+/// revision alone.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
@@ -36,6 +40,16 @@ impl Incarnation {
 
     pub(crate) fn get_successor(self) -> Self {
         Self(self.0 + 1)
+    }
+
+    /// Returns the losses of the catalog before the creation.
+    pub(crate) fn get_loss_count(self) -> u64 {
+        self.0 / INCARNATIONS_PER_CATALOG_LOSS
+    }
+
+    /// Returns the incarnation that a creation gets in place of this one after `loss_count` losses of the catalog.
+    pub(crate) fn skip_losses(self, loss_count: u64) -> Self {
+        Self(self.0 + loss_count.saturating_sub(self.get_loss_count()) * INCARNATIONS_PER_CATALOG_LOSS)
     }
 }
 

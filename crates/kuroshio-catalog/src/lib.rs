@@ -28,6 +28,7 @@ mod heads;
 mod history;
 mod incarnation;
 mod lifecycle;
+mod location;
 mod lost_moves;
 mod membership;
 mod moves;

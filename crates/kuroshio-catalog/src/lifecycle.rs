@@ -14,15 +14,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, try_join, try_join_all};
 use kuroshio_proto::{
     Bounds, Bundle, CounterOperation, DatabaseId, Mutation, RegionId, RequestError, Response, Route,
-    ShardRequest, Unknown, UnknownReason,
+    ShardRequest, Unknown, UnknownReason, is_first_revision,
 };
 
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_response_type_error, get_counter_result};
-use crate::database::{FIRST_CREATION, PlannedChange};
+use crate::database::PlannedChange;
 use crate::moves::MoveSide;
 use crate::record::{Record, Table, build_placement_key};
 use crate::shard_comparison::DISCARDED_UPDATE_GAP;
@@ -67,14 +67,18 @@ impl Progress {
         record.filter(|record| record.state != DatabaseState::Abandoned)
     }
 
-    /// Returns whether the update of this request was discarded, because its shard had later settings than the catalog.
-    fn is_own_update_discarded(&self) -> bool {
-        let (Some((revision, DatabaseState::Updating)), Some(record)) = (self.own_write, self.get_record())
-        else {
+    /// Returns whether the update or deletion of this request was discarded, because its shard had a later revision than
+    /// the catalog.
+    fn is_own_write_discarded(&self) -> bool {
+        let (Some((revision, state)), Some(record)) = (self.own_write, self.get_record()) else {
             return false;
         };
-        record.revision >= revision + DISCARDED_UPDATE_GAP
-            && record.get_incarnation() == Incarnation::from_revision(revision)
+        let is_discarded = match state {
+            DatabaseState::Updating => record.revision >= revision + DISCARDED_UPDATE_GAP,
+            DatabaseState::Deleting => record.state.is_visible(),
+            _ => false,
+        };
+        is_discarded && record.get_incarnation() == Incarnation::from_revision(revision)
     }
 
     /// Returns the record if this request has to finish its pending change.
@@ -115,7 +119,10 @@ impl Lifecycle {
     ) -> Result<Vec<Progress>, RequestError> {
         let mut progress: Vec<Progress> = names.iter().map(|_| Progress::default()).collect();
         for round_index in 0..MAX_ROUND_COUNT {
-            self.refresh_records(names, &mut progress).await?;
+            // Only a request that may create databases has a limit.
+            let refresh_loss_count =
+                async { if count_free_names.is_some() { self.refresh_loss_count().await } else { Ok(()) } };
+            try_join(self.refresh_records(names, &mut progress), refresh_loss_count).await?;
             self.abandon_blocked_creations(&mut progress).await?;
             let changes = plan_round(&mut progress, plan_change)?;
             if progress.iter().all(|name| name.is_finished) {
@@ -235,7 +242,7 @@ impl Lifecycle {
                     .is_some_and(|route| route.database != stored.record.route.database)
             {
                 progress.allocated_route = None;
-                progress.own_write.take_if(|write| *write == FIRST_CREATION);
+                progress.own_write.take_if(|&mut (revision, _)| is_first_revision(revision));
             }
         }
         progress.current = current;
@@ -293,6 +300,8 @@ impl Lifecycle {
             PlannedChange::Insert { home_region, survive, settings } => {
                 let route = progress[index].allocated_route.expect("every insertion has a route");
                 let (name, state) = (names[index].into(), DatabaseState::Creating);
+                let abandoned_revision =
+                    progress[index].current.as_ref().map(|stored| stored.record.revision);
                 Some((
                     index,
                     DatabaseRecord {
@@ -301,7 +310,7 @@ impl Lifecycle {
                         home_region,
                         survive,
                         settings,
-                        revision: 1,
+                        revision: abandoned_revision.unwrap_or(1),
                         state,
                         move_count: 0,
                         move_target: None,
@@ -463,7 +472,7 @@ impl Lifecycle {
     }
 
     /// Replaces the pending records whose shards are beyond them. That succeeds only if the catalog has lost those later
-    /// changes. A request plans its change again unless that is a creation or a deletion, and is still pending.
+    /// changes. A request plans its change again unless that is a creation, and is still pending.
     async fn swap_corrected_records(
         &self,
         progress: &mut [Progress],
@@ -471,8 +480,7 @@ impl Lifecycle {
     ) -> Result<(), Unknown> {
         let replanned_indexes: Vec<_> = (records.iter())
             .filter(|(index, record)| {
-                progress[*index].own_write.is_none()
-                    || !matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting)
+                progress[*index].own_write.is_none() || record.state != DatabaseState::Creating
             })
             .map(|&(index, _)| index)
             .collect();
@@ -494,7 +502,7 @@ fn plan_round(
     for (index, name) in
         progress.iter_mut().enumerate().filter(|(_, name)| name.is_fresh && !name.is_finished)
     {
-        if name.is_own_update_discarded() {
+        if name.is_own_write_discarded() {
             name.own_write = None;
         }
         if let Some((revision, _)) = name.own_write {

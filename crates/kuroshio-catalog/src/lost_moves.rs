@@ -1,23 +1,24 @@
-//! Reconciles the two active copies of a database after the catalog and the source of a move have lost that move.
+//! Reconciles two copies of a database, after the catalog or a shard has lost a move or a creation.
 //!
-//! The leader of the move's target finds a *stray* copy, whose record names another shard, and compares it with that *routed* one.
+//! The leader of a shard finds a *stray* copy, whose record names another shard, and compares it with the *routed* one.
 //!
 //! | Finding | Result |
 //! |---|---|
-//! | The stray copy's feed has the routed copy's last event | The routed copy yields, which completes the move again |
-//! | The stray copy has no event since its arrival | It stays unused |
+//! | The routed shard lacks the database, or has only the tombstone of an earlier one | The stray copy is routed |
+//! | One copy has the creation and every commit of the other, or the catalog has deleted the stray one | The other yields, as a move's source does |
 //! | Otherwise | The routed copy refuses requests until the operator selects one. Neither is removed |
 //!
-//! The sequencer tests each step again, and in a run without a loss no shard serves a generation that a later one has left.
-//! So an outdated observation changes nothing.
+//! A sealed copy whose target can never continue it is stray too. It serves again unless the routed copy supersedes it.
+//!
+//! The sequencer tests each step again. A copy yields only to one with a higher generation, so two never yield to each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, FeedPosition, MoveStatus, MoveStep, Operation, RequestError, Residence,
-    Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    ChangesRequest, CopyStatus, DatabaseId, MoveStep, Operation, ProtocolVersion, RequestError, Residence,
+    Route, ShardId, ShardRequest, TargetState, Unknown, UnknownReason,
 };
 use parking_lot::Mutex;
 
@@ -28,8 +29,8 @@ use crate::shard_comparison::Presence;
 use crate::{Catalog, DatabaseRecord, Incarnation, build_step_request};
 
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(1);
-/// An unused copy is compared once in this many rounds.
-const UNUSED_COPY_ROUND_COUNT: u64 = 30;
+/// All led shards are searched once in this many rounds, because a copy can also become stray without an election.
+const SEARCH_ROUND_COUNT: u64 = 30;
 
 /// The shards that this node leads and has yet to search, and the stray copies on them.
 #[derive(Default)]
@@ -38,14 +39,48 @@ pub(crate) struct StrayCopies {
     states: Mutex<BTreeMap<(String, ShardId), CopyState>>,
 }
 
+impl StrayCopies {
+    pub(crate) fn add_copy(&self, name: &str, shard: ShardId) {
+        self.states.lock().entry((name.into(), shard)).or_insert(CopyState::Undecided);
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum CopyState {
     Undecided,
-    /// The copy has no event of its own, but a gateway with the lost route may still commit to it.
-    Unused,
     /// The copy on this shard may have other commits.
     DivergedFrom(ShardId),
     Settled,
+}
+
+struct ShardCopy {
+    route: Route,
+    status: CopyStatus,
+}
+
+impl ShardCopy {
+    fn get_incarnation(&self) -> Incarnation {
+        Incarnation::from_revision(self.status.revision)
+    }
+
+    fn is_resident(&self) -> bool {
+        self.status.moves.residence == Residence::Resident
+    }
+
+    fn is_absent(&self) -> bool {
+        self.is_resident() && self.status.revision == 0
+    }
+
+    fn has_same_creation(&self, other: &Self) -> bool {
+        let [identity, other_identity] =
+            [self, other].map(|copy| (copy.get_incarnation(), copy.status.lineage.creation_id));
+        identity == other_identity
+    }
+
+    /// Returns a generation that exceeds those of both copies and of `record`.
+    fn select_next_generation(&self, other: &Self, record: &DatabaseRecord) -> u64 {
+        self.status.moves.move_generation.max(other.status.moves.move_generation).max(record.move_count) + 1
+    }
 }
 
 impl Catalog {
@@ -59,33 +94,59 @@ impl Catalog {
         diverged.collect()
     }
 
+    /// Requests the reconciliation of the sealed copy at `route`, whose target cannot continue it. This node leads its shard.
+    pub fn report_sealed_copy(&self, route: Route) {
+        let moving_name = self.cache.get_moving_database(route.database).map(|record| record.name.clone());
+        if let Some(name) =
+            moving_name.or_else(|| self.find_database_names(&[route.database]).into_values().next())
+        {
+            self.stray_copies.add_copy(&name, route.shard);
+        }
+    }
+
     /// Routes `name` to its copy on `shard`. The other copy keeps its data and refuses requests, so a later call can select it.
+    /// A copy of another database of the name gets a new incarnation, which no earlier token or request reaches.
     pub async fn select_copy(&self, name: &str, shard: ShardId) -> Result<(), RequestError> {
-        let stored = self.lifecycle.read_database(name).await?;
-        let (record, route) = (&*stored.record, Route { shard, ..stored.record.route });
+        self.lifecycle.finish_changes(&[name]).await?;
+        let record = &*self.lifecycle.read_database(name).await?.record;
         if record.move_target.is_some() {
             return Err(build_conflict(format!("database {name:?} is moving, expected no move")));
         }
-        let mut other_shard = self.describe_copy(route).await?.conflicting_shard;
-        if route != record.route {
-            let is_copy = other_shard == Some(record.route.shard)
-                || self.describe_copy(record.route).await?.conflicting_shard == Some(shard);
-            let is_copy = is_copy && !self.is_copy_deleted(record, route).await?;
-            let build_error =
-                || build_conflict(format!("shard {shard} has no diverged copy of database {name:?}"));
-            other_shard = Some(is_copy.then_some(record.route.shard).ok_or_else(build_error)?);
+        let selected = self.fetch_copy(Route { shard, ..record.route }).await?;
+        let mut other_shard = selected.status.moves.conflicting_shard;
+        if selected.route != record.route {
+            let routed = self.fetch_copy(record.route).await?;
+            let is_superseded = selected.get_incarnation() < record.get_current_or_next_incarnation()
+                || (selected.get_incarnation() == routed.get_incarnation()
+                    && routed.status.revision > 0
+                    && !selected.has_same_creation(&routed));
+            let can_reclaim = self.get_cluster_version() >= ProtocolVersion::V8;
+            if !(selected.is_resident() && selected.status.has_database()) || (is_superseded && !can_reclaim)
+            {
+                return Err(build_conflict(format!(
+                    "shard {shard} has no diverged copy of database {name:?}"
+                )));
+            }
+            self.set_conflict(record.route, u64::MAX, Some(shard)).await?;
+            let generation = selected.select_next_generation(&routed, record);
+            if can_reclaim {
+                let next_revision = record.get_incarnation().get_successor().get_first_revision();
+                let min_revision = if is_superseded { next_revision } else { 0 };
+                self.client.reclaim_copy(selected.route, &selected.status, generation, min_revision).await?;
+            }
+            if !self
+                .lifecycle
+                .replace_record(record, self.lifecycle.reroute_record(record, shard, generation)?)
+                .await?
+            {
+                return Err(build_contention_error().into());
+            }
+            other_shard.take_if(|other_shard| *other_shard == record.route.shard);
         }
         if let Some(other_shard) = other_shard {
-            self.set_conflict(Route { shard: other_shard, ..route }, u64::MAX, Some(shard)).await?;
+            self.set_conflict(Route { shard: other_shard, ..record.route }, u64::MAX, Some(shard)).await?;
         }
-        if route != record.route {
-            let survive =
-                self.get_topology().shards.get(&shard).map_or(record.survive, |shard| shard.survive);
-            let (home_region, move_count) = (shard.get_region(), record.move_count + 1);
-            let selected = DatabaseRecord { route, home_region, survive, move_count, ..record.clone() };
-            self.lifecycle.swap_database(&stored, selected).await?.ok_or_else(build_contention_error)?;
-        }
-        self.set_conflict(route, u64::MAX, None).await?;
+        self.set_conflict(selected.route, u64::MAX, None).await?;
         self.lifecycle.compare_databases(&[name.to_owned()]).await.map(drop)
     }
 
@@ -96,16 +157,19 @@ impl Catalog {
         list_databases: impl Fn(ShardId) -> Option<Vec<DatabaseId>>,
     ) {
         let StrayCopies { unsearched_shards, states } = &self.stray_copies;
-        for round_index in 0.. {
+        for round_number in 1.. {
             self.client.cluster.sleep_for(RECONCILIATION_INTERVAL).await;
+            if round_number % SEARCH_ROUND_COUNT == 0 {
+                unsearched_shards.lock().extend(self.get_topology().shards.keys());
+            }
+            let mut held_databases = Vec::new();
             unsearched_shards.lock().retain(|&shard| {
-                list_databases(shard).map(|ids| self.find_stray_copies(shard, ids)).is_none()
-                    && is_leader(shard)
+                is_leader(shard)
+                    && list_databases(shard).map(|ids| held_databases.push((shard, ids))).is_none()
             });
+            self.find_stray_copies(held_databases);
             states.lock().retain(|(_, shard), state| *state != CopyState::Settled && is_leader(*shard));
-            let mut copies = states.lock().clone();
-            copies
-                .retain(|_, state| *state != CopyState::Unused || round_index % UNUSED_COPY_ROUND_COUNT == 0);
+            let copies = states.lock().clone();
             let update_state = |(name, shard): (String, ShardId)| async move {
                 match self.reconcile_copy(&name, shard).await {
                     Ok(state) => _ = states.lock().insert((name, shard), state),
@@ -118,71 +182,214 @@ impl Catalog {
         }
     }
 
-    fn find_stray_copies(&self, shard: ShardId, ids: Vec<DatabaseId>) {
-        let (ids, mut states) = (BTreeSet::from_iter(ids), self.stray_copies.states.lock());
+    fn find_stray_copies(&self, held_databases: Vec<(ShardId, Vec<DatabaseId>)>) {
+        let mut shards = HashMap::<DatabaseId, Vec<ShardId>>::new();
+        for (shard, ids) in held_databases {
+            ids.into_iter().for_each(|id| shards.entry(id).or_default().push(shard));
+        }
+        if shards.is_empty() {
+            return;
+        }
         self.visit_databases(|record| {
-            if record.route.shard != shard && ids.contains(&record.route.database) {
-                states.entry((record.name.clone(), shard)).or_insert(CopyState::Undecided);
-            }
+            let holders = shards.get(&record.route.database).into_iter().flatten();
+            holders
+                .filter(|&&shard| shard != record.route.shard)
+                .for_each(|&shard| self.stray_copies.add_copy(&record.name, shard));
         });
     }
 
     async fn reconcile_copy(&self, name: &str, shard: ShardId) -> Result<CopyState, RequestError> {
-        let Some(record) = self.get_cached_database(name) else { return Ok(CopyState::Settled) };
-        let route = Route { shard, ..record.route };
-        if route == record.route {
-            let (open_names, _) = self.lifecycle.compare_databases(&[name.to_owned()]).await?;
-            return Ok(if open_names.is_empty() { CopyState::Settled } else { CopyState::Undecided });
+        let Some(cached) = self.cache.get_database(name) else { return Ok(CopyState::Settled) };
+        let stray = self.fetch_copy(Route { shard, ..cached.route }).await?;
+        if !stray.status.has_database() && !matches!(stray.status.moves.residence, Residence::Sealed { .. }) {
+            return Ok(CopyState::Settled);
         }
-        let (stray, mut routed) = (self.describe_copy(route).await?, self.describe_copy(record.route).await?);
-        if routed.conflicting_shard == Some(shard) {
-            return Ok(CopyState::DivergedFrom(record.route.shard));
+        let record = match self.lifecycle.read_database(name).await {
+            Ok(stored) if stored.record.route.database == stray.route.database => stored.record,
+            Err(RequestError::Unknown(cause)) if cause.reason != UnknownReason::DatabaseNotFound => {
+                return Err(cause.into());
+            }
+            _ => return Ok(CopyState::Settled),
+        };
+        if let Residence::Sealed { target } = stray.status.moves.residence {
+            return self.reconcile_sealed_copy(&record, &stray, target).await;
         }
-        if stray.residence != Residence::Resident
-            || stray.conflicting_shard.is_some()
-            || stray.generation < routed.generation
-            || self.is_copy_deleted(&record, route).await?
+        let routed = self.fetch_routed_copy(&record).await?;
+        if routed.route == stray.route {
+            self.lifecycle.correct_route(&record).await?;
+            return Ok(CopyState::Settled);
+        }
+        if routed.status.moves.conflicting_shard == Some(shard) {
+            return Ok(CopyState::DivergedFrom(routed.route.shard));
+        }
+        // The operator has selected the other copy. Or, before version 8, either observation may be outdated.
+        if stray.status.moves.conflicting_shard.is_some()
+            || (self.get_cluster_version() < ProtocolVersion::V8
+                && (stray.status.moves.generation < routed.status.moves.generation
+                    || !routed.status.has_database()))
         {
             return Ok(CopyState::Settled);
         }
-        if routed.residence == Residence::Resident {
-            if self.has_feed_position(route, routed.last_event).await?
-                && routed.generation < stray.generation
-                && routed.move_generation <= stray.generation
-            {
-                let step = MoveStep::Yield { target: shard, last_event: routed.last_event };
-                routed =
-                    self.client.call_step(build_step_request(record.route, stray.generation, step)).await?;
-            } else if stray.has_own_events {
-                self.set_conflict(record.route, stray.generation, Some(shard)).await?;
-            } else {
-                return Ok(CopyState::Unused);
+        // Only a copy that has not moved meanwhile has existed at the same time as the routed one. The
+        // operator may also have rejected it since.
+        let later_moves = self.lifecycle.inspect_copy(stray.route).await?.moves;
+        if (later_moves.move_generation, &later_moves.residence)
+            != (stray.status.moves.move_generation, &stray.status.moves.residence)
+            || later_moves.conflicting_shard.is_some()
+            || matches!(routed.status.moves.residence, Residence::Sealed { .. })
+            || record.state.is_pending()
+            || record.move_target.is_some_and(|target| target.shard == shard || routed.is_resident())
+        {
+            return Ok(CopyState::Undecided);
+        }
+        self.decide_between_copies(&record, &stray, &routed).await
+    }
+
+    async fn reconcile_sealed_copy(
+        &self,
+        record: &DatabaseRecord,
+        sealed: &ShardCopy,
+        target: ShardId,
+    ) -> Result<CopyState, RequestError> {
+        if self.get_cluster_version() < ProtocolVersion::V8 {
+            return Ok(CopyState::Settled);
+        }
+        if !self.get_topology().is_shard_lost(target) {
+            let target = self.lifecycle.inspect_copy(Route { shard: target, ..sealed.route }).await?;
+            if matches!(
+                sealed.status.classify_target(&target),
+                TargetState::Importable | TargetState::Activated
+            ) {
+                return Ok(CopyState::Settled);
             }
         }
-        if routed.residence != Residence::Resident && record.move_target.is_none() {
-            self.lifecycle
-                .correct_records(&[(&record, self.lifecycle.locate_database(&record).await?)])
-                .await?;
+        let routed = self.fetch_routed_copy(record).await?;
+        if routed.is_resident()
+            && !routed.is_absent()
+            && (record.has_deleted(sealed.get_incarnation()) || self.is_superseded(sealed, &routed).await?)
+        {
+            let generation = sealed.status.moves.move_generation;
+            self.client.call_step(build_step_request(sealed.route, generation, MoveStep::Release)).await?;
+            return Ok(CopyState::Settled);
         }
+        tracing::warn!(record.name, %sealed.route.shard, %target, "a sealed source serves again, because its target is lost");
+        let generation = sealed.select_next_generation(&routed, record);
+        self.client.reclaim_copy(sealed.route, &sealed.status, generation, 0).await?;
         Ok(CopyState::Undecided)
     }
 
-    /// Returns whether the database at `route` is deleted, either there or according to `record`.
-    async fn is_copy_deleted(&self, record: &DatabaseRecord, route: Route) -> Result<bool, Unknown> {
-        match self.client.fetch_presences([route]).await.remove(0) {
-            Presence::Active(status) => {
-                Ok(Incarnation::from_revision(status.revision) < record.get_current_or_next_incarnation())
+    async fn decide_between_copies(
+        &self,
+        record: &DatabaseRecord,
+        stray: &ShardCopy,
+        routed: &ShardCopy,
+    ) -> Result<CopyState, RequestError> {
+        let is_successor = routed.status.is_deleted && routed.get_incarnation() < stray.get_incarnation();
+        if routed.is_absent() || is_successor {
+            if stray.get_incarnation() < record.get_incarnation() {
+                return Ok(CopyState::Settled);
             }
-            Presence::Missing => Ok(true),
-            Presence::Unknown => {
-                let message = format!("shard {} has not described database {:?}", route.shard, record.name);
-                Err(Unknown::new(UnknownReason::Unavailable, message))
-            }
+            let rerouted = self.lifecycle.reroute_record(
+                record,
+                stray.route.shard,
+                stray.status.moves.move_generation,
+            )?;
+            self.lifecycle.replace_record(record, rerouted).await?;
+            return Ok(CopyState::Undecided);
+        }
+        let is_deleted = record.has_deleted(stray.get_incarnation());
+        let can_stray_yield = is_deleted || self.is_superseded(stray, routed).await?;
+        let can_routed_yield = !is_deleted
+            && routed.status.has_database()
+            && routed.status.moves.conflicting_shard.is_none()
+            && self.is_superseded(routed, stray).await?;
+        let is_stray_later = stray.status.moves.generation > routed.status.moves.generation;
+        if can_routed_yield && (!can_stray_yield || is_stray_later) {
+            return self.yield_copy(record, routed, stray).await;
+        }
+        if can_stray_yield {
+            return self.yield_copy(record, stray, routed).await;
+        }
+        // Without a lineage, the seal of a move would count as a commit.
+        if self.get_cluster_version() < ProtocolVersion::V8 && !stray.status.moves.has_own_events {
+            return Ok(CopyState::Settled);
+        }
+        if routed.status.moves.conflicting_shard.is_none() {
+            let generation = stray.status.moves.generation.max(routed.status.moves.generation);
+            self.set_conflict(routed.route, generation, Some(stray.route.shard)).await?;
+            return Ok(CopyState::Undecided);
+        }
+        Ok(CopyState::DivergedFrom(routed.route.shard))
+    }
+
+    /// Returns whether `later` has every commit of `earlier`, and is the same database or a later one.
+    async fn is_superseded(&self, earlier: &ShardCopy, later: &ShardCopy) -> Result<bool, RequestError> {
+        if !earlier.has_same_creation(later) && earlier.get_incarnation() >= later.get_incarnation() {
+            return Ok(false);
+        }
+        let position = earlier.status.get_last_commit();
+        if let Some(is_contained) = later.status.lineage.contains_commit(position) {
+            return Ok(is_contained);
+        }
+        if !later.status.has_database() || later.status.moves.conflicting_shard.is_some() {
+            return Ok(false);
+        }
+        let poll = Operation::Changes(
+            ChangesRequest { limit: 1, ..ChangesRequest::default() }.with_position(position),
+        );
+        match self.client.call_requests(&[ShardRequest::new(later.route, &poll)]).await.remove(0) {
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => Ok(false),
+            result => result.map(|_| true),
         }
     }
 
-    async fn describe_copy(&self, route: Route) -> Result<MoveStatus, RequestError> {
-        self.client.call_step(build_step_request(route, 0, MoveStep::Describe)).await
+    /// Seals `earlier` as the source of a move that has activated `later`, unless it has had a further event.
+    async fn yield_copy(
+        &self,
+        record: &DatabaseRecord,
+        earlier: &ShardCopy,
+        later: &ShardCopy,
+    ) -> Result<CopyState, RequestError> {
+        if !(earlier.is_resident() && later.is_resident()) {
+            return Ok(CopyState::Undecided);
+        }
+        let (moves, mut generation) = (&earlier.status.moves, later.status.moves.generation);
+        if generation <= moves.generation || generation < moves.move_generation {
+            if self.get_cluster_version() < ProtocolVersion::V8 {
+                return Ok(CopyState::Settled);
+            }
+            generation = earlier.select_next_generation(later, record);
+            self.client.reclaim_copy(later.route, &later.status, generation, 0).await?;
+        }
+        let step = MoveStep::Yield { target: later.route.shard, last_event: moves.last_event };
+        self.client.call_step(build_step_request(earlier.route, generation, step)).await?;
+        self.lifecycle.correct_route(record).await?;
+        Ok(CopyState::Undecided)
+    }
+
+    async fn fetch_routed_copy(&self, record: &DatabaseRecord) -> Result<ShardCopy, RequestError> {
+        let (shard, status) = self.lifecycle.follow_pointers(record.route).await?;
+        self.complete_copy(Route { shard, ..record.route }, status).await
+    }
+
+    async fn fetch_copy(&self, route: Route) -> Result<ShardCopy, RequestError> {
+        self.complete_copy(route, self.lifecycle.inspect_copy(route).await?).await
+    }
+
+    /// Adds the revision, which `status` lacks before cluster version 8.
+    async fn complete_copy(&self, route: Route, mut status: CopyStatus) -> Result<ShardCopy, RequestError> {
+        let is_served = matches!(status.moves.residence, Residence::Resident | Residence::Exporting { .. });
+        if status.revision == 0 && is_served && !status.lineage.commits.is_empty() {
+            match self.client.fetch_presences([route]).await.remove(0) {
+                Presence::Active(database) => status.revision = database.revision,
+                Presence::Missing => {}
+                Presence::Unknown => {
+                    let message = format!("shard {} has not described its copy", route.shard);
+                    return Err(Unknown::new(UnknownReason::Unavailable, message).into());
+                }
+            }
+        }
+        Ok(ShardCopy { route, status })
     }
 
     async fn set_conflict(
@@ -191,19 +398,11 @@ impl Catalog {
         generation: u64,
         shard: Option<ShardId>,
     ) -> Result<(), RequestError> {
-        self.client
-            .call_step(build_step_request(route, generation, MoveStep::SetConflict(shard)))
-            .await
-            .map(drop)
-    }
-
-    async fn has_feed_position(&self, route: Route, position: FeedPosition) -> Result<bool, RequestError> {
-        let poll = Operation::Changes(
-            ChangesRequest { limit: 1, ..ChangesRequest::default() }.with_position(position),
-        );
-        match self.client.call_requests(&[ShardRequest::new(route, &poll)]).await.remove(0) {
-            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => Ok(false),
-            result => result.map(|_| true),
+        if !self.get_topology().is_shard_lost(route.shard) {
+            self.client
+                .call_step(build_step_request(route, generation, MoveStep::SetConflict(shard)))
+                .await?;
         }
+        Ok(())
     }
 }

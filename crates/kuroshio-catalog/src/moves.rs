@@ -8,14 +8,13 @@
 //! Any node can repeat steps 2 and 3 from the record alone. Changes of settings and deletions are independent of
 //! moves: the source records them in the move log, or forwards them once it is sealed.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use kuroshio_proto::{
-    InvalidRequest, MoveStatus, MoveStep, Operation, RegionId, RequestError, Residence, Response, Route,
-    ShardId, ShardRequest, Unknown, UnknownReason,
+    InvalidRequest, MoveStatus, MoveStep, Operation, ProtocolVersion, RegionId, RequestError, Residence,
+    Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +48,7 @@ pub struct MoveTarget {
 
 impl DatabaseRecord {
     /// Returns the record without an unfinished move, at `activated_target` if there is one.
-    fn end_move(&self, activated_target: Option<MoveTarget>) -> Self {
+    pub(crate) fn end_move(&self, activated_target: Option<MoveTarget>) -> Self {
         let mut ended = Self { move_target: None, ..self.clone() };
         if let Some(MoveTarget { shard, survive }) = activated_target {
             (ended.route.shard, ended.home_region, ended.survive) = (shard, shard.get_region(), survive);
@@ -365,7 +364,22 @@ impl Lifecycle {
                     Some(record.end_move(Some(target)))
                 }
                 Residence::Departed { .. } => Some(self.locate_database(record).await?),
-                _ => status.has_export_ended(generation).then(|| record.end_move(None)),
+                _ if status.has_export_ended(generation) => {
+                    Some(DatabaseRecord { move_count: status.move_generation, ..record.end_move(None) })
+                }
+                // The source refuses the export, so it has lost the database.
+                Residence::Resident if self.get_cluster_version() >= ProtocolVersion::V8 => {
+                    let status = self.inspect_copy(record.route).await?;
+                    let is_missing = status.revision == 0 && status.moves.residence == Residence::Resident;
+                    let is_tombstone = record.state == DatabaseState::Deleted;
+                    if is_missing && is_tombstone {
+                        // The name can be created elsewhere only after its tombstone has moved there.
+                        let deletion = ShardRequest::new(record.route, &record.build_shard_operation());
+                        self.client.call_requests(&[deletion]).await.remove(0)?;
+                    }
+                    (is_missing && !is_tombstone).then(|| record.end_move(None))
+                }
+                _ => None,
             });
         }
         // After `Discard`, no delayed chunk of a lost source can activate the target. An active target ignores it.
@@ -374,37 +388,6 @@ impl Lifecycle {
         let is_activated = !topology.is_shard_lost(target.shard)
             && self.client.call_step(request).await?.generation == generation;
         Ok((is_activated || is_source_lost).then(|| record.end_move(is_activated.then_some(target))))
-    }
-
-    /// Returns `record` after the moves that its shards report, which the catalog may have lost.
-    pub(crate) async fn locate_database(
-        &self,
-        record: &DatabaseRecord,
-    ) -> Result<DatabaseRecord, RequestError> {
-        let (topology, mut record) = (self.cache.get_topology(), record.end_move(None));
-        let message = format!("no known shard serves database {:?}", record.name);
-        let error = Unknown::new(UnknownReason::Unavailable, message);
-        let find_target = |shard| {
-            let survive = topology.shards.get(&shard).ok_or_else(|| error.clone())?.survive;
-            Ok::<_, Unknown>(MoveTarget { shard, survive })
-        };
-        let mut visited_shards = BTreeSet::new();
-        while visited_shards.insert(record.route.shard) {
-            let status =
-                self.client.call_step(build_step_request(record.route, 0, MoveStep::Describe)).await?;
-            record.move_count = record.move_count.max(status.move_generation);
-            match status.residence {
-                Residence::Departed { successor: shard } | Residence::Importing { source: shard, .. } => {
-                    record = record.end_move(Some(find_target(shard)?));
-                }
-                Residence::Exporting { target } | Residence::Sealed { target } => {
-                    let (move_count, move_target) = (status.move_generation, Some(find_target(target)?));
-                    return Ok(DatabaseRecord { move_count, move_target, ..record });
-                }
-                Residence::Resident => return Ok(record),
-            }
-        }
-        Err(error.into())
     }
 
     pub(crate) async fn read_database(

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kuroshio_proto::{
-    DatabaseSettings, DatabaseStatus, Operation, OperationResult, RequestError, Response, Route, ShardId,
-    ShardRequest, Unknown, UnknownReason,
+    DatabaseSettings, DatabaseStatus, Operation, OperationResult, ProtocolVersion, RequestError, Response,
+    Route, ShardId, ShardRequest, Unknown, UnknownReason,
 };
 use parking_lot::Mutex;
 
@@ -22,6 +23,8 @@ use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
 
 /// Covers a failover.
 const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the round trips to a few shards and to the catalog.
+const ROUTE_CORRECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The databases that are described at the same time.
 const WINDOW_DATABASE_COUNT: usize = 1_000;
 /// A node compares one window per interval.
@@ -127,25 +130,24 @@ impl DatabaseRecord {
             Some(self.skip_incarnation(status.revision))
         } else if status.is_deleted {
             Some(Self { revision: status.revision, state: DatabaseState::Deleted, ..self.clone() })
-        } else if self.state == DatabaseState::Creating
-            || Incarnation::from_revision(status.revision) > self.get_incarnation()
+        } else if self.state == DatabaseState::Updating
+            && Incarnation::from_revision(status.revision) <= self.get_incarnation()
         {
-            // The creation is complete, or the change was authorized for another database.
-            Some(self.adopt_status(status))
-        } else if self.state == DatabaseState::Updating {
             // The update was planned from outdated settings, and would restore those that it does not name.
             let revision =
                 (status.revision + DISCARDED_UPDATE_GAP).min(self.get_incarnation().get_max_revision() - 1);
             Some(Self { revision, settings: (*status.settings).clone(), ..self.clone() })
         } else {
-            Some(Self { revision: status.revision + 1, ..self.clone() })
+            // The creation is complete, or the change was authorized for another database or an outdated revision.
+            Some(self.adopt_status(status))
         }
     }
 }
 
 impl Lifecycle {
     /// Replaces each recreation among `records` by the database that its shard has, if the catalog has lost the creation
-    /// of that. The request then plans its change again, as for any existing database.
+    /// of that. The request then plans its change again, as for any existing database. The other creations skip
+    /// the incarnations that the catalog may have lost.
     ///
     /// It removes those whose shards do not answer, and then fails: once a creation is pending, a lost one with equal
     /// settings would count as its result.
@@ -154,7 +156,7 @@ impl Lifecycle {
         records: &mut Vec<(usize, DatabaseRecord)>,
     ) -> Result<(), Unknown> {
         let is_recreation =
-            |record: &DatabaseRecord| record.state == DatabaseState::Creating && record.revision > 1;
+            |record: &DatabaseRecord| record.state == DatabaseState::Creating && !record.is_first_creation();
         let routes: Vec<_> =
             records.iter().filter_map(|(_, record)| is_recreation(record).then_some(record.route)).collect();
         let (mut presences, mut result) = (self.client.fetch_presences(routes).await.into_iter(), Ok(()));
@@ -170,6 +172,10 @@ impl Lifecycle {
                     );
                     result = Err(Unknown::new(UnknownReason::Unavailable, message));
                     return false;
+                }
+                _ if record.state == DatabaseState::Creating => {
+                    record.revision =
+                        self.skip_lost_incarnations(record.get_incarnation()).get_first_revision()
                 }
                 _ => {}
             }
@@ -219,34 +225,45 @@ impl Lifecycle {
         self.change_databases(&names, &plan_correction).await.map(drop)
     }
 
-    /// Compares the confirmed records of `names` with their shards. Returns the names that need another comparison, and the
-    /// databases that their shards lack.
+    /// Compares the records of `names` with their shards. Returns the names that need another comparison, and the databases
+    /// that their shards lack.
     pub(crate) async fn compare_databases(
         &self,
         names: &[String],
     ) -> Result<(Vec<String>, Vec<Arc<DatabaseRecord>>), RequestError> {
         let mut records: Vec<Arc<DatabaseRecord>> =
             names.iter().filter_map(|name| self.cache.get_database(name)).collect();
-        records.retain(|record| matches!(record.state, DatabaseState::Active | DatabaseState::Deleted));
+        let topology = self.cache.get_topology();
+        records.retain(|record| {
+            record.state != DatabaseState::Abandoned && !topology.is_shard_lost(record.route.shard)
+        });
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
         let (mut corrections, mut open_names, mut missing_records) = (Vec::new(), Vec::new(), Vec::new());
+        let mut route_corrections = Vec::new();
         for (record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
             match presence {
-                Presence::Active(status) if status.move_count > record.move_count => {
+                // The request may have been forwarded in a cycle, or to a target that has lost its activation.
+                Presence::Unknown => {
                     open_names.push(record.name.clone());
-                    if record.move_target.is_none() {
-                        corrections.push((&**record, self.locate_database(record).await?));
+                    if self.get_cluster_version() >= ProtocolVersion::V8 {
+                        route_corrections.push(self.correct_route(record));
                     }
                 }
+                Presence::Active(status) if status.move_count > record.move_count => {
+                    open_names.push(record.name.clone());
+                    route_corrections.push(self.correct_route(record));
+                }
+                _ if record.state.is_pending() => open_names.push(record.name.clone()),
                 Presence::Active(status) => {
                     corrections.extend(record.correct_confirmed_record(&status).map(|next| (&**record, next)))
                 }
                 Presence::Missing => {
                     missing_records.extend(record.state.is_visible().then(|| record.clone()))
                 }
-                Presence::Unknown => open_names.push(record.name.clone()),
             }
         }
+        // Their names stay open, so a failed correction is repeated.
+        self.client.run_with_timeout(ROUTE_CORRECTION_TIMEOUT, join_all(route_corrections)).await;
         corrections.retain(|(record, corrected)| *record != corrected);
         self.correct_records(&corrections).await?;
         Ok((open_names, missing_records))
@@ -263,7 +280,8 @@ impl Catalog {
     }
 
     /// Compares the databases of a shard whenever this node has become its leader, or the catalog has skipped its lost
-    /// sequence numbers. Every resumption from old disks leads to one of the two. It never returns.
+    /// sequence numbers. Every resumption from old disks leads to one of the two. It also compares each database whose route
+    /// changes later. It never returns.
     pub async fn run_shard_comparison(&self, is_leader: impl Fn(ShardId) -> bool) {
         // The sequence number of the copy at which the databases of each shard were queued.
         let (mut queued_sequences, mut names) = (BTreeMap::<ShardId, u64>::new(), Vec::new());
@@ -297,6 +315,12 @@ impl Catalog {
                 names.dedup();
                 self.stray_copies.unsearched_shards.lock().extend(&shards);
                 queued_sequences.extend(shards.into_iter().map(|shard| (shard, sequence)));
+            }
+            for (name, [previous_shard, shard]) in self.cache.take_route_changes() {
+                if is_leader(previous_shard) {
+                    self.stray_copies.add_copy(&name, previous_shard);
+                }
+                names.extend(is_leader(shard).then_some(name));
             }
             let window: Vec<_> = names.drain(..names.len().min(WINDOW_DATABASE_COUNT)).collect();
             let result = self.lifecycle.compare_databases(&window).await;

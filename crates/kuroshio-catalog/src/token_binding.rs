@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join;
 use kuroshio_proto::{RegionId, RequestError, Unknown, Versionstamp, build_invalid_token_error};
 
 use crate::catalog_client::Stored;
@@ -14,7 +15,7 @@ use crate::database::PlannedChange;
 use crate::lifecycle::{ChangePlanner, MAX_ROUND_COUNT, build_contention_error};
 use crate::record::{Record, Table};
 use crate::{
-    Binding, Catalog, DatabaseDefinition, DatabaseRecord, DatabaseScope, DatabaseState, Grant, Incarnation,
+    Catalog, DatabaseDefinition, DatabaseRecord, DatabaseScope, DatabaseState, Grant, Incarnation,
     TokenRecord,
 };
 
@@ -62,13 +63,14 @@ impl Catalog {
         let scopes: Vec<_> = scopes.iter_mut().filter(|scope| scope.get_incarnation().is_some()).collect();
         let keys: Vec<_> =
             scopes.iter().map(|scope| Table::Database.build_key(scope.get_first_name())).collect();
-        for (scope, stored) in scopes.into_iter().zip(self.client.read_records(&keys).await?) {
+        let refresh_loss_count =
+            async { if keys.is_empty() { Ok(()) } else { self.lifecycle.refresh_loss_count().await } };
+        let (records, ()) = try_join(self.client.read_records(&keys), refresh_loss_count).await?;
+        for (scope, stored) in scopes.into_iter().zip(records) {
             let record = stored.and_then(|stored| stored.record.into_database());
             *scope = DatabaseScope::BoundName {
                 name: scope.get_first_name().into(),
-                incarnation: record
-                    .map(|record| record.get_current_or_next_incarnation())
-                    .unwrap_or_default(),
+                incarnation: self.lifecycle.select_incarnation(record.as_deref()),
                 may_recreate: false,
             };
         }
@@ -151,11 +153,9 @@ impl Catalog {
             {
                 return Ok(false);
             }
-            Binding::for_query(definition.incarnation).require_match(
-                grant,
-                name,
-                incarnation.get_successor(),
-            )?;
+            self.lifecycle.refresh_loss_count().await?;
+            let next_incarnation = self.lifecycle.select_incarnation(Some(&tombstone.record));
+            definition.get_creation_binding(next_incarnation).require_match(grant, name, next_incarnation)?;
             self.require_receipt_after_deletion(definition, &tombstone.record, received_us)?;
             let PlannedChange::Replace(database) =
                 definition.plan_change(home_region, Some(&tombstone.record))?

@@ -2,7 +2,10 @@
 //!
 //! The driver keeps no durable state: each attempt reads the status of both shards and continues from there, and
 //! a new leader starts a new driver. Every step is idempotent, so drivers that overlap are safe. It needs the
-//! catalog only to publish the result, and to learn that the other shard was lost with a retired region.
+//! catalog only to publish the result, and after the other shard was lost with a retired region or has lost commits.
+//!
+//! Either shard may have resumed from old disks. So the driver continues an import, and frees a source, only after comparing
+//! the histories of both.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -11,8 +14,8 @@ use std::time::Duration;
 use kuroshio_budget::ByteBudget;
 use kuroshio_catalog::{Catalog, CatalogClient, build_step_request};
 use kuroshio_proto::{
-    MoveAssignment, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId, Unknown,
-    UnknownReason,
+    MoveAssignment, MoveCursor, MoveStatus, MoveStep, ProtocolVersion, RequestError, Residence, Route,
+    ShardId, TargetState, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use kuroshio_scheduler::BulkRate;
@@ -89,6 +92,10 @@ impl Drop for TransferSlot<'_> {
     }
 }
 
+fn build_refusal(target: ShardId, generation: u64) -> RequestError {
+    Unknown::new(UnknownReason::Conflict, format!("shard {target} has refused move {generation}")).into()
+}
+
 impl MoveDriver {
     /// Creates the driver of a node. It publishes the result of each move in `catalog`, if there is one.
     pub fn new(
@@ -124,9 +131,12 @@ impl MoveDriver {
                     Err(Unknown::new(UnknownReason::Unavailable, "a deposed leader answered").into())
                 }
                 Ok(status) => match status.residence {
-                    // A lost target may have acknowledged commits, so a sealed source must never serve again.
                     Residence::Sealed { target } if self.is_shard_lost(target) => {
-                        self.perform_step(route, generation, MoveStep::Release).await.map(drop)
+                        match self.get_cluster_version() >= ProtocolVersion::V8 {
+                            true => Err(self.report_sealed_source(route, target)),
+                            // It cannot skip the numbers that the target may have issued, so it must never serve again.
+                            false => self.perform_step(route, generation, MoveStep::Release).await.map(drop),
+                        }
                     }
                     Residence::Exporting { target } if !has_requested_slot && !self.is_shard_lost(target) => {
                         (slot, has_requested_slot) = (self.acquire_slot().await, true);
@@ -142,11 +152,7 @@ impl MoveDriver {
                             status.log_bytes,
                             "aborting a move that does not progress"
                         );
-                        let result = self.perform_step(route, generation, MoveStep::Abort).await;
-                        result.map(|status| {
-                            self.metrics.lock().aborted_count +=
-                                u64::from(status.has_export_ended(generation))
-                        })
+                        self.abort_move(assignment).await
                     }
                     Residence::Exporting { target } if slot.is_none() => {
                         let result = self
@@ -220,6 +226,29 @@ impl MoveDriver {
         self.catalog.as_ref().is_some_and(|catalog| catalog.get_topology().is_shard_lost(shard))
     }
 
+    fn get_cluster_version(&self) -> ProtocolVersion {
+        self.catalog.as_ref().map_or(ProtocolVersion::LATEST, |catalog| catalog.get_cluster_version())
+    }
+
+    /// It has no effect on a sealed source.
+    async fn abort_move(
+        &self,
+        MoveAssignment { route, generation, .. }: MoveAssignment,
+    ) -> Result<(), RequestError> {
+        let status = self.perform_step(route, generation, MoveStep::Abort).await?;
+        self.metrics.lock().aborted_count += u64::from(status.has_export_ended(generation));
+        Ok(())
+    }
+
+    /// Leaves the source at `route` to the catalog, which alone knows whether another shard serves the database.
+    fn report_sealed_source(&self, route: Route, target: ShardId) -> RequestError {
+        if let Some(catalog) = &self.catalog {
+            catalog.report_sealed_copy(route);
+        }
+        Unknown::new(UnknownReason::Conflict, format!("shard {target} cannot continue the sealed source"))
+            .into()
+    }
+
     fn should_abort(&self, status: &MoveStatus, progress_us: u64) -> bool {
         status.log_bytes > self.config.max_log_bytes
             || Duration::from_micros(self.read_time_us() - progress_us) > self.config.stall_timeout
@@ -252,31 +281,62 @@ impl MoveDriver {
         let (target, start_us) = (Route { shard: target, ..route }, self.read_time_us());
         let step = MoveStep::BeginImport { source: route.shard, source_generation: source_status.generation };
         let status = self.perform_step(target, generation, step).await?;
-        match status.residence {
-            Residence::Importing { cursor, .. } if status.move_generation == generation => {
-                // The target may have written chunks whose acknowledgments came too late.
-                if known_cursor.take().is_some_and(|previous| previous < *cursor) {
-                    *progress_us = self.read_time_us();
-                }
-                let latency_us = self.read_time_us() - start_us;
-                let mut transfer = Transfer::new(self, assignment, target, *cursor, latency_us, progress_us);
-                let result = transfer.run_to_end().await;
-                *known_cursor = Some(transfer.acknowledged_cursor);
-                result?;
+        if let Residence::Importing { cursor, .. } = status.residence
+            && status.move_generation == generation
+        {
+            let latency_us = self.read_time_us() - start_us;
+            // The target would refuse the next chunk of another history, but that may follow the seal.
+            let has_chunk = *cursor > MoveCursor::Snapshot(Default::default());
+            if has_chunk && !self.advance_source(assignment, target).await? {
+                return Ok(());
             }
-            _ if status.generation >= generation => {}
-            _ => {
-                let message = format!("shard {} refused move {generation} with {status:?}", target.shard);
-                return Err(Unknown::new(UnknownReason::Conflict, message).into());
+            // The target may have written chunks whose acknowledgments came too late.
+            if known_cursor.take().is_some_and(|previous| previous < *cursor) {
+                *progress_us = self.read_time_us();
             }
+            let mut transfer = Transfer::new(self, assignment, target, *cursor, latency_us, progress_us);
+            let result = transfer.run_to_end().await;
+            *known_cursor = Some(transfer.acknowledged_cursor);
+            result?;
         }
-        tracing::info!(?route, generation, target = %target.shard, "activated the target of a move");
-        self.perform_step(route, generation, MoveStep::Release).await?;
-        self.metrics.lock().completed_count += 1;
-        Ok(())
+        match self.advance_source(assignment, target).await? {
+            true => Err(build_refusal(target.shard, generation)),
+            false => Ok(()),
+        }
     }
 
-    /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so or is lost.
+    /// Returns whether `target` can import from the source. Otherwise it releases the source or aborts the move, or fails.
+    async fn advance_source(&self, assignment: MoveAssignment, target: Route) -> Result<bool, RequestError> {
+        let (MoveAssignment { route, generation, .. }, version) = (assignment, self.get_cluster_version());
+        let target_status = self.client.inspect_copy(target, version).await?;
+        let source = self.client.inspect_copy(route, version).await?;
+        if source.moves.has_export_ended(generation) {
+            return Ok(false);
+        }
+        match (source.classify_target(&target_status), &source.moves.residence) {
+            (TargetState::Importable, _) => return Ok(true),
+            (TargetState::Activated, _) => {
+                tracing::info!(?route, generation, target = %target.shard, "activated the target of a move");
+                self.perform_step(route, generation, MoveStep::Release).await?;
+                self.metrics.lock().completed_count += 1;
+            }
+            (_, Residence::Sealed { .. }) => return Err(self.report_sealed_source(route, target.shard)),
+            // Its copy may soon be released.
+            (TargetState::Occupied, _) => return Err(build_refusal(target.shard, generation)),
+            (TargetState::Diverged, _) => {
+                tracing::warn!(
+                    ?route,
+                    generation,
+                    "aborting a move whose target has another history of the source"
+                );
+                self.abort_move(assignment).await?;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so, or has lost the
+    /// export, or is lost.
     async fn discard_aborted_import(
         &self,
         assignment: MoveAssignment,
@@ -284,13 +344,13 @@ impl MoveDriver {
     ) -> Result<(), RequestError> {
         let MoveAssignment { route, generation, .. } = assignment;
         self.client.get_cluster().sleep_for(IMPORT_CHECK_INTERVAL).await;
-        let source_route = Route { shard: source, ..route };
-        if self.is_shard_lost(source)
-            || self
-                .perform_step(source_route, generation, MoveStep::Describe)
-                .await?
-                .has_export_ended(generation)
-        {
+        let version = self.get_cluster_version();
+        let is_ended = self.is_shard_lost(source) || {
+            let status = self.client.inspect_copy(Route { shard: source, ..route }, version).await?.moves;
+            status.has_export_ended(generation)
+                || (version >= ProtocolVersion::V8 && status.move_generation < generation)
+        };
+        if is_ended {
             self.perform_step(route, generation, MoveStep::Discard).await?;
         }
         Ok(())

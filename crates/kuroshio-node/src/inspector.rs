@@ -162,9 +162,9 @@ impl Node {
     fn describe_diverged_databases(&self) -> impl Iterator<Item = String> {
         let databases =
             self.get_catalog().list_diverged_databases().into_iter().take(MAX_NAMED_DATABASE_COUNT);
-        databases.map(|(name, [source, target])| {
+        databases.map(|(name, [routed, stray])| {
             format!(
-                "database {name} has diverged copies on the source {source} and the target {target} of a lost move, and \
+                "database {name} has diverged copies on the shard {routed} and the shard {stray} after a loss of commits, and \
                  refuses requests until `kuroshio cluster select-copy {name} SHARD`"
             )
         })

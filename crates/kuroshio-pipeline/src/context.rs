@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub term: u64,
     /// It is random, because a shard that resumes from old disks repeats its terms.
     pub epoch_id: u16,
+    /// A hash of `epoch_id` and the start of the epoch, for the identities that have more space than a versionstamp.
+    pub wide_epoch_id: u64,
     pub config: PipelineConfig,
     pub now: Now,
     pub progress_clock: ProgressClock,

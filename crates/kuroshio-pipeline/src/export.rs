@@ -3,11 +3,14 @@
 //! The pages of the snapshot come from different states of the store, all at or after the start of the move log.
 //! Every write in the log is unconditional, so replaying the log over those pages yields the exact state at the
 //! seal. Reading therefore keeps no state, and continues at any cursor on any leader.
+//!
+//! That holds only within one history of the source. So each chunk has the [`ExportHistory`] of the state from which it was
+//! read, and the target refuses one that does not continue those of the earlier chunks.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
-use kuroshio_proto::{FenceSet, MoveChunk, MoveCursor};
+use kuroshio_proto::{ExportHistory, FenceSet, MoveChunk, MoveCursor};
 use kuroshio_storage::{Direction, MAX_HISTORY_KEY_BYTES, ReadError, StorageError};
 
 use crate::applier::visit_writes;
@@ -53,12 +56,25 @@ impl ChunkRead {
             descriptor: Bytes::new(),
             fences: if self.committed.header.is_sealed() { self.fences.clone() } else { FenceSet::default() },
         };
-        match &self.start {
-            MoveCursor::Snapshot(key) => chunk.end = self.read_page(key, view, &mut writes)?,
-            MoveCursor::Log(batch_number) => self.read_log(*batch_number, view, &mut chunk, &mut writes)?,
-            MoveCursor::End => {}
+        let mut descriptor = Descriptor::default();
+        descriptor.contents.export_history = match &self.start {
+            MoveCursor::Snapshot(key) => {
+                chunk.end = self.read_page(key, view, &mut writes)?;
+                Descriptor::load_record(view)?.contents.export_history
+            }
+            MoveCursor::Log(batch_number) => {
+                self.read_log(*batch_number, view, &mut chunk, &mut writes)?;
+                self.committed.contents.export_history.clone()
+            }
+            MoveCursor::End => return Ok(chunk),
+        };
+        let mut record = Vec::new();
+        if chunk.end == MoveCursor::End {
+            self.committed.encode_into(&mut record);
+        } else if !descriptor.contents.export_history.is_empty() {
+            descriptor.encode_into(&mut record);
         }
-        Ok(MoveChunk { writes: writes.into(), ..chunk })
+        Ok(MoveChunk { writes: writes.into(), descriptor: record.into(), ..chunk })
     }
 
     /// `start_key` is a section byte followed by a suffix. Returns the end of the page.
@@ -137,9 +153,7 @@ impl ChunkRead {
 
         chunk.is_current = chunk.end > MoveCursor::Log(self.committed.batch_count);
         if chunk.is_current && self.committed.header.is_sealed() {
-            let mut descriptor = Vec::new();
-            self.committed.encode_into(&mut descriptor);
-            (chunk.end, chunk.descriptor) = (MoveCursor::End, descriptor.into());
+            chunk.end = MoveCursor::End;
         }
         Ok(())
     }
@@ -172,8 +186,13 @@ pub(crate) fn validate_chunk(chunk: &MoveChunk) -> Result<(), StorageError> {
             Section::COPIED_BY_MOVE
         )));
     }
-    if chunk.end == MoveCursor::End {
-        Descriptor::decode_record(&chunk.descriptor)?;
+    decode_export_history(chunk).map(drop)
+}
+
+/// Returns the export from which `chunk` was read.
+pub(crate) fn decode_export_history(chunk: &MoveChunk) -> Result<ExportHistory, StorageError> {
+    if chunk.descriptor.is_empty() && chunk.end != MoveCursor::End {
+        return Ok(ExportHistory::default());
     }
-    Ok(())
+    Ok(Descriptor::decode_record(&chunk.descriptor)?.contents.export_history)
 }

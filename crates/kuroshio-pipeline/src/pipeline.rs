@@ -16,9 +16,10 @@ use itertools::Itertools;
 use kuroshio_budget::{DiskBudget, DiskCredit};
 use kuroshio_proto::{
     DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now, Operation, ProtocolVersion, ReplyAddress, Route,
-    ShardId, ShardReply,
+    ShardId, ShardReply, codec,
 };
 use kuroshio_storage::{StateStore, StorageError};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::heads::HeadQuery;
 use self::turns::ReadyDatabases;
@@ -84,6 +85,7 @@ impl Pipeline {
             shard,
             term,
             epoch_id,
+            wide_epoch_id: xxh3_64(&codec::encode(&(shard, term, epoch_id, now.wall_ms, now.monotonic_us))),
             now,
             quorum_time: QuorumTime::default(),
             databases_awaiting_round: BTreeSet::new(),

@@ -12,6 +12,7 @@
 mod disk_admission;
 mod horizon;
 mod lifecycle;
+mod lineage;
 mod request_admission;
 
 use std::collections::VecDeque;
@@ -285,6 +286,7 @@ impl Sequencer {
         self.advance_horizon(database, context.quorum_time.estimate_ms);
         let mut batch = SequencedBatch { time, ..SequencedBatch::default() };
         batch.bundles.reserve_exact(self.queue.len().min(max_batch_bundle_count));
+        let previous_event = self.header.get_last_event();
         let mut cut = Cut { database, batch, cost_bytes: 0, usage, requests, refusals, context };
         while cut.batch.bundles.len() < max_batch_bundle_count
             && cut.cost_bytes < max_entry_bytes
@@ -304,6 +306,7 @@ impl Sequencer {
         if self.queue.is_empty() {
             self.queue.shrink_to(4);
         }
+        self.record_lineage(previous_event, &cut);
         let batch = SequencedBatch { header: self.header.clone(), ..cut.batch };
         let has_effect = !matches!(batch.final_effect, FinalEffect::None);
         (has_effect || !batch.bundles.is_empty() || !batch.outputs.is_empty()).then_some(batch)

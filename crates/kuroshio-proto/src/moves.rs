@@ -65,7 +65,8 @@ pub struct MoveChunk {
     pub is_deletion: bool,
     /// The writes, in the pipeline's encoding.
     pub writes: Bytes,
-    /// The source's final descriptor if `end` is [`MoveCursor::End`], and otherwise empty.
+    /// The source's final descriptor if `end` is [`MoveCursor::End`]. Otherwise a descriptor with only the
+    /// [`ExportHistory`](crate::ExportHistory) of the writes, or empty if they have none.
     pub descriptor: Bytes,
     /// The source's token fences if `is_sealed`, and otherwise empty.
     pub fences: FenceSet,
@@ -112,8 +113,20 @@ pub enum MoveStep {
         /// A position that the target's history includes.
         last_event: FeedPosition,
     },
-    /// Sets [`MoveStatus::conflicting_shard`] of an active database, unless a later move has brought it here.
+    /// Sets [`MoveStatus::conflicting_shard`] of a database or tombstone, unless a later move has brought it here.
     SetConflict(Option<ShardId>),
+    /// Changes nothing, and is answered with a [`CopyStatus`](crate::CopyStatus) after a read barrier. It needs cluster version 8.
+    Inspect,
+    /// Makes the shard resident as if this move had activated it. A sealed source serves again, after skipping the sequence
+    /// numbers that its target may have issued. A departed shard lacks the database. It needs cluster version 8.
+    Reclaim {
+        /// The expected [`MoveStatus::move_generation`].
+        previous_generation: u64,
+        /// The expected residence: `Resident`, `Sealed` or `Departed`.
+        previous_residence: Residence,
+        /// The revision to which that of a resident copy is raised.
+        min_revision: u64,
+    },
 }
 
 /// The committed state of a database's moves on one shard.

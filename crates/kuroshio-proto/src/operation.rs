@@ -237,6 +237,14 @@ impl DatabaseHead {
 /// shows its incarnation.
 pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
+/// The incarnations that every name skips when the catalog loses commits, which may have created and deleted it.
+pub const INCARNATIONS_PER_CATALOG_LOSS: u64 = 1_000_000;
+
+/// Returns whether `revision` is that of a creation before which the catalog knew no database of the name.
+pub fn is_first_revision(revision: u64) -> bool {
+    revision % (INCARNATIONS_PER_CATALOG_LOSS * REVISIONS_PER_INCARNATION) == 1
+}
+
 /// The time from the last moment at which any node reports an incarnation as current until its deletion returns. A call
 /// that a client binds to an incarnation that it has seen within this time therefore began before that return.
 pub const DELETION_MARGIN: std::time::Duration = std::time::Duration::from_secs(1);
@@ -314,6 +322,8 @@ pub enum Response {
     /// Answers `ListHeads`, with `None` for a database that the shard does not serve. From cluster version 8, a deleted
     /// database [has a head](DatabaseHead::is_deleted).
     Heads(Vec<Option<DatabaseHead>>),
+    /// Answers [`MoveStep::Inspect`].
+    Copy(Box<crate::CopyStatus>),
 }
 
 /// The result of an [`Operation`].

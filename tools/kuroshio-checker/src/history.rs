@@ -57,6 +57,7 @@ impl Call {
             Response::Database(_)
             | Response::Shard(_)
             | Response::Move(_)
+            | Response::Copy(_)
             | Response::ResultTooLarge { .. }
             | Response::Fences(_)
             | Response::Heads(_)

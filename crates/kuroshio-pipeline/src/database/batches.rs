@@ -618,6 +618,7 @@ impl Database {
                     request_floor_ms: contents.request_floor_ms,
                     oldest_request_time_ms: contents.oldest_request_time_ms,
                     move_log_bytes: contents.move_log_bytes,
+                    export_history: std::mem::take(&mut contents.export_history),
                     ..Contents::default()
                 };
                 contents.set_trimmed_position(header.get_position());
@@ -649,6 +650,7 @@ impl Database {
         } else {
             0
         };
+        self.record_export_batch(context);
         let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind, resolved);
         self.unapplied_bytes += size_bytes;
         context.disk.add_unproposed_bytes(size_bytes as u64);

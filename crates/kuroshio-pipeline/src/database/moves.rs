@@ -7,6 +7,8 @@
 //!                             <---Discard---
 //! ```
 //!
+//! After a loss of commits, `Yield` seals a copy that another one continues, and `Reclaim` ends a seal or a departure.
+//!
 //! A step waits here until the descriptors show that it has happened or cannot happen, and is then answered with
 //! the committed status. The steps of a serving database pass through its sequencer. While a database forwards,
 //! none of its stages runs, and the steps write their batches directly. The stages restart with empty caches
@@ -16,14 +18,14 @@ use bytes::Bytes;
 use kuroshio_budget::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
     FeedPosition, Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep,
-    Operation, Residence, Response, Route, ShardId, UnknownReason, codec,
+    Operation, ProtocolVersion, Residence, Response, Route, ShardId, UnknownReason, codec,
 };
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
-use crate::export::{ChunkRead, validate_chunk};
+use crate::export::{ChunkRead, decode_export_history, validate_chunk};
 use crate::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
 use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::gate::{Query, QueryKind, Waiter, encode_result, encode_unknown};
@@ -91,10 +93,16 @@ impl Header {
             && self.state != DatabaseState::Absent
     }
 
-    /// A sealed source may import: the catalog starts a move only after the previous one has ended.
+    /// A sealed source waits for its release, because only its driver knows whether another shard has its commits.
     fn can_begin_import(&self, generation: u64) -> bool {
-        self.move_generation < generation
-            && (self.get_forwarding().is_some() || self.state == DatabaseState::Absent)
+        self.move_generation < generation && self.state != DatabaseState::Active && !self.has_move_log()
+    }
+
+    fn can_reclaim(&self, generation: u64, step: &MoveStep) -> bool {
+        let MoveStep::Reclaim { previous_generation, previous_residence, .. } = step else { return false };
+        (self.move_generation, &self.residence) == (*previous_generation, previous_residence)
+            && self.move_generation < generation
+            && !matches!(self.residence, Residence::Exporting { .. } | Residence::Importing { .. })
     }
 
     fn can_yield(&self, generation: u64, last_event: FeedPosition) -> bool {
@@ -107,7 +115,10 @@ impl Header {
     }
 
     fn can_set_conflict(&self, generation: u64, shard: Option<ShardId>) -> bool {
-        self.is_active() && self.generation <= generation && self.conflicting_shard != shard
+        self.state != DatabaseState::Absent
+            && self.get_forwarding().is_none()
+            && self.generation <= generation
+            && self.conflicting_shard != shard
     }
 
     /// Performs a `step` that the sequencer orders, if it is possible, and returns the kind of its batch.
@@ -124,6 +135,12 @@ impl Header {
             }
             (&MoveStep::SetConflict(shard), _) if self.can_set_conflict(generation, shard) => {
                 self.conflicting_shard = shard;
+            }
+            (&MoveStep::Reclaim { min_revision, .. }, Residence::Resident)
+                if self.can_reclaim(generation, step) =>
+            {
+                (self.generation, self.move_generation) = (generation, generation);
+                self.revision = self.revision.max(min_revision);
             }
             (MoveStep::Abort, _) if self.is_exporting(generation) => {
                 self.residence = Residence::Resident;
@@ -338,6 +355,13 @@ impl Database {
         let (committed, applied) = (&self.committed.header, &self.applied.header);
         let is_unfinished = match &waiting.step {
             MoveStep::Describe => false,
+            MoveStep::Inspect => {
+                let status = self.committed.get_copy_status(context.term);
+                let kind = QueryKind::MoveReply(encode_result(&Ok(Response::Copy(Box::new(status)))));
+                context.gate.hold_query(self.id, Query { kind, ..waiting.query });
+                return Ok(None);
+            }
+            step @ MoveStep::Reclaim { .. } => committed.can_reclaim(generation, step),
             MoveStep::BeginExport { .. } => committed.can_begin_export(generation),
             MoveStep::Seal | MoveStep::Abort => committed.is_exporting(generation),
             MoveStep::Yield { last_event, .. } => committed.can_yield(generation, *last_event),
@@ -353,6 +377,7 @@ impl Database {
             MoveStep::BeginImport { .. } => applied.can_begin_import(generation),
             MoveStep::WriteChunk(chunk) => {
                 applied.get_import_cursor(generation).is_some_and(|cursor| *cursor < chunk.end)
+                    && !self.is_foreign_chunk(generation, chunk)?
             }
             MoveStep::Discard => applied.get_import_cursor(generation).is_some(),
         };
@@ -376,17 +401,46 @@ impl Database {
         Ok(Some(waiting))
     }
 
+    /// Returns whether the import continues in `chunk`.
+    fn is_next_chunk(&self, generation: u64, chunk: &MoveChunk) -> bool {
+        let cursor = self.evaluated.header.get_import_cursor(generation);
+        cursor.is_some_and(|cursor| (&chunk.start..&chunk.end).contains(&cursor))
+    }
+
+    /// Returns whether `chunk` is the next one, and was read from a state that lacks a batch of the earlier chunks.
+    fn is_foreign_chunk(&self, generation: u64, chunk: &MoveChunk) -> Result<bool, StorageError> {
+        Ok(self.is_next_chunk(generation, chunk)
+            && !decode_export_history(chunk)?.continues_history(&self.evaluated.contents.export_history))
+    }
+
+    /// Updates the export history for the batch that is being written.
+    pub(super) fn record_export_batch(&mut self, context: &Context) {
+        let Descriptor { batch_count, header, contents: Contents { export_history, .. } } =
+            &mut self.evaluated;
+        if !header.is_moving() {
+            *export_history = Default::default();
+        } else if header.has_move_log()
+            && (context.config.cluster_version >= ProtocolVersion::V8 || !export_history.is_empty())
+        {
+            export_history.record_batch(context.wide_epoch_id, *batch_count);
+        }
+    }
+
     /// Starts an unfinished step, unless it is started or its precondition is missing.
     fn start_step(&mut self, waiting: &mut WaitingStep, context: &mut Context) -> Result<(), StorageError> {
         let (generation, header) = (waiting.generation, &self.evaluated.header);
         let cursor = header.get_import_cursor(generation);
+        // The result of an earlier job must not reach the stages after an activation.
+        let is_idle =
+            !self.tasks.has_jobs() && self.unresolved_batches.is_empty() && self.evaluated_batches.is_empty();
         match (&waiting.step, &header.residence) {
             (
                 MoveStep::BeginExport { .. }
                 | MoveStep::Seal
                 | MoveStep::Abort
                 | MoveStep::Yield { .. }
-                | MoveStep::SetConflict(_),
+                | MoveStep::SetConflict(_)
+                | MoveStep::Reclaim { previous_residence: Residence::Resident, .. },
                 _,
             ) if !waiting.is_queued && self.get_forwarding().is_none() => {
                 waiting.is_queued = true;
@@ -403,12 +457,13 @@ impl Database {
                     context,
                 );
             }
-            // The result of an earlier job must not reach the stages after the activation.
+            (step, Residence::Sealed { .. } | Residence::Departed { .. })
+                if is_idle && header.can_reclaim(generation, step) =>
+            {
+                self.reclaim_database(generation, context);
+            }
             (&MoveStep::BeginImport { source, source_generation }, _)
-                if header.can_begin_import(generation)
-                    && !self.tasks.has_jobs()
-                    && self.unresolved_batches.is_empty()
-                    && self.evaluated_batches.is_empty() =>
+                if is_idle && header.can_begin_import(generation) =>
             {
                 let cursor = Box::new(MoveCursor::Snapshot(Bytes::new()));
                 self.remove_data(
@@ -420,7 +475,7 @@ impl Database {
             }
             // Repeating writes is harmless, so chunks that two drivers cut differently may overlap.
             (MoveStep::WriteChunk(chunk), &Residence::Importing { source, .. })
-                if cursor.is_some_and(|cursor| (&chunk.start..&chunk.end).contains(&cursor)) =>
+                if self.is_next_chunk(generation, chunk) =>
             {
                 self.write_chunk(source, chunk, context)?;
             }
@@ -460,11 +515,31 @@ impl Database {
         residence: Residence,
         context: &mut Context,
     ) {
-        let loss_count = context.get_loss_count();
-        let header = Header { generation, move_generation, residence, loss_count, ..Header::default() };
+        let (previous, loss_count) = (&self.evaluated.header, context.get_loss_count());
         // Range deletions slow the store, so an empty database gets none.
-        let kind = if self.evaluated.header.is_moving() { BatchKind::Removal } else { BatchKind::Ordinary };
-        self.write_move_batch(header, Contents::default(), kind, &[], context);
+        let is_empty = !previous.is_moving() && previous.state == DatabaseState::Absent;
+        // An earlier source may still have to learn that this shard has continued its copy.
+        let lineage = previous.lineage.clone();
+        let header =
+            Header { generation, move_generation, residence, loss_count, lineage, ..Header::default() };
+        let kind = if is_empty { BatchKind::Ordinary } else { BatchKind::Removal };
+        self.write_move_batch(header, Contents::default(), FinalEffect::Move(kind), &[], context);
+    }
+
+    /// Ends a seal or a departure.
+    fn reclaim_database(&mut self, generation: u64, context: &mut Context) {
+        let (mut header, mut kind) = (self.evaluated.header.clone(), BatchKind::Ordinary);
+        if header.is_sealed() {
+            header.skip_sequences(1);
+            let contents = self.evaluated.contents.clone();
+            self.write_move_batch(header.clone(), contents, FinalEffect::SequenceGap, &[], context);
+            kind = BatchKind::LogRemoval;
+        } else {
+            header.lineage = Default::default();
+        }
+        let header =
+            Header { generation, move_generation: generation, residence: Residence::Resident, ..header };
+        self.write_move_batch(header, self.evaluated.contents.clone(), FinalEffect::Move(kind), &[], context);
     }
 
     fn write_chunk(
@@ -493,9 +568,14 @@ impl Database {
             (header, Contents { move_log_bytes: 0, ..contents })
         } else {
             let residence = Residence::Importing { source, cursor: Box::new(chunk.end.clone()) };
-            (Header { residence, ..self.evaluated.header.clone() }, Contents::default())
+            let mut header = Header { residence, ..self.evaluated.header.clone() };
+            // A source is sealed only after its target has had the snapshot. So this shard has lost that, and maybe commits.
+            if chunk.is_sealed && kind == BatchKind::SnapshotPage {
+                header.loss_count = 0;
+            }
+            (header, Contents { export_history: decode_export_history(chunk)?, ..Contents::default() })
         };
-        self.write_move_batch(header, contents, kind, &chunk.writes, context);
+        self.write_move_batch(header, contents, FinalEffect::Move(kind), &chunk.writes, context);
         Ok(())
     }
 
@@ -503,14 +583,14 @@ impl Database {
         &mut self,
         header: Header,
         contents: Contents,
-        kind: BatchKind,
+        effect: FinalEffect,
         writes: &[u8],
         context: &mut Context,
     ) {
         let predecessor = DatabasePosition::from(&self.evaluated);
         (self.evaluated.header, self.evaluated.contents) = (header, contents);
         let batch = ResolvedBatch::from_writes(writes.to_vec());
-        self.write_batch(predecessor, batch, Floors::default(), FinalEffect::Move(kind), Vec::new(), context);
+        self.write_batch(predecessor, batch, Floors::default(), effect, Vec::new(), context);
     }
 }
 

@@ -1,8 +1,9 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
 use kuroshio_proto::{
-    DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, FeedPosition, Forwarding, HistoryId,
-    MoveStatus, REVISIONS_PER_INCARNATION, RequestId, Residence, ShardId, codec,
+    CopyStatus, DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, ExportHistory, FeedPosition,
+    Forwarding, HistoryId, Lineage, MoveStatus, REVISIONS_PER_INCARNATION, RequestId, Residence,
+    SEQUENCES_PER_ACCEPTED_LOSS, ShardId, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,9 @@ use crate::feed_retention::EarlyTrim;
 use crate::{DatabaseLoad, DatabaseUsage};
 
 /// The first byte of a descriptor, which covers all records of its database.
-const DESCRIPTOR_VERSION: u8 = 6;
+const DESCRIPTOR_VERSION: u8 = 7;
+/// The version without the lineage and the export history, which stay empty until cluster version 8.
+const ANONYMOUS_VERSION: u8 = 6;
 
 /// The life cycle of a database on a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,9 +65,18 @@ pub(crate) struct Header {
     pub conflicting_shard: Option<ShardId>,
     /// See [`DatabaseStatus::creation_time_ms`].
     pub creation_time_ms: u64,
+    /// It follows the descriptor's other fields.
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 impl Header {
+    /// Skips the numbers that `loss_count` lost histories may have issued. The batch must trim the whole feed.
+    pub fn skip_sequences(&mut self, loss_count: u64) {
+        self.sequence += loss_count * SEQUENCES_PER_ACCEPTED_LOSS;
+        self.skipped_sequence_count += loss_count * SEQUENCES_PER_ACCEPTED_LOSS;
+    }
+
     pub fn get_position(&self) -> FeedPosition {
         let Self { sequence, time_ms, epoch_id, .. } = *self;
         FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id } }
@@ -157,6 +169,9 @@ pub(crate) struct Contents {
     /// The largest key and value that were written.
     pub row_bounds: RowBounds,
     pub erasure_queue: ErasureQueue,
+    /// See [`CopyStatus::export_history`]. It follows the lineage.
+    #[serde(skip)]
+    pub export_history: ExportHistory,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -230,14 +245,24 @@ pub(crate) struct Descriptor {
 
 impl Descriptor {
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        codec::encode_into(&(DESCRIPTOR_VERSION, self), output);
+        let (lineage, export_history) = (&self.header.lineage, &self.contents.export_history);
+        if *lineage == Lineage::default() && export_history.is_empty() {
+            codec::encode_into(&(ANONYMOUS_VERSION, self), output);
+        } else {
+            codec::encode_into(&(DESCRIPTOR_VERSION, self, lineage, export_history), output);
+        }
     }
 
     pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
         match reader.read_value::<u8>()? {
-            DESCRIPTOR_VERSION => reader.read_value(),
-            version @ 1..DESCRIPTOR_VERSION => read_legacy_descriptor(version, reader),
+            DESCRIPTOR_VERSION => {
+                let mut descriptor: Self = reader.read_value()?;
+                (descriptor.header.lineage, descriptor.contents.export_history) = reader.read_value()?;
+                Ok(descriptor)
+            }
+            ANONYMOUS_VERSION => reader.read_value(),
+            version @ 1..ANONYMOUS_VERSION => read_legacy_descriptor(version, reader),
             version => Err(StorageError::UnsupportedFormat(format!(
                 "descriptor format version is {version}, expected 1..={DESCRIPTOR_VERSION}"
             ))),
@@ -267,6 +292,20 @@ impl Descriptor {
             log_bytes: self.contents.move_log_bytes,
             is_disk_full: false,
             chunk: None,
+        }
+    }
+
+    pub fn get_copy_status(&self, term: u64) -> CopyStatus {
+        let (header, mut lineage) = (&self.header, self.header.lineage.clone());
+        if lineage.commits.is_empty() && header.state != DatabaseState::Absent {
+            lineage.commits.push(header.get_last_event());
+        }
+        CopyStatus {
+            moves: self.get_move_status(term),
+            revision: header.revision,
+            is_deleted: header.state == DatabaseState::Deleted,
+            lineage,
+            export_history: self.contents.export_history.clone(),
         }
     }
 

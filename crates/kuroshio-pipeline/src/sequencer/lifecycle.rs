@@ -1,7 +1,7 @@
 //! Sequences the creation, settings, moves and deletion of a database, and the gap after an accepted loss.
 
 use kuroshio_proto::transfer::LoadEnd;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, MoveStep, SEQUENCES_PER_ACCEPTED_LOSS};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, MoveStep, is_first_revision};
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
 use crate::evaluator::Work;
@@ -33,7 +33,7 @@ impl Sequencer {
         }
         let (revision, settings, query) = *control;
         // With any later revision, the shard may have lost the creation and what followed it.
-        if revision == 1 {
+        if is_first_revision(revision) {
             self.header.loss_count = cut.context.get_loss_count();
         }
         let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
@@ -63,9 +63,7 @@ impl Sequencer {
 
     /// Returns the batch after which every feed position of a lost history is trimmed.
     pub(super) fn skip_lost_sequences(&mut self, loss_count: u64) -> SequencedBatch {
-        let skipped_count = (loss_count - self.header.loss_count) * SEQUENCES_PER_ACCEPTED_LOSS;
-        self.header.sequence += skipped_count;
-        self.header.skipped_sequence_count += skipped_count;
+        self.header.skip_sequences(loss_count - self.header.loss_count);
         self.header.loss_count = loss_count;
         SequencedBatch {
             header: self.header.clone(),

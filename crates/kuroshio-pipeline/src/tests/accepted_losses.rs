@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use kuroshio_proto::*;
+use kuroshio_storage::{ReadMode, StateStore};
 
-use super::host::Host;
+use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, build_add, build_changes, get_unknown_reason, start_host};
 use crate::PipelineConfig;
+use crate::format::layout::{KeySpace, Section, StoreView};
 
 const GAP: u64 = 1 << 32;
 const NEW_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 100);
@@ -124,6 +126,21 @@ fn move_skips_only_for_the_losses_of_its_source_and_for_later_ones() {
         assert_eq!(commit_addition(&mut target, NEW_DATABASE), expected_sequence);
         accept_loss(&mut target);
         assert_eq!(commit_addition(&mut target, NEW_DATABASE), expected_sequence + GAP + 1);
+    }
+}
+
+#[test]
+fn descriptor_has_a_lineage_only_from_cluster_version_8() {
+    for (cluster_version, expected_version) in [(ProtocolVersion::FIRST, 6), (ProtocolVersion::V8, 7)] {
+        let mut host =
+            start_host(PipelineConfig { cluster_version, ..Default::default() }, Default::default());
+        let step = MoveStep::BeginExport { target: ShardId(99) };
+        call_database(&mut host, DATABASE, Operation::Move { generation: 1, step });
+        commit_addition(&mut host, DATABASE);
+        let snapshot = host.replica.store.take_snapshot();
+        let key_space = KeySpace { shard: SHARD, database: DATABASE };
+        let view = StoreView { snapshot: &*snapshot, key_space, mode: ReadMode::Blocking };
+        assert_eq!(view.get_record(Section::Descriptor, &[]).unwrap().unwrap()[0], expected_version);
     }
 }
 

@@ -34,6 +34,7 @@ pub(crate) struct MoveAudit {
     pub steps: Vec<RarePath>,
     /// The shards on which each database was activated, in order.
     activations: BTreeMap<DatabaseId, Vec<ShardId>>,
+    lost_shards: Vec<ShardId>,
 }
 
 impl MoveAudit {
@@ -79,6 +80,11 @@ impl MoveAudit {
             (Residence::Sealed { .. }, Residence::Departed { .. }, Some(phase @ MovePhase::Activated)) => {
                 (RarePath::SourceReleased, phase)
             }
+            (Residence::Sealed { target }, Residence::Resident, None)
+                if is_new && self.lost_shards.contains(target) =>
+            {
+                (RarePath::MoveAborted, MovePhase::Aborted)
+            }
             (Residence::Importing { .. }, Residence::Departed { .. }, Some(phase @ MovePhase::Aborted)) => {
                 (RarePath::ImportDiscarded, phase)
             }
@@ -115,8 +121,9 @@ impl MoveAudit {
         Some(step)
     }
 
-    /// Ends the moves of a destroyed `shard`, so that their other side may free its copy.
+    /// Ends the moves of a destroyed `shard`, so that their other side may free its copy or serve again.
     pub fn record_lost_shard(&mut self, shard: ShardId) {
+        self.lost_shards.push(shard);
         for ((database, _), (generation, residence)) in
             self.residences.extract_if(.., |key, _| key.1 == shard)
         {

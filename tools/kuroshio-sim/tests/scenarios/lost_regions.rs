@@ -101,20 +101,28 @@ fn activated_target_serves_without_its_source_and_others_are_lost_with_it() {
 }
 
 #[test]
-fn unsealed_source_keeps_the_database_and_a_sealed_one_is_lost_with_its_target() {
-    let mut homes = Vec::new();
+fn source_keeps_the_database_of_a_lost_target_until_its_release() {
+    let mut reclaimed_count = 0;
     destroy_at_every_step(SURVIVING, DESTROYED, |simulation| {
-        let home = retire_and_get_home(simulation);
-        assert_eq!(home == DESTROYED, has_step(simulation, RarePath::SourceSealed));
-        if home == SURVIVING {
-            assert_eq!(read_gold(simulation), GOLD);
+        simulation.run_for(30 * SECOND);
+        let [is_sealed, is_released] =
+            [RarePath::SourceSealed, RarePath::SourceReleased].map(|step| has_step(simulation, step));
+        retire_and_get_home(simulation);
+        // The catalog may have recorded the activation before the source learned of it.
+        simulation.run_for(30 * SECOND);
+        let home = simulation.get_catalog(A).unwrap().get_cached_database("game").unwrap().home_region;
+        assert_eq!(home == DESTROYED, is_released);
+        if !is_released {
+            let read = expect_read(call_database(simulation, build_gold_read(Consistency::Strong)));
+            // The target may have issued the numbers after the seal.
+            assert_eq!((get_counters(&read)[0], read.sequence > 1 << 32), (GOLD, is_sealed));
+            reclaimed_count += usize::from(is_sealed);
         }
         simulation
             .call_catalog(|catalog| async move { catalog.delete_database("game", None).await })
             .unwrap();
-        homes.push(home);
     });
-    assert!(homes.contains(&SURVIVING) && homes.contains(&DESTROYED), "{homes:?}");
+    assert!(reclaimed_count > 0);
 }
 
 #[test]

@@ -1,0 +1,170 @@
+//! Finds the shard that has a database, by following the pointers that its moves have left.
+//!
+//! Without a loss of commits they lead to the one copy. With one, they may also lead to a shard that lacks the database, or
+//! form a cycle. The database is then missing from the last shard, where a creation or a deletion reaches it.
+
+use std::collections::BTreeMap;
+
+use kuroshio_proto::{
+    CopyStatus, Lineage, MoveStep, ProtocolVersion, RequestError, Residence, Response, Route, ShardId,
+    Unknown, UnknownReason,
+};
+
+use crate::catalog_client::{CatalogClient, build_response_type_error};
+use crate::lifecycle::Lifecycle;
+use crate::{DatabaseRecord, MoveTarget, build_step_request};
+
+impl CatalogClient {
+    /// Returns the status of the copy at `route`. Before cluster `version` 8 it may be outdated, and has only the moves and
+    /// the last event.
+    pub async fn inspect_copy(
+        &self,
+        route: Route,
+        version: ProtocolVersion,
+    ) -> Result<CopyStatus, RequestError> {
+        let step = if version >= ProtocolVersion::V8 { MoveStep::Inspect } else { MoveStep::Describe };
+        match self.call_requests(&[build_step_request(route, 0, step)]).await.remove(0)? {
+            Response::Copy(status) => Ok(*status),
+            Response::Move(moves) => {
+                let has_copy =
+                    !matches!(moves.residence, Residence::Importing { .. } | Residence::Departed { .. });
+                let commits = Vec::from_iter(has_copy.then_some(moves.last_event));
+                Ok(CopyStatus {
+                    moves: *moves,
+                    lineage: Lineage { creation_id: 0, commits },
+                    ..CopyStatus::default()
+                })
+            }
+            _ => Err(build_response_type_error().into()),
+        }
+    }
+
+    /// Makes the shard of `route` resident in `generation`, unless its moves have changed since `status`.
+    pub(crate) async fn reclaim_copy(
+        &self,
+        route: Route,
+        status: &CopyStatus,
+        generation: u64,
+        min_revision: u64,
+    ) -> Result<(), RequestError> {
+        let (previous_generation, previous_residence) =
+            (status.moves.move_generation, status.moves.residence.clone());
+        let step = MoveStep::Reclaim { previous_generation, previous_residence, min_revision };
+        let result = self.call_step(build_step_request(route, generation, step)).await?;
+        if result.generation == generation && result.residence == Residence::Resident {
+            return Ok(());
+        }
+        let message = format!("shard {} has changed its copy to {:?}", route.shard, result.residence);
+        Err(Unknown::new(UnknownReason::Unavailable, message).into())
+    }
+}
+
+impl Lifecycle {
+    pub(crate) fn get_cluster_version(&self) -> ProtocolVersion {
+        self.cache.get_topology().cluster_version.active
+    }
+
+    /// Like [`CatalogClient::inspect_copy`]. A lost shard lacks every database.
+    pub(crate) async fn inspect_copy(&self, route: Route) -> Result<CopyStatus, RequestError> {
+        match self.cache.get_topology().is_shard_lost(route.shard) {
+            true => Ok(CopyStatus::default()),
+            false => self.client.inspect_copy(route, self.get_cluster_version()).await,
+        }
+    }
+
+    /// Returns the first shard from `route` on that is no mere pointer, with its status. It ends a cycle.
+    pub(crate) async fn follow_pointers(
+        &self,
+        mut route: Route,
+    ) -> Result<(ShardId, CopyStatus), RequestError> {
+        let mut pointers = BTreeMap::new();
+        while !pointers.contains_key(&route.shard) {
+            let status = self.inspect_copy(route).await?;
+            let (Residence::Departed { successor: shard } | Residence::Importing { source: shard, .. }) =
+                status.moves.residence
+            else {
+                return Ok((route.shard, status));
+            };
+            pointers.insert(route.shard, status);
+            route.shard = shard;
+        }
+        // Concurrent moves can look like a cycle, but they would have changed its first pointer. An import is discarded first.
+        let status = &pointers[&route.shard];
+        if self.get_cluster_version() >= ProtocolVersion::V8
+            && matches!(status.moves.residence, Residence::Departed { .. })
+        {
+            let generations = pointers.values().map(|pointer| pointer.moves.move_generation);
+            self.client.reclaim_copy(route, status, generations.fold(0, u64::max) + 1, 0).await?;
+            tracing::warn!(
+                ?route,
+                "shards have forwarded a database to each other, because they have lost a move"
+            );
+            return Ok((route.shard, self.inspect_copy(route).await?));
+        }
+        let message = format!("the shards {:?} forward the database to each other", pointers.keys());
+        Err(Unknown::new(UnknownReason::Unavailable, message).into())
+    }
+
+    fn build_move_target(&self, shard: ShardId) -> Result<MoveTarget, Unknown> {
+        let survive = self.cache.get_topology().shards.get(&shard).map(|record| record.survive);
+        let build_error =
+            || Unknown::new(UnknownReason::Unavailable, format!("the catalog lacks shard {shard}"));
+        Ok(MoveTarget { shard, survive: survive.ok_or_else(build_error)? })
+    }
+
+    /// Returns `record` at rest on `shard`, which has taken part in the move `generation`.
+    pub(crate) fn reroute_record(
+        &self,
+        record: &DatabaseRecord,
+        shard: ShardId,
+        generation: u64,
+    ) -> Result<DatabaseRecord, Unknown> {
+        let is_rerouted = shard != record.route.shard;
+        let target = is_rerouted.then(|| self.build_move_target(shard)).transpose()?;
+        // The copies of the catalog take only a record with a higher version.
+        let min_count = record.move_count + u64::from(is_rerouted && record.move_target.is_none());
+        Ok(DatabaseRecord { move_count: generation.max(min_count), ..record.end_move(target) })
+    }
+
+    /// Returns `record` after the moves that its shards report, which the catalog may have lost.
+    pub(crate) async fn locate_database(
+        &self,
+        record: &DatabaseRecord,
+    ) -> Result<DatabaseRecord, RequestError> {
+        let (shard, CopyStatus { moves, .. }) = self.follow_pointers(record.route).await?;
+        let mut located = self.reroute_record(record, shard, moves.move_generation)?;
+        if let Residence::Exporting { target } | Residence::Sealed { target } = moves.residence
+            && moves.move_generation > record.move_count
+        {
+            located.move_target = Some(self.build_move_target(target)?);
+        }
+        Ok(located)
+    }
+
+    /// Routes `record` to the shard to which its pointers lead, even if a change is pending. It has no effect during a move
+    /// that the catalog knows, or if the record is no longer current.
+    pub(crate) async fn correct_route(&self, record: &DatabaseRecord) -> Result<(), RequestError> {
+        if record.move_target.is_some() {
+            return Ok(());
+        }
+        let located = self.locate_database(record).await?;
+        self.replace_record(record, located).await.map(drop)
+    }
+
+    /// Replaces `expected` by `corrected`, and returns false if it is no longer current.
+    pub(crate) async fn replace_record(
+        &self,
+        expected: &DatabaseRecord,
+        corrected: DatabaseRecord,
+    ) -> Result<bool, RequestError> {
+        if corrected == *expected {
+            return Ok(true);
+        }
+        let stored = self.read_database(&expected.name).await?;
+        if *stored.record != *expected {
+            return Ok(false);
+        }
+        tracing::warn!(?expected, ?corrected, "the catalog or a shard has lost a move of a database");
+        Ok(self.swap_database(&stored, corrected).await?.is_some())
+    }
+}
