@@ -72,6 +72,9 @@ impl LogAudit {
 
     pub fn check_commits(&mut self, commit_index: u64, audit: &mut ShardAudit) {
         self.commit_index = commit_index;
+        if audit.is_ended {
+            return;
+        }
         while let Some(entry) =
             self.unchecked_entries.first_entry().filter(|entry| *entry.key() <= commit_index)
         {

@@ -75,6 +75,10 @@ impl Auditor {
         is_new
     }
 
+    pub fn end_audits(&mut self) {
+        self.shards.values_mut().for_each(|audit| audit.is_ended = true);
+    }
+
     pub fn get_shard(&mut self, shard: ShardId) -> &mut ShardAudit {
         self.shards.get_mut(&shard).expect("every shard is recorded before it is opened")
     }

@@ -50,6 +50,8 @@ pub(crate) struct ShardAudit {
     pub written_deadlines: Vec<(DatabaseId, u64, u64)>,
     /// The committed batches that the audit of moves has yet to take.
     pub move_batches: Vec<MoveBatch>,
+    /// Whether the run has left the fault model. The shard may then have several histories, and nothing is checked.
+    pub is_ended: bool,
 }
 
 fn decode_entry(index: u64, payload: Bytes) -> (u64, EntryContent) {
@@ -87,6 +89,7 @@ impl ShardAudit {
             known_sequences: HashMap::default(),
             written_deadlines: Vec::new(),
             move_batches: Vec::new(),
+            is_ended: false,
         }
     }
 
@@ -113,6 +116,9 @@ impl ShardAudit {
 
     /// Records an entry that `process` has queued for its log. The first to do so is its author.
     pub fn record_appended_entry(&mut self, process: ProcessId, index: u64, payload: Bytes) {
+        if self.is_ended {
+            return;
+        }
         let (term, content) = decode_entry(index, payload);
         let voter_sets = list_voter_sets(&content);
         match content {
@@ -136,6 +142,9 @@ impl ShardAudit {
     }
 
     pub fn record_durable_entry(&mut self, node: NodeId, index: u64, payload: Bytes) {
+        if self.is_ended {
+            return;
+        }
         let (term, _) = decode_entry(index, payload.clone());
         let (first_payload, nodes) =
             self.durable_entries.entry((term, index)).or_insert((payload.clone(), Vec::new()));
@@ -194,6 +203,9 @@ impl ShardAudit {
 
     /// Checks that the reply of a replica about `database` depends on committed sequence numbers only.
     pub fn check_visibility(&mut self, database: DatabaseId, result: &OperationResult) {
+        if self.is_ended {
+            return;
+        }
         let sequence = match result {
             Ok(Response::Outcome(outcome)) => outcome.get_sequence(),
             Ok(Response::OutcomeWithRead(outcome, read)) => {
@@ -218,6 +230,9 @@ impl ShardAudit {
 
     /// Checks the `state` of the replica on `node`, which reflects the entries up to `applied_index`.
     pub fn check_state(&self, node: NodeId, applied_index: u64, state: &dyn StoreSnapshot) {
+        if self.is_ended {
+            return;
+        }
         let shard = self.shard;
 
         assert!(

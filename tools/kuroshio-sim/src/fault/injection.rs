@@ -289,6 +289,18 @@ impl Simulation {
         node.disk.restore_image(image, scope, &mut environment.random);
     }
 
+    /// Stops the nodes of `images` and rolls their disks back, although their shards lose commits. That is outside the fault
+    /// model, so it ends the audits of all shards, and only the clients' view can be checked afterwards.
+    pub fn roll_back_shards(&mut self, images: Vec<(NodeId, DiskImage)>, scope: RollbackScope) {
+        self.environment.auditor.end_audits();
+        for (node, image) in images {
+            self.cut_power(node);
+            tracing::info!(?scope, "rolling the disk back beyond the fault model");
+            let (node, environment) = self.get_node(node);
+            node.disk.restore_image(image, scope, &mut environment.random);
+        }
+    }
+
     /// Stops `node`, and gives it an empty data directory and no watermarks, as on a new machine.
     pub fn erase_disk(&mut self, node: NodeId) {
         self.erase_data_disk(node);

@@ -31,6 +31,7 @@ mod restarts;
 mod retries;
 mod retry_storms;
 mod revocations;
+mod rollbacks;
 mod scenario;
 mod slow_nodes;
 mod snapshots;
