@@ -45,6 +45,8 @@ pub(crate) struct Context {
     /// Shared by the tasks of one call of `advance_stages`, so it lies between the applied and the committed state.
     pub snapshot: Option<Arc<dyn StoreSnapshot>>,
     pub budget: BudgetShare,
+    /// The fetched rows of all databases, and the most that their unfinished prefetches can add.
+    pub fetched_bytes: usize,
     pub expansion_budget: Arc<ByteBudget>,
     /// The state of the fullest disk of the shard at the last call of `advance_stages`.
     pub disk: DiskShare,

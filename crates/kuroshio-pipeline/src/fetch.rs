@@ -15,6 +15,7 @@ use crate::evaluator::{Missing, RangeAccess};
 use crate::format::layout::{KeySpace, ScanAllowance, Section, StoreView};
 use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
+use crate::format::row_bounds::RowBounds;
 use crate::overlay::{Overlay, SLOT_OVERHEAD_BYTES};
 
 /// The rows up to which a range fetch reads ahead, so that consecutive pops share one scan.
@@ -51,6 +52,8 @@ pub(crate) struct Fetch {
     options: FetchOptions,
     /// Those of the evaluated state. Only `ranges` need them.
     pub purges: PurgeSet,
+    /// Its part of `Context::fetched_bytes` until it is complete.
+    pub reserved_bytes: usize,
     key_rows: Vec<Option<Row>>,
     key_value_bytes: usize,
     /// The scanned part of each range, with its live rows.
@@ -117,6 +120,18 @@ impl Fetch {
     /// Returns the memory of the results, without the keys that the requests name and are charged for.
     pub fn get_memory_bytes(&self) -> usize {
         self.key_value_bytes + self.range_bytes
+    }
+
+    /// Returns about the most that [`Self::get_memory_bytes`] of a prefetch becomes, if the rows are within `bounds`.
+    pub fn compute_max_memory_bytes(&self, bounds: RowBounds) -> usize {
+        let value_count = self.keys.iter().filter(|(_, needs_value)| *needs_value).count();
+        let row_bytes = SLOT_OVERHEAD_BYTES + bounds.key_bytes + bounds.value_bytes;
+        let range_sizes = self.ranges.iter().map(|access| {
+            (access.row_count * row_bytes)
+                + (READ_AHEAD_ROW_COUNT * row_bytes).min(self.options.read_ahead_bytes)
+        });
+        let sizes = range_sizes.chain([value_count * bounds.value_bytes]);
+        sizes.map(|size_bytes| size_bytes.min(self.options.max_bytes)).sum()
     }
 
     /// Continues after the last completed row, if an earlier call failed with `NotCached`.

@@ -94,6 +94,7 @@ impl Pipeline {
             snapshot: None,
             expansion_budget: budget.get_expansion_budget(false).clone(),
             budget: BudgetShare::new(budget),
+            fetched_bytes: 0,
             disk: DiskShare::new(&Arc::default()),
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),

@@ -752,6 +752,7 @@ impl Database {
             let batch = self.evaluated_batches.pop_front().expect("an applied batch was evaluated");
             release_bytes(&mut self.unapplied_bytes, batch.size_bytes);
             release_bytes(&mut self.fetched_bytes, batch.fetched_bytes);
+            release_bytes(&mut context.fetched_bytes, batch.fetched_bytes);
             self.release_memory(batch.size_bytes + batch.fetched_bytes, context);
             self.expansion.release_bytes(batch.reserved_bytes);
             self.requests.prefetch_requests(&batch.requests);

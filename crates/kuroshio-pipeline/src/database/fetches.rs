@@ -1,10 +1,12 @@
 //! Starts the fetches of a batch within its memory limits, and adds their results to the overlay.
 //!
-//! Fetched rows cannot be evicted until their batch is applied, so they are charged as memory in flight until then.
+//! Fetched rows cannot be evicted until their batch is applied, so they are charged as memory in flight until then. A
+//! batch may wait long for its turn, so the prefetches of all databases share one limit.
 
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::evaluator::Missing;
 use crate::fetch::{Fetch, FetchOptions};
@@ -47,15 +49,18 @@ impl Database {
             max_bytes: MIN_ROUND_BYTES,
             read_ahead_bytes: 0,
         };
+        let held_bytes = if is_required { self.fetched_bytes } else { context.fetched_bytes };
         // Each round repeats the evaluation, so a bundle that has reserved its memory gets full rounds.
         if (is_required && self.expansion.has_bundle_reservation())
-            || context.budget.can_admit((self.fetched_bytes + MAX_ROUND_BYTES) * FETCHED_MEMORY_DIVISOR)
+            || context.budget.can_admit((held_bytes + MAX_ROUND_BYTES) * FETCHED_MEMORY_DIVISOR)
         {
             let range_count = self.overlay.get_covered_range_count() + missing.ranges.len();
             let (min_bytes, max_bytes) = READ_AHEAD_RANGE_BYTES;
             options.read_ahead_bytes =
                 (READ_AHEAD_DATABASE_BYTES / range_count.max(1)).clamp(min_bytes, max_bytes);
             options.max_bytes = MAX_ROUND_BYTES / (batch_index + 1);
+        } else if !is_required && !context.budget.can_admit(held_bytes * FETCHED_MEMORY_DIVISOR) {
+            options.max_bytes = 0;
         }
         let batch = &mut self.unresolved_batches[batch_index];
         batch.fetched_range_count += missing.ranges.len();
@@ -69,6 +74,10 @@ impl Database {
             if fetch.has_ranges() {
                 fetch.purges = self.evaluated.contents.purges.clone();
             }
+            if !is_required {
+                fetch.reserved_bytes = fetch.compute_max_memory_bytes(self.evaluated.contents.row_bounds);
+                context.fetched_bytes += fetch.reserved_bytes;
+            }
             self.dispatch_task(Task::Fetch { batch_number, fetch }, Some(read_count), context)
         })
     }
@@ -78,6 +87,8 @@ impl Database {
         self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize].fetched_bytes +=
             size_bytes;
         self.fetched_bytes += size_bytes;
+        context.fetched_bytes += size_bytes;
+        release_bytes(&mut context.fetched_bytes, fetch.reserved_bytes);
         self.charge_memory(size_bytes, context);
         if fetch.has_ranges() {
             self.range_fetches.push_back((batch_number, fetch));

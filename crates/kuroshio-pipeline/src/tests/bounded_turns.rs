@@ -253,11 +253,10 @@ fn lookups_share_the_filtering_of_an_unapplied_outcome_and_filter_a_stored_one_i
 }
 
 #[test]
-fn deferred_bundles_fetch_their_documents_one_after_another() {
+fn documents_of_waiting_bundles_leave_memory_for_other_databases() {
     let value = Value::Json(format!("[0,\"{}\"]", "x".repeat(MAX_VALUE_BYTES - 6)).into());
     let mut host = start_loaded_host(100, &[vec![Mutation::Set { key: key!["map"], value, expiry: None }]]);
-    // Without free memory a prefetch omits the values.
-    host.budget = NodeBudget::with_limits(3 << 20, 1 << 30);
+    host.budget = NodeBudget::with_limits(16 << 20, 1 << 30);
     host.change_epoch(0);
     let patch = Mutation::Patch {
         key: key!["map"],
@@ -266,7 +265,7 @@ fn deferred_bundles_fetch_their_documents_one_after_another() {
     iter_databases(100).for_each(|database| _ = host.send_mutations(database, vec![patch.clone()]));
     while host.replies.len() < 100 {
         host.run_turn();
-        assert!(host.budget.get_in_flight_bytes() < 3 << 20, "{:?}", host.pipeline.get_metrics());
+        assert!(host.budget.get_in_flight_bytes() < 8 << 20, "{:?}", host.pipeline.get_metrics());
         host.write_entries(host.committed.len());
         host.report_applied_entries();
     }
