@@ -84,6 +84,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [One scheduler in place of separate overload mechanisms](decisions/scheduler.md)
 - [Raft messages ahead of tenants' traffic](decisions/send-priorities.md)
 - [The leader's serial section](decisions/serial-section.md)
+- [Bounding the work of a turn](decisions/bounded-turns.md)
 - [Shards, and how they use Raft](decisions/shard-layout.md)
 - [Where the neighbors of an overloaded database wait](decisions/shared-path.md)
 - [CPU time in the simulator](decisions/simulated-cpu.md)

@@ -137,7 +137,7 @@ After 4,096 bundles that found every key in memory, a database skips the fetch s
 | Fetched rows | About 2 MiB per round, and 8 to 256 KiB of read-ahead per range. They count as memory in flight until they are applied, and evaluation waits when they reach a quarter of the database's admission limit |
 | Removal of expired keys | 250 keys per turn. A run removes 8,000, and more while the database writes keys with a TTL. On a [full disk](../../docs/operating/runbook.md#full-disk) it removes 250, or none |
 
-A bundle is evaluated in one step, so one that removes 10,000 keys holds the shard's event loop for tens of milliseconds.
+A bundle is evaluated in one step, so one that removes 10,000 keys holds the shard's event loop for tens of milliseconds. [A turn has one such step](bounded-turns.md).
 
 ### Configuration
 

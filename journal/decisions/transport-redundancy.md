@@ -134,7 +134,7 @@ On a saturated path both still share the queue of the bottleneck router.
 
 | Limit | Value |
 |---|---|
-| Message size | 128 MiB |
+| Message size | 256 MiB |
 | Send queue, per peer and class | The [share of all send queues](../../docs/reference/configuration.md#memory), and at most 32 MiB for normal messages; 1 MiB while that share is used up. Further messages are dropped |
 | Wait for a connection | 3 s; a new connection between regions takes two round trips |
 | Delay between connection attempts | 10 to 250 ms; an unanswered attempt lasts 0.5 s (TCP) or 3 s (QUIC) |
