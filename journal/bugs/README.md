@@ -4,21 +4,83 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Open
 
+- [`backup --all` and `restore --all` never leave a region that is cut off](open/all-databases-stay-in-cut-off-region.md)
+- [Parsed batches of multi-key reads take a node beyond `memory_mib`](open/batch-parsing-exceeds-memory.md)
+- [Half of a burst times out while its link is idle, because lost requests are resent at only 200 per second](open/burst-times-out-on-idle-link.md)
 - [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
+- [After a briefly full disk, one table is not compacted any more](open/compactions-stay-disabled.md)
+- [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](open/create-token-fails-during-rolling-restart.md)
+- [A cut link between two regions makes healthy nodes fail `/readyz`, briefly even all of a region](open/cut-link-fails-readiness.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
+- [Creations of databases ignore the disk reserve, fill all disks, and a deletion then frees nothing](open/database-creation-fills-disk.md)
+- [A read with 10 ranges without a limit refuses any rank listing](open/default-range-limits-refuse-rank-query.md)
+- [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
+- [A deleted database with large values keeps over half of its space](open/deleted-database-keeps-blob-space.md)
+- [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
+- [After a disk replacement, a region-survivable shard's commits take a third round trip until the next restart](open/early-replica-gets-local-timeouts.md)
+- [In workerd, calls beyond 10,000 in one request never end](open/edge-calls-exceed-timer-limit.md)
+- [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
+- [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
+- [Answered feed polls leave polls behind that fill the router and refuse every tenant](open/ended-polls-fill-router.md)
+- [Eventual reads fail with `timeout` after 85 ms when a database returns to a former shard](open/eventual-read-times-out-after-move.md)
+- [Range and feed pages on `Exchange` exceed gRPC's default receive limit](open/exchange-pages-exceed-receive-limit.md)
+- [A feed filter within the documented limits is refused over HTTP, with an empty reply](open/feed-filter-exceeds-request-head.md)
+- [A long poll waits for its whole `wait_ms` if a move's former home stops](open/feed-stalls-at-former-home.md)
+- [`backup --all --follow` prints no report and skips its last extension if one database is unavailable at its start](open/follow-silent-until-all-available.md)
+- [`backup NAME --follow` stays in the cut-off home region of a region-survivable database](open/follow-stays-in-cut-off-home-region.md)
+- [A catalog leader with a full disk keeps its leadership, and blocks all administrative changes](open/full-leader-blocks-catalog.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
+- [A half-closed HTTP/1.1 client gets no reply, although its commit takes effect](open/half-closed-client-gets-no-reply.md)
+- [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](open/http2-reply-lacks-date.md)
+- [An idle node hides its stalled disk, so a later restart of another node stops the shard](open/idle-node-hides-stalled-disk.md)
+- [One invalid filter ends the other feed iterators that share its poll](open/invalid-filter-ends-other-iterators.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
+- [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](open/large-feed-filter-never-delivers.md)
+- [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
+- [A commit or read of up to 128 KiB never crosses a link whose queue is smaller than the message](open/medium-message-never-crosses-limited-link.md)
+- [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
+- [The automatic move of a busy database takes its nodes to the disk reserve (KN-30)](open/move-fills-disk-to-reserve.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
+- [`backup --all` never ends while new, active databases keep appearing](open/new-databases-keep-backup-running.md)
+- [The generated Go client cannot decode the cluster's status or topology](open/openapi-schemas-differ-from-replies.md)
+- [Two runs of `backup --all --follow` on one location restart each other's scans without end](open/overlapping-backups-restart-scans.md)
+- [An overloaded database makes a gateway refuse the idle databases that hash to its memory counter](open/overload-refuses-unrelated-databases.md)
+- [Overwritten large values take five times their size](open/overwritten-blobs-exceed-bound.md)
+- [A small bundle of patches or claims gets `disk_full` on an empty disk](open/patch-bundle-refused-on-empty-disk.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
+- [A feed position of one database is accepted by another database of its shard](open/position-accepted-by-other-database.md)
+- [A gateway misses the quick restart of its ingress, and most of the requests that it held time out](open/quick-restart-hides-lost-requests.md)
+- [Brief pauses before a leader's death delay its removal, so a later restart stops the shard until an operator acts](open/raised-timeout-delays-voter-removal.md)
+- [An outage of one region makes a TypeScript client's range reads fail in healthy databases](open/region-outage-blocks-local-range-reads.md)
+- [An outage of one region makes a TypeScript client refuse small commits to healthy databases](open/region-outage-fills-pending-calls.md)
+- [Results that an ingress only relays fill its read budget, and local reads of other databases are refused](open/relayed-results-refuse-local-reads.md)
 - [A saturation delays the failover of a region-survivable database](open/remote-failover-is-slow-after-saturation.md)
+- [After a leader change, a repair or drain sends a replica to a node that cannot hold it](open/repair-after-leader-change-fills-node.md)
+- [The overload of one region-survivable database gets the shard's other databases refused](open/replication-backlog-refuses-other-databases.md)
+- [`db move` of a database that cannot fit makes the target's tenants refuse writes for a minute](open/requested-move-fills-target.md)
+- [During a cut between two regions or zones, a graceful restart of the leader stops its shard, although all nodes run](open/restart-beside-cut-link-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
+- [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
+- [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
+- [Subscribers that stop reading stall another tenant's feed and end its read replica](open/slow-subscribers-stall-other-feeds.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
+- [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
+- [A database with many string ids never gets a read replica, however small its rows are](open/string-ids-prevent-read-replicas.md)
+- [A token that fills its share gets unrelated tokens refused](open/tokens-collide-in-budget-shares.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
+- [The TypeScript SDK fails a read for good when its node dies behind nginx](open/truncated-reply-is-not-retried.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
+- [One database whose home region is down keeps all others of `restore --all` incomplete for 30 minutes](open/unavailable-home-blocks-restore-all.md)
+- [A region that fails during the first pass of `backup --all` stops the scans of all other regions](open/unavailable-scans-block-other-databases.md)
+- [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
+- [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](open/unbatched-call-waits-on-silent-gateway.md)
+- [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](open/unfinished-purges-exceed-memory.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
+- [A change of settings ends a caught-up long poll with `feed_trimmed`](open/waiting-filtered-poll-gets-trimmed.md)
+- [`kuroshio watch` never delivers a backlog on a slow link, and prints no error](open/watch-command-stalls-on-slow-link.md)
 
 ## Fixed
 
@@ -46,6 +108,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On Bun, an unavailable database or idle feed iterators delayed all other calls](fixed/bun-outage-blocks-other-databases.md)
 - [A burst of single calls beyond a gateway's memory share was refused](fixed/burst-beyond-gateway-memory.md)
 - [A gateway alternated between two ingresses that were cut off from their region](fixed/bypassed-ingresses-alternate.md)
+- [The cache recipe served a value for 5 s after its TTL had ended](fixed/cache-recipe-serves-expired-value.md)
 - [A cancellation got the quota refusal of the commit that it cancelled](fixed/cancel-shares-refusal.md)
 - [Cancelled HTTP/2 replies exhausted their token's share](fixed/cancelled-replies-exhaust-share.md)
 - [The catalog resumed from an image of a whole machine from when that was its only voter](fixed/catalog-resumes-from-sole-voter-image.md)
@@ -182,6 +245,13 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A fast leader clock expired a lock early](fixed/kb5-fast-leader-clock.md)
 - [An attempt that waited at a paused gateway committed in the next database](fixed/kb9-string-id-after-recreation.md)
 - [After a commit while a majority's clocks were ahead, nothing in that database expired until real time caught up](fixed/keys-outlive-corrected-clocks.md)
+- [With one slow clock, a failover backdated commits](fixed/kn12-slow-clock-backdates-commits-in-restore.md)
+- [One slow clock and one crash stopped the expiry of a shard's keys](fixed/kn12-slow-clock-stops-expiry.md)
+- [One fast clock and a graceful restart made a lock of 2 s last an hour](fixed/kn12-wrong-clock-extends-ttl.md)
+- [After a counter update beyond its bounds, the two SDKs read different values](fixed/kn19-sdks-differ-after-failed-counter-update.md)
+- [In an edge runtime, concurrent `transact` calls of one client exhausted their runs](fixed/kn58-edge-transact-calls-fail-each-other.md)
+- [A rolling restart under one region's fast clocks removed keys](fixed/kn64-region-with-fast-clocks-expires-keys.md)
+- [A node that started with a slow clock committed for an expired token](fixed/kn64-slow-gateway-accepts-expired-token.md)
 - [Deno KV clients lost a proxy's path prefix](fixed/kv-proxy-path-prefix.md)
 - [The retry of an identical Deno KV write got `request_id_conflict`](fixed/kv-retry-conflict.md)
 - [Three lagging `kv.watch` consumers blocked every KV call of a Deno process](fixed/kv-watch-blocks-connection.md)
@@ -207,8 +277,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After several failovers, a long poll overran `wait_ms` and ended as `timeout`](fixed/long-poll-times-out-after-failovers.md)
 - [An incomplete database answered lookups](fixed/lookup-during-restore.md)
 - [The TypeScript SDK could not look up the ids `.` and `..`](fixed/lookup-refuses-dot-id.md)
+- [Lookups of a large outcome block the shard while an erasure is unfinished](fixed/lookups-during-erasure-block-shard.md)
 - [`force-recovery` lost commits without an error if the survivor ran on an old image of its whole machine](fixed/machine-image-passes-override.md)
 - [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
+- [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
 - [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
 - [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
@@ -239,7 +311,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After `--accept-data-loss` had reached only one old disk, no later override resumed the shard](fixed/override-reaches-one-voter.md)
 - [A token that recreated its database got a final 403 from a lagging node](fixed/own-recreation-denied.md)
 - [A saturated gateway could delay a timeout by another 10 s](fixed/pacer-delays-timeout.md)
+- [One bundle of scores exceeds the message limit, and stops its shard beyond a restart](fixed/padded-rank-rows-stop-shard.md)
 - [Past bursts on connections with a watch filled their token's share](fixed/past-bursts-fill-request-share.md)
+- [One batch of valid patches ends a node, and its retry ends the next](fixed/patch-batch-ends-node.md)
 - [After 10 s of a pause, a gateway failed Deno KV writes that it had admitted](fixed/pause-fails-kv-writes.md)
 - [A learner whose snapshot is paused blocks every placement change of its shard, also a drain](fixed/paused-learner-blocks-placement.md)
 - [A retry that waited at a paused node executed in a later database](fixed/paused-node-passes-string-id-fence.md)
@@ -260,11 +334,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Strong reads of expiring keys wrote to a disk that refuses all bundles](fixed/reads-fill-exhausted-disk.md)
 - [A voter that returned during its removal reported that it was ready](fixed/ready-during-removal.md)
 - [A node on a new disk was ready without one of its replicas](fixed/readyz-true-without-replica.md)
+- [One record upload of 5 KB takes two nodes to two to four times `memory_mib`](fixed/record-upload-exceeds-memory.md)
+- [A retry got an erased value after a deletion and a creation](fixed/recreation-releases-erased-outcome.md)
 - [A region whose time was an hour behind the catalog's could not write to it](fixed/region-behind-catalog-cannot-write.md)
 - [Calls to a dead region cost healthy databases their connections](fixed/region-outage-fills-connections.md)
 - [During one region's outage, a gateway refused half of the same token's commits to healthy databases](fixed/region-outage-fills-token-share.md)
 - [During one region's outage, gateways of another refused their own healthy databases](fixed/region-outage-refuses-local.md)
 - [Rejected deletes used up the disk reserve](fixed/rejected-deletes-fill-reserve.md)
+- [One batch of rejected patches blocks a shard's loop, and ends two of three nodes](fixed/rejected-patches-block-shard-loop.md)
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
 - [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
@@ -347,6 +424,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A leader with slow id lookups spent them on requests whose callers had timed out](fixed/slow-leader-serves-expired-requests.md)
 - [Slow eventual reads of one database make the range reads of all other databases time out](fixed/slow-reads-starve-other-databases.md)
 - [A move from a slow source never reached the end of its log](fixed/slow-source-never-ends-move.md)
+- [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
 - [A resumed leader used a past commit time](fixed/stale-commit-time.md)
 - [An earlier copy of the cluster directory was accepted if half of the nodes had missed the rotation](fixed/stale-directory-passes-on-a-tie.md)
@@ -365,14 +443,21 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
 - [A token command succeeded when its output was a broken pipe](fixed/token-command-broken-pipe.md)
 - [A power loss during a flush quarantined intact data](fixed/torn-manifest-after-power-loss.md)
+- [With a run limit of 1, `transact` calls of one client failed each other](fixed/transact-calls-fail-each-other.md)
+- [`transact` reported an invalid write as committed if a combined call overwrote it](fixed/transact-commits-invalid-write.md)
+- [TypeScript `transact` took a failed range check as confirmed](fixed/transact-confirms-failed-range-check.md)
+- [`transact` retried without limit if a counter update was expected to fail](fixed/transact-exceeds-run-limit.md)
 - [`transact` failed within its documented limits](fixed/transact-hidden-limits.md)
 - [A list that waited for a validation saw later writes of its run](fixed/transact-list-sees-later-writes.md)
+- [A combined `transact` run looped for ever on another run's stale writes](fixed/transact-loops-on-combined-writes.md)
 - [A large read-only transaction could see one of two keys that expire together](fixed/transact-misses-expiry-between-parts.md)
 - [A failed read in `transact` ended the Node.js process](fixed/transact-read-failure-ends-process.md)
 - [`transact` read some numbers differently from `getEntry`](fixed/transact-reencodes-documents.md)
 - [A stale cache caused 20 conflicts on an idle database](fixed/transact-stale-cache-conflicts.md)
 - [A stale cache made a correct transaction loop for ever](fixed/transact-stale-cache-hang.md)
 - [While commits were refused, a stale cache made a transaction fail that needed no write](fixed/transact-stale-cache-refused-commit.md)
+- [A read-only `transact` of large values failed with "divide the read"](fixed/transact-validation-exceeds-read-limit.md)
+- [A read-only `transact` accepted a stale cache if a purge committed during its validation](fixed/transact-validation-misses-purge.md)
 - [A restore or first backup that ran across a loss of commits reported success with wrong data](fixed/transfer-spans-accepted-loss.md)
 - [A backup reported a trimmed feed as lost commits](fixed/trimmed-feed-reported-as-loss.md)
 - [`@deno/kv`'s `list` ended early without an error](fixed/truncated-kv-list-succeeds.md)
@@ -401,3 +486,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A voter whose backlog is withheld gets no deletion while its shard stays large](fixed/withheld-log-blocks-deletion-on-voter.md)
 - [A follower whose backlog was withheld never got the deletion that freed its disk](fixed/withheld-log-blocks-deletion.md)
 - [The loss of one zone, or the registration of six nodes, cut a gateway off from a region for 35 s](fixed/zone-loss-removes-all-ingresses.md)
+
+## Leads
+
+- [Leads on unbounded work](leads-bounded-work.md)
+- [Leads on `transact` and the cache recipe](leads-transact.md)
+- [Verdicts on the leads of the model-run tests](leads.md)
