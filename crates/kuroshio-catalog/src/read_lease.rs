@@ -6,7 +6,8 @@
 //! - a read barrier at which one database existed. This lease covers that database, and needs no catalog.
 //!
 //! A deletion ends with a confirmation request, and waits until every node has confirmed it or every earlier lease has
-//! expired. A node that obtains a later lease knows of the deletion.
+//! expired. A node that obtains a later lease knows of the deletion. A removed node confirms nothing, so the deletion also
+//! waits for the leases while the fence of any removal is unconfirmed.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -120,7 +121,10 @@ impl Catalog {
     pub(crate) async fn wait_for_read_leases(&self) -> Result<(), Unknown> {
         let position = self.request_confirmation().await?;
         let confirmation = async {
-            if !self.collect_confirmations(position).await.is_ok_and(|unconfirmed| unconfirmed.is_empty()) {
+            let is_confirmed =
+                self.collect_confirmations(position).await.is_ok_and(|unconfirmed| unconfirmed.is_empty())
+                    && self.are_removals_confirmed().await == Ok(true);
+            if !is_confirmed {
                 future::pending().await
             }
         };

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use futures::future;
 use kuroshio_proto::{
-    Bundle, Check, DatabaseId, Entry, FenceSet, FenceSubject, Key, KeyRange, MAX_FENCE_COUNT, Mutation,
-    Operation, RangeRead, ReadRequest, RequestError, Response, Route, SecretId, ShardId, ShardRequest,
-    UNRECORDED_SEQUENCE, Unknown, UnknownReason, Value, codec,
+    Bundle, Check, CounterOperation, DatabaseId, Entry, FenceSet, FenceSubject, Key, KeyRange,
+    MAX_FENCE_COUNT, Mutation, Operation, RangeRead, ReadRequest, RequestError, Response, Route, SecretId,
+    ShardId, ShardRequest, UNRECORDED_SEQUENCE, Unknown, UnknownReason, Value, codec,
 };
 
 use crate::authentication::Revocation;
@@ -41,6 +41,11 @@ fn build_version_key() -> Key {
 /// Returns the key of the sequence number from which the log is complete. Releases up to `08ba9a9b` kept no log.
 fn build_start_key() -> Key {
     Table::TokenFence.build_key("start")
+}
+
+/// Returns the key of the number of removed nodes whose fences are confirmed. Removals are permanent, so a count identifies them.
+fn build_removal_count_key() -> Key {
+    Table::TokenFence.build_key("removals")
 }
 
 /// Returns the mutation that starts the log after `sequence`.
@@ -159,12 +164,16 @@ impl Catalog {
     /// removed, before this call. Returns the names of the members of the shards that have not confirmed that in time.
     pub async fn confirm_fences(&self) -> Result<Vec<String>, RequestError> {
         self.retire_admin_tokens().await?;
+        let removal_count = self.fetch_topology().await?.removed_nodes.len();
         let mut recorded_secrets = BTreeSet::new();
         loop {
             let RecordedFences { fences, sequence, .. } = self.client.read_fences().await?;
             let topology = self.wait_for_sequence(sequence).await?;
             let round = self.fence_shards(&topology, &fences).await;
             if round.unrecorded_secrets.is_subset(&recorded_secrets) {
+                if round.unfenced_shards.is_empty() && removal_count > 0 {
+                    self.record_confirmed_removals(removal_count).await;
+                }
                 return Ok(list_member_names(&topology, &round.unfenced_shards));
             }
             for secret in round.unrecorded_secrets {
@@ -174,6 +183,26 @@ impl Catalog {
                 }
             }
         }
+    }
+
+    /// A failure only delays deletions until the next confirmation.
+    async fn record_confirmed_removals(&self, removal_count: usize) {
+        let operation = CounterOperation::UnsignedMax(removal_count as u64);
+        let mutations = vec![Mutation::Counter { key: build_removal_count_key(), operation, expiry: None }];
+        if let Err(error) = self.client.commit_bundle(Bundle { checks: Vec::new(), mutations }).await {
+            tracing::warn!(%error, removal_count, "cannot record the confirmation of the removed nodes");
+        }
+    }
+
+    /// Returns whether no node that this node's copy lists as removed can have a token lease.
+    pub(crate) async fn are_removals_confirmed(&self) -> Result<bool, Unknown> {
+        let removal_count = self.get_topology().removed_nodes.len() as i64;
+        if removal_count == 0 {
+            return Ok(true);
+        }
+        let request = ReadRequest { keys: vec![build_removal_count_key()], ..ReadRequest::default() };
+        let entries = self.client.read_catalog(request).await?.entries;
+        Ok(matches!(entries[..], [Some(Entry { value: Value::Int(count), .. })] if count >= removal_count))
     }
 
     /// Sends `fences` to every founded shard, and waits for the end of the earlier leases of those that commit them.

@@ -1,7 +1,9 @@
 //! Token fences and leases. Each request keeps the authentication that its token had before the revocation.
 
 use futures::future;
-use kuroshio_catalog::{Access, Credential, DatabaseScope, MembershipChange, Survive, TokenDefinition};
+use kuroshio_catalog::{
+    Access, Credential, DatabaseScope, Grant, MembershipChange, Survive, TokenDefinition,
+};
 use kuroshio_proto::UnknownReason::{Unauthenticated, Unavailable};
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, Simulation};
@@ -306,4 +308,35 @@ fn copy_from_two_removed_nodes_authorizes_nothing() {
     assert_eq!(token.acquire_lease(&mut simulation, A), Err(Unauthenticated));
     assert_eq!(simulation.get_catalog(A).unwrap().list_fenced_nodes(), removed_nodes.into());
     assert_eq!(read_gold(&mut simulation, B, route, Consistency::Strong), 0);
+}
+
+#[test]
+fn deletion_waits_for_the_lease_of_a_removed_node_until_its_fence_is_confirmed() {
+    let (mut simulation, _, token) = start_cluster(&[4], REGION);
+    change_node(&mut simulation, GATEWAY, MembershipChange::DrainNode);
+    simulation.wait_until_placed();
+    let (catalog, removed_catalog) =
+        (simulation.get_catalog(A).unwrap(), simulation.get_catalog(GATEWAY).unwrap());
+    let record = removed_catalog.get_cached_database("game").unwrap();
+    let mut database = removed_catalog.authorize_database(&Grant::ClusterAdmin, &record).unwrap();
+    database.route.authentication = Some(token.authentication);
+    let measure_deletion_us = |simulation: &mut Simulation, name: &'static str| {
+        let (catalog, start_us) = (catalog.clone(), simulation.get_time_us());
+        let revision = catalog.get_cached_database(name).unwrap().revision;
+        let deletion = async move { catalog.delete_database_as(&Grant::ClusterAdmin, name, revision).await };
+        simulation.block_on(deletion).unwrap();
+        simulation.get_time_us() - start_us
+    };
+    let lessee = removed_catalog.clone();
+    let timeout = std::time::Duration::from_secs(1);
+    simulation.block_on(async move { lessee.acquire_read_lease(&database, timeout).await }).unwrap();
+    simulation.partition_nodes(&[GATEWAY], LinkFault::Drop);
+    change_node(&mut simulation, GATEWAY, MembershipChange::RemoveNode);
+    assert!(removed_catalog.has_read_lease(&database));
+    measure_deletion_us(&mut simulation, "game");
+    assert!(!removed_catalog.has_read_lease(&database));
+
+    assert_eq!(token.revoke_through(&mut simulation, A), [""; 0]);
+    let duration_us = measure_deletion_us(&mut simulation, "other");
+    assert!(duration_us < 3_000_000, "duration_us is {duration_us}");
 }
