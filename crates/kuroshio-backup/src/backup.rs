@@ -39,6 +39,8 @@ pub struct Backup {
     checkpoint: (Instant, u64),
     idle_manifest_interval: Duration,
     has_warned_of_clock: bool,
+    /// Whether a pass is reported before a manifest has it.
+    reports_passes: bool,
 }
 
 fn select_retry_timeout(connection: &Connection, will_follow: bool) -> Duration {
@@ -117,6 +119,7 @@ impl Backup {
             checkpoint,
             idle_manifest_interval: MAX_MANIFEST_INTERVAL,
             has_warned_of_clock: true,
+            reports_passes: false,
         };
         backup.store_receipt().await?;
         backup.store_batches_during(directory.require_objects(object_names), |_| Ok(())).await?;
@@ -157,7 +160,7 @@ impl Backup {
         report: impl Fn(&Self) -> Result<()>,
     ) -> Result<()> {
         let stop_signal = stop_signal.shared();
-        self.has_warned_of_clock = false;
+        (self.has_warned_of_clock, self.reports_passes) = (false, true);
         if let Some(interval) = interval {
             self.queue.set_interval(interval);
             self.idle_manifest_interval = interval * IDLE_PASSES_PER_MANIFEST;
@@ -233,6 +236,10 @@ impl Backup {
             let mut records = self.select_new_records(std::mem::take(&mut batch.records))?;
             if !records.iter().any(|record| self.requires_object(record)) {
                 records.into_iter().try_for_each(|record| self.manifest.apply_record(record))?;
+                let Manifest { scope, feed, progress, .. } = &self.manifest;
+                if self.reports_passes && matches!(scope, Scope::All { .. }) {
+                    self.directory.write_idle_progress(feed.object_count, progress).await?;
+                }
                 return Ok(batch.current_at);
             }
             let index = self.manifest.feed.object_count;

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, stream};
-use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription};
+use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription, DatabaseRecord};
 use kuroshio_grpc::v1::{DatabaseHead, HeadPage, ListHeadsRequest};
 use kuroshio_progress::print_notice;
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, ReadRequest, ReadResponse, RequestError, Unknown, UnknownReason,
 };
@@ -285,6 +286,20 @@ impl Connection {
             self.observe_home_region(&definition.name, &definition.home_region);
         }
         Ok(page)
+    }
+
+    /// Returns every database that the token reaches.
+    pub(crate) async fn list_databases(&self) -> Result<Vec<DatabaseRecord>> {
+        let (mut databases, mut next_after) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next_after.as_deref() {
+            let send = |client: Client| async move {
+                client.list_databases(Some(after), MAX_READ_ENTRY_COUNT).await
+            };
+            let (records, after) = self.send_request(send).await?;
+            databases.extend(records);
+            next_after = after;
+        }
+        Ok(databases)
     }
 
     /// Returns a page with the cluster's id and its tokens. Its partition is so small that it has almost no database.

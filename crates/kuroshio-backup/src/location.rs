@@ -57,13 +57,23 @@ fn find_status_code(error: &anyhow::Error) -> Option<u16> {
     error.chain().find_map(|cause| Some(cause.downcast_ref::<RetryError>()?.status()?.as_u16()))
 }
 
+/// Returns whether a read has found no object. A proxy without a backend, or a server without the bucket, also answers with
+/// 404, but with another body.
+fn is_absence(error: &object_store::Error) -> bool {
+    let object_store::Error::NotFound { source, .. } = error else { return false };
+    let body = source.downcast_ref::<RetryError>().and_then(RetryError::body).unwrap_or_default();
+    body.is_empty() || body.contains("<Code>NoSuchKey</Code>")
+}
+
 /// Returns whether the same request may succeed later.
 pub(crate) fn is_transient(error: &anyhow::Error) -> bool {
     use ErrorKind::*;
     error.chain().any(|cause| {
         if let Some(error) = cause.downcast_ref::<RetryError>() {
             // S3 answers a stalled upload with 400, and a conditional write that overlaps another with 409.
-            error.status().is_some_and(|status| matches!(status.as_u16(), 408 | 409 | 429 | 500 | 502..))
+            error
+                .status()
+                .is_some_and(|status| matches!(status.as_u16(), 404 | 408 | 409 | 429 | 500 | 502..))
                 || error.body().is_some_and(|body| body.contains("<Code>RequestTimeout</Code>"))
         } else if let Some(error) = cause.downcast_ref::<io::Error>() {
             matches!(error.kind(), StorageFull | QuotaExceeded | TimedOut | StaleNetworkFileHandle)
@@ -167,7 +177,7 @@ impl Location {
                 let options = GetOptions { if_none_match: Some("*".into()), ..GetOptions::default() };
                 match bucket.reader.get_opts(&name.into(), options).await {
                     Ok(_) | Err(object_store::Error::NotModified { .. }) => Ok(true),
-                    Err(object_store::Error::NotFound { .. }) => Ok(false),
+                    Err(error) if is_absence(&error) => Ok(false),
                     Err(error) => Err(error.into()),
                 }
             }
@@ -185,7 +195,7 @@ impl Location {
             Store::Bucket(bucket) => {
                 let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
                 match async { bucket.reader.get_opts(&name.into(), options).await?.bytes().await }.await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    Err(error) if is_absence(&error) => Ok(None),
                     result => Ok(Some(result?)),
                 }
             }
@@ -224,11 +234,14 @@ impl Location {
         let (start_time, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
             let result = send_request().await;
-            if result.as_ref().err().is_none_or(|error| find_status_code(error).is_some()) {
+            let status_code = result.as_ref().err().and_then(find_status_code);
+            if result.is_ok() || status_code.is_some_and(|status_code| status_code != 404) {
                 self.has_answered.store(true, Ordering::Relaxed);
             }
             let retry_timeout = match self.has_answered.load(Ordering::Relaxed) {
                 true => self.retry_timeout,
+                // The name of the bucket is probably wrong.
+                false if status_code == Some(404) => Duration::ZERO,
                 false => self.retry_timeout.min(FIRST_CONTACT_TIMEOUT),
             };
             match result {

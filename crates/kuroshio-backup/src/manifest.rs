@@ -205,6 +205,12 @@ impl Manifest {
                 }
                 result => result?,
             }
+            if let (Scope::All { .. }, Some(RestorePoint::TimeMs(_))) = (&manifest.scope, target)
+                && let Some(progress) = directory.find_idle_progress(manifest.feed.object_count).await
+                && progress.catalog_time_ms > manifest.progress.catalog_time_ms
+            {
+                manifest.apply_progress(progress);
+            }
         }
         Ok(manifest)
     }

@@ -23,6 +23,8 @@ pub(crate) enum ObjectName {
     Feed(u64),
     /// That of the feed object with the same index.
     Receipt(u64),
+    /// The only one that is replaced; see [`ObjectDirectory::write_idle_progress`].
+    IdleProgress,
     /// Only format version 2 has this series.
     Settings(u64),
 }
@@ -69,6 +71,7 @@ impl ObjectDirectory {
             ObjectName::Snapshot(ChainId(id), index) => format!("{backup_id}/snapshot-{id:016x}-{index:010}"),
             ObjectName::Feed(index) => format!("{backup_id}/feed-{index:010}"),
             ObjectName::Receipt(index) => format!("{backup_id}/receipt-{index:010}"),
+            ObjectName::IdleProgress => format!("{backup_id}/progress"),
             ObjectName::Settings(index) => format!("{backup_id}/settings-{index:010}"),
         }
     }

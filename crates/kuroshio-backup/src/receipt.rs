@@ -1,14 +1,17 @@
 //! A receipt is a small object that follows its feed object, and precedes every report of it.
 //!
 //! The manifest is written less often, and a delayed write can replace it with an earlier one. So only a receipt shows that the
-//! last object was lost. No restore needs a receipt, and earlier releases wrote none.
+//! last object was lost. No restore needs a receipt, and earlier releases wrote none. A pass that
+//! stores no feed object replaces the object `progress` instead.
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use object_store::PutMode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::object::{ObjectDirectory, ObjectName, encode_with_checksum};
-use crate::record::Record;
+use crate::record::{Progress, Record};
 
 /// The search for feed objects after a missing one probes each distance up to the first number, and the powers of two up to
 /// the second.
@@ -34,15 +37,36 @@ impl Receipt {
 
 impl ObjectDirectory {
     pub async fn write_receipt(&self, Receipt { index, min_time_ms }: Receipt) -> Result<()> {
-        let path = self.build_path(ObjectName::Receipt(index));
-        let content = encode_with_checksum(&path, &vec![min_time_ms]);
-        self.location.write_bytes(&path, content, PutMode::Overwrite).await.map(drop)
+        self.write_element(ObjectName::Receipt(index), min_time_ms).await
+    }
+
+    /// Stores the `progress` of a pass that follows `object_count` feed objects.
+    pub async fn write_idle_progress(&self, object_count: u64, progress: &Progress) -> Result<()> {
+        self.write_element(ObjectName::IdleProgress, (object_count, progress)).await
+    }
+
+    /// Returns the stored progress, if it follows `object_count` feed objects.
+    pub async fn find_idle_progress(&self, object_count: u64) -> Option<Progress> {
+        let (stored_count, progress): (u64, _) = self.find_element(ObjectName::IdleProgress).await?;
+        (stored_count == object_count).then_some(progress)
+    }
+
+    async fn write_element(&self, name: ObjectName, element: impl Serialize) -> Result<()> {
+        let path = self.build_path(name);
+        self.location
+            .write_bytes(&path, encode_with_checksum(&path, &vec![element]), PutMode::Overwrite)
+            .await
+            .map(drop)
+    }
+
+    /// Without the object, a restore only refuses more points.
+    async fn find_element<T: DeserializeOwned>(&self, name: ObjectName) -> Option<T> {
+        self.find_list(name).await.ok()??.elements.pop()
     }
 
     /// Returns a time that no event of the feed object `index` precedes. It is 0 without a readable receipt.
     pub async fn fetch_min_event_time_ms(&self, index: u64) -> u64 {
-        let receipt = self.find_list(ObjectName::Receipt(index)).await.ok().flatten();
-        receipt.and_then(|mut receipt| receipt.elements.pop()).unwrap_or(0)
+        self.find_element(ObjectName::Receipt(index)).await.unwrap_or(0)
     }
 
     /// Fails if the feed object `index` does not exist, although it was written.

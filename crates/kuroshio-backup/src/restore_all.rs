@@ -6,10 +6,9 @@ use anyhow::Result;
 use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::print_notice;
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 
 use crate::tokens::import_tokens;
-use crate::{Chain, Connection, Manifest, Restorer};
+use crate::{Chain, Manifest, Restorer};
 
 const GROUP_LENGTH: usize = 256;
 const CONCURRENT_GROUP_COUNT: usize = 4;
@@ -34,21 +33,6 @@ impl RestoreSummary {
     }
 }
 
-async fn list_complete_names(connection: &Connection) -> Result<HashSet<String>> {
-    let (mut names, mut next_after) = (HashSet::new(), Some(String::new()));
-    while let Some(after) = next_after.as_deref() {
-        let send = |client: kuroshio_client::Client| async move {
-            client.list_databases(Some(after), MAX_READ_ENTRY_COUNT).await
-        };
-        let (records, after) = connection.send_request(send).await?;
-        names.extend(
-            records.into_iter().filter(|record| record.settings.load_id.is_none()).map(|record| record.name),
-        );
-        next_after = after;
-    }
-    Ok(names)
-}
-
 impl Restorer {
     /// Restores every database that existed at the target, under its name, unless the cluster has a complete one of that name.
     /// So a second call continues an interrupted one. One database's failure does not stop the others.
@@ -63,14 +47,10 @@ impl Restorer {
                  before its first scan"
             );
         }
-        let (revocations, valid_tokens): (Vec<_>, Vec<_>) = self
-            .tokens
-            .iter()
-            .flat_map(|tokens| &tokens.stored_tokens)
-            .cloned()
-            .partition(|token| token.record.is_none());
-        import_tokens(&self.connection, &revocations, None).await?;
-        let existing_names = list_complete_names(&self.connection).await?;
+        self.import_invalidations().await?;
+        let records = self.connection.list_databases().await?.into_iter();
+        let existing_names: HashSet<_> =
+            records.filter(|record| record.settings.load_id.is_none()).map(|record| record.name).collect();
         let names: BTreeSet<_> = manifest
             .chains
             .values()
@@ -110,7 +90,9 @@ impl Restorer {
             ));
         }
         // They come last, so that no client with a prefix scope creates a name before it is restored.
-        import_tokens(&self.connection, &valid_tokens, None).await?;
+        if let Some(tokens) = &self.tokens {
+            import_tokens(&self.connection, &tokens.remaining_tokens, None).await?;
+        }
         Ok(RestoreSummary { listing_error: manifest.require_all_names(self.target).err(), ..summary })
     }
 }

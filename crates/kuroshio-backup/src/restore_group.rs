@@ -15,6 +15,7 @@ use crate::location::is_transient;
 use crate::object::ObjectDirectory;
 use crate::record::Record;
 use crate::restore::{Damage, FeedPart, PREFETCHED_OBJECT_COUNT, restore_chain};
+use crate::tokens::import_tokens;
 use crate::{Chain, Connection, KeptTokens, Location, Manifest, Point, RestorePoint};
 
 /// The memory of the snapshot pages that all restores hold.
@@ -62,7 +63,14 @@ impl Restorer {
     /// Creates the database of `definition` from `chain`, and returns the restored point. After an error the database is absent
     /// or incomplete.
     pub async fn restore_database(&self, chain: &Chain, definition: DatabaseDefinition) -> Result<Point> {
+        self.import_invalidations().await?;
         self.restore_group(vec![(chain, definition)]).await.remove(0)
+    }
+
+    /// Ends the secrets that must not read restored data.
+    pub(crate) async fn import_invalidations(&self) -> Result<()> {
+        let Some(tokens) = &self.tokens else { return Ok(()) };
+        import_tokens(&self.connection, &tokens.invalidations, None).await
     }
 
     /// Like [`Self::restore_database`] for each of `restores`, whose chains should have adjacent ids.

@@ -1,13 +1,15 @@
 //! The tokens of a backup, and their import by `--keep-tokens`. The cluster merges them; see `ImportTokens`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use kuroshio_catalog::{DatabaseScope, Incarnation, TokenRecord};
 use kuroshio_grpc::v1::{ExportedToken, ImportTokensRequest, Rebinding};
+use kuroshio_progress::print_notice;
 use kuroshio_proto::transfer::MAX_TOKEN_PAGE_LENGTH;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Connection, Manifest};
+use crate::{Chain, Connection, Manifest, Scope};
 
 /// The fields of an [`ExportedToken`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,24 +37,92 @@ pub(crate) fn split_token(token: ExportedToken) -> (String, StoredToken) {
     (id, StoredToken { record, issued_at_ms, database_names })
 }
 
+/// A token that is not revoked.
+#[derive(Clone)]
+struct ValidToken {
+    exported: ExportedToken,
+    record: TokenRecord,
+    /// Whether it comes from the cluster that is restored to, instead of the backup.
+    is_live: bool,
+}
+
+impl ValidToken {
+    fn decode_tokens(tokens: &[ExportedToken], is_live: bool) -> Result<Vec<Self>> {
+        let decode_token = |token: &ExportedToken| {
+            let record = TokenRecord::from_export(&token.id, token.record.as_ref()?);
+            let exported = ExportedToken { database_names: Vec::new(), ..token.clone() };
+            Some(record.map(|record| Self { exported, record, is_live }))
+        };
+        Ok(tokens.iter().filter_map(decode_token).collect::<Result<_, _>>()?)
+    }
+
+    fn has_prefix_of(&self, name: &str) -> bool {
+        let mut scopes = self.record.definition.scopes.iter();
+        scopes.any(|scope| matches!(scope, DatabaseScope::Prefix(_)) && scope.contains_name(name))
+    }
+}
+
 /// The tokens that a restore keeps. They are those at the end of the backup, whatever point is restored.
 pub struct KeptTokens {
-    pub(crate) stored_tokens: Vec<ExportedToken>,
-    /// The id of the cluster that is restored to, followed by the separator of an instance id.
-    instance_prefix: String,
-    /// By name, the tokens that have it as a scope, each with whether it comes from that cluster instead of the backup.
-    named_tokens: HashMap<String, Vec<(ExportedToken, bool)>>,
+    /// The revocations and rotations that the backup knows and the cluster lacks. They precede the first restore.
+    pub(crate) invalidations: Vec<ExportedToken>,
+    /// The backup's tokens, which follow the last restore of `--all`.
+    pub(crate) remaining_tokens: Vec<ExportedToken>,
+    /// Whether the backup is of the cluster that is restored to. An incarnation identifies a database only within its cluster.
+    is_same_cluster: bool,
+    /// By name, the tokens that its restore imports or rebinds.
+    named_tokens: HashMap<String, Vec<ValidToken>>,
+}
+
+/// Returns those of the backup's `tokens` that reach the database of `connection`. It omits one that the cluster lacks and whose
+/// prefix would reach another of its databases, which may be another tenant's.
+async fn select_name_tokens(
+    connection: &Connection,
+    mut tokens: Vec<ValidToken>,
+    is_known: impl Fn(&str) -> bool,
+) -> Result<Vec<ValidToken>> {
+    let name = connection.get_name();
+    tokens.retain(|token| token.record.definition.scopes.iter().any(|scope| scope.contains_name(name)));
+    let databases = connection.list_databases().await?;
+    tokens.retain(|token| {
+        let id = &token.record.id;
+        let other = databases
+            .iter()
+            .find(|other| !is_known(id) && other.name != name && token.has_prefix_of(&other.name));
+        other
+            .inspect(|other| {
+                print_notice!(
+                    "warning: token {id} is not restored, because its prefix would reach database {:?}",
+                    other.name
+                )
+            })
+            .is_none()
+    });
+    Ok(tokens)
 }
 
 impl KeptTokens {
-    /// Refuses any token but the admin token.
+    /// Prepares the restore of the database of `connection`, or of all. Refuses any token but the admin token.
     pub async fn collect_tokens(connection: &Connection, manifest: &Manifest) -> Result<Self> {
         if let Some(damage) = &manifest.damage {
-            anyhow::bail!("--keep-tokens requires the revocations up to the end of the backup, but {damage}");
+            bail!("--keep-tokens requires the revocations up to the end of the backup, but {damage}");
         }
         let page = connection.export_tokens().await?;
         ensure!(page.token_checksum.is_some(), "--keep-tokens requires the admin token");
         ensure!(page.catalog_time_ms.is_some(), "the catalog has not answered; run the command again");
+        let instance_prefix = format!("{}-", page.cluster_id);
+        let (is_same_cluster, has_tokens) = match (&manifest.scope, manifest.get_sole_chain()) {
+            (Scope::All { cluster_id, has_tokens, .. }, _) => (*cluster_id == page.cluster_id, *has_tokens),
+            (_, chain) => (
+                chain.is_some_and(|chain| chain.get_settings(None).instance_id.starts_with(&instance_prefix)),
+                false,
+            ),
+        };
+        ensure!(
+            is_same_cluster || has_tokens,
+            "--keep-tokens can keep no token: the backup has none, and is of another cluster or has format_version 1"
+        );
+
         let join_token = |(id, StoredToken { record, issued_at_ms, database_names })| ExportedToken {
             id,
             record,
@@ -60,39 +130,80 @@ impl KeptTokens {
             database_names,
         };
         let stored_tokens: Vec<_> = manifest.tokens.clone().into_iter().map(join_token).collect();
+        let live_tokens: BTreeMap<_, _> =
+            page.tokens.iter().map(|token| (token.id.as_str(), token)).collect();
+        let is_invalidation = |stored: &&ExportedToken| match live_tokens.get(stored.id.as_str()) {
+            Some(live) => {
+                live.record.is_some() && (stored.record.is_none() || stored.issued_at_ms > live.issued_at_ms)
+            }
+            None => stored.record.is_none(),
+        };
+        let invalidations = stored_tokens.iter().filter(is_invalidation).cloned().collect();
+
+        let (name, mut tokens) = (connection.get_name(), ValidToken::decode_tokens(&stored_tokens, false)?);
+        let mut remaining_tokens = Vec::new();
+        if name.is_empty() {
+            remaining_tokens.extend(tokens.iter().map(|token| token.exported.clone()));
+        } else {
+            tokens = select_name_tokens(connection, tokens, |id| live_tokens.contains_key(id)).await?;
+        }
+        tokens.extend(ValidToken::decode_tokens(&page.tokens, true)?);
+        let is_revoked = |id: &String| {
+            manifest.tokens.get(id).is_some_and(StoredToken::is_revoked)
+                || live_tokens.get(id.as_str()).is_some_and(|live| live.record.is_none())
+        };
         let mut named_tokens = HashMap::<_, Vec<_>>::new();
-        for (tokens, is_live) in [(&stored_tokens, false), (&page.tokens, true)] {
-            for token in tokens {
-                for name in &token.database_names {
-                    let token = ExportedToken { database_names: Vec::new(), ..token.clone() };
-                    named_tokens.entry(name.clone()).or_default().push((token, is_live));
-                }
+        for token in tokens.iter().filter(|token| !is_revoked(&token.record.id)) {
+            let scopes = token
+                .record
+                .definition
+                .scopes
+                .iter()
+                .filter(|scope| !matches!(scope, DatabaseScope::Prefix(_)));
+            let prefixed_name =
+                (!name.is_empty() && !token.is_live && token.has_prefix_of(name)).then_some(name);
+            for name in BTreeSet::from_iter(scopes.map(DatabaseScope::get_first_name).chain(prefixed_name)) {
+                named_tokens.entry(name.into()).or_default().push(token.clone());
             }
         }
-        Ok(Self { stored_tokens, instance_prefix: format!("{}-", page.cluster_id), named_tokens })
+        Ok(Self { invalidations, remaining_tokens, is_same_cluster, named_tokens })
     }
 
-    /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name.
+    /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. Warns of the
+    /// name's other tokens.
     pub(crate) async fn rebind_tokens(
         &self,
         connection: &Connection,
         chain: &Chain,
         incarnation: u64,
     ) -> Result<()> {
-        let settings = chain.get_settings(None);
-        // An incarnation identifies a database only within its cluster.
-        let is_same_cluster = settings.instance_id.starts_with(&self.instance_prefix);
-        let tokens = self.named_tokens.get(&chain.database).into_iter().flatten();
-        let tokens: Vec<_> = tokens
-            .filter(|(_, is_live)| is_same_cluster || !is_live)
-            .map(|(token, _)| token.clone())
-            .collect();
-        let rebinding = Rebinding {
-            name: chain.database.clone(),
-            source_incarnation: settings.get_incarnation().unwrap_or_default(),
-            incarnation,
-        };
-        import_tokens(connection, &tokens, Some(rebinding)).await
+        let name = &chain.database;
+        let source_incarnation =
+            chain.get_incarnation().expect("a backup with tokens or a cluster id identifies its sources");
+        let tokens = self.named_tokens.get(name).map_or(&[][..], Vec::as_slice);
+        let is_comparable = |token: &&ValidToken| self.is_same_cluster || !token.is_live;
+        let mut unbound_ids = BTreeSet::from_iter(tokens.iter().map(|token| &token.record.id));
+        for token in tokens {
+            if token.has_prefix_of(name)
+                || is_comparable(&token)
+                    && token.record.has_been_bound_to(name, Incarnation(source_incarnation))
+                || token.is_live && token.record.find_binding(name) == Some(Incarnation(incarnation))
+            {
+                unbound_ids.remove(&token.record.id);
+            }
+        }
+        for id in unbound_ids {
+            print_notice!(
+                "warning: token {id} is of another database named {name:?}, and does not reach the restored one"
+            );
+        }
+        let tokens = Vec::from_iter(tokens.iter().filter(is_comparable).map(|token| token.exported.clone()));
+        import_tokens(
+            connection,
+            &tokens,
+            Some(Rebinding { name: name.clone(), source_incarnation, incarnation }),
+        )
+        .await
     }
 }
 

@@ -297,7 +297,8 @@ impl Catalog {
                     false => build_conflict(format!("token {id} has expired; create a new token")),
                 });
             }
-            let issued = self.generate_token(id, current.record.definition.clone(), Some(issued_at_ms));
+            let mut issued = self.generate_token(id, current.record.definition.clone(), Some(issued_at_ms));
+            Arc::make_mut(&mut issued.record).former_bindings = current.record.former_bindings.clone();
             if self.swap_token(id, Some(&current), Record::Token(issued.record.clone())).await? {
                 // An error would lose the only copy of the new secret.
                 let unconfirmed_nodes = self.confirm_fences().await.unwrap_or_else(|_| {
@@ -388,7 +389,10 @@ impl Catalog {
         let bundle =
             Bundle { checks: vec![Check::Versionstamp { key: record.build_key(), expected }], mutations };
         let Some(commit) = self.client.commit_bundle(bundle).await? else { return Ok(false) };
-        self.cache.suspend_token(id, commit.versionstamp.sequence);
+        // A suspension ends the token's streams, which a change of its bindings alone must not.
+        if current.map(|current| current.record.hash) != next_hash {
+            self.cache.suspend_token(id, commit.versionstamp.sequence);
+        }
         Ok(true)
     }
 }

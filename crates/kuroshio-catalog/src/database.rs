@@ -338,6 +338,12 @@ impl DatabaseDefinition {
         if settings == current.settings {
             return Ok(PlannedChange::Keep);
         }
+        // The end of the load would replace them.
+        if current.settings.load_id.is_some() && self.settings.load_id.is_none() {
+            let message =
+                format!("database {:?} is incomplete, so its settings cannot be changed yet", self.name);
+            return Err(Unknown::new(UnknownReason::Unavailable, message).into());
+        }
         if self.revision == Some(0) {
             return Err(build_conflict(format!(
                 "revision is 0, but database {:?} exists with other settings",
@@ -505,6 +511,21 @@ mod tests {
             assert_eq!(update.apply_update(&loading).load_id, Some(expected));
             assert_eq!(update.apply_update(&live).load_id, None);
         }
+    }
+
+    #[test]
+    fn only_its_load_changes_the_settings_of_an_incomplete_database() {
+        let mut current = build_record(4, DatabaseState::Active);
+        current.settings.load_id = Some(7);
+        let mut definition = DatabaseDefinition::new("game", "europe");
+        assert_eq!(definition.plan_change(HOME, Some(&current)), Ok(PlannedChange::Keep));
+        definition.settings.feed_retention_ms = Some(1);
+        assert!(matches!(
+            definition.plan_change(HOME, Some(&current)),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::Unavailable
+        ));
+        definition.settings.load_id = Some(7);
+        assert!(matches!(definition.plan_change(HOME, Some(&current)), Ok(PlannedChange::Replace(_))));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, DatabaseScope, TokenDefinition, TokenHash, TokenRecord};
+use crate::{Access, DatabaseScope, Incarnation, TokenDefinition, TokenHash, TokenRecord};
 
 /// Add variants at the end. Releases up to `08ba9a9b` wrote the first four.
 #[derive(Serialize, Deserialize)]
@@ -11,7 +11,18 @@ enum StoredAccess {
     Write,
     Admin,
     Monitor,
-    Extended { access: Access, expires_at_ms: Option<u64>, is_rotated: bool },
+    Extended {
+        access: Access,
+        expires_at_ms: Option<u64>,
+        is_rotated: bool,
+    },
+    /// From cluster version 8.
+    Restored {
+        access: Access,
+        expires_at_ms: Option<u64>,
+        is_rotated: bool,
+        former_bindings: Vec<(String, Incarnation)>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -25,26 +36,34 @@ pub(crate) struct StoredToken {
 }
 
 impl From<TokenRecord> for StoredToken {
-    fn from(TokenRecord { id, definition, issued_at_ms, is_rotated, hash }: TokenRecord) -> Self {
+    fn from(
+        TokenRecord { id, definition, issued_at_ms, is_rotated, hash, former_bindings }: TokenRecord,
+    ) -> Self {
         let TokenDefinition { description, scopes, access, expires_at_ms } = definition;
-        let access = StoredAccess::Extended { access, expires_at_ms, is_rotated };
+        let access = match former_bindings.is_empty() {
+            true => StoredAccess::Extended { access, expires_at_ms, is_rotated },
+            false => StoredAccess::Restored { access, expires_at_ms, is_rotated, former_bindings },
+        };
         Self { id, description, scopes, access, issued_at_ms, hash }
     }
 }
 
 impl From<StoredToken> for TokenRecord {
     fn from(StoredToken { id, description, scopes, access, issued_at_ms, hash }: StoredToken) -> Self {
-        let (access, expires_at_ms, is_rotated) = match access {
-            StoredAccess::Read => (Access::Read, None, false),
-            StoredAccess::Write => (Access::Write, None, false),
-            StoredAccess::Admin => (Access::Admin, None, false),
-            StoredAccess::Monitor => (Access::Monitor, None, false),
+        let (access, expires_at_ms, is_rotated, former_bindings) = match access {
+            StoredAccess::Read => (Access::Read, None, false, Vec::new()),
+            StoredAccess::Write => (Access::Write, None, false, Vec::new()),
+            StoredAccess::Admin => (Access::Admin, None, false, Vec::new()),
+            StoredAccess::Monitor => (Access::Monitor, None, false, Vec::new()),
             StoredAccess::Extended { access, expires_at_ms, is_rotated } => {
-                (access, expires_at_ms, is_rotated)
+                (access, expires_at_ms, is_rotated, Vec::new())
+            }
+            StoredAccess::Restored { access, expires_at_ms, is_rotated, former_bindings } => {
+                (access, expires_at_ms, is_rotated, former_bindings)
             }
         };
         let definition = TokenDefinition { description, scopes, access, expires_at_ms };
-        Self { id, definition, issued_at_ms, is_rotated, hash }
+        Self { id, definition, issued_at_ms, is_rotated, hash, former_bindings }
     }
 }
 

@@ -179,6 +179,8 @@ pub struct TokenRecord {
     /// Whether the token has had another secret. Releases up to `08ba9a9b` did not record that.
     pub(crate) is_rotated: bool,
     pub(crate) hash: TokenHash,
+    /// The names and incarnations of this cluster from which restores have rebound the token, from the earliest to the latest.
+    pub(crate) former_bindings: Vec<(String, Incarnation)>,
 }
 
 /// A token that was just created or rotated. This is the only copy of its text.
@@ -205,6 +207,7 @@ impl IssuedToken {
             issued_at_ms,
             is_rotated,
             hash: TokenHash::from_token(&token),
+            former_bindings: Vec::new(),
         };
         Self { token, record: Arc::new(record) }
     }

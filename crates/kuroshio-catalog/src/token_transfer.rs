@@ -2,11 +2,9 @@
 //!
 //! An import merges knowledge, so imports from backups of any age give the same result in any order: a revocation wins over
 //! a token, and a later secret over an earlier one. A scope of one name reaches no database of the importing cluster until a
-//! [`Rebinding`] names the restored copy of the database that it was bound to.
+//! [`Rebinding`] names the restored copy of the database that it is or was bound to.
 
-use std::sync::Arc;
-
-use kuroshio_proto::{InvalidRequest, RequestError, codec};
+use kuroshio_proto::{InvalidRequest, ProtocolVersion, RequestError, codec};
 
 use crate::catalog_client::Stored;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
@@ -15,6 +13,8 @@ use crate::{Catalog, DatabaseScope, Incarnation, TokenRecord};
 
 /// The binding of an imported scope whose database is not restored. No revision belongs to it.
 const UNRESTORED: Incarnation = Incarnation(Incarnation::UNKNOWN.0 - 1);
+/// The former bindings that a token keeps for one name: the first, and the latest others.
+const MAX_FORMER_BINDING_COUNT: usize = 8;
 
 /// A token as a backup stores it. It has the hash of the secret, and not the secret.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -61,49 +61,85 @@ impl ExportedToken {
     }
 }
 
-fn decode_token(id: &str, text: &str) -> Result<TokenRecord, InvalidRequest> {
-    let token = hex::decode(text).ok().and_then(|bytes| codec::decode::<TokenRecord>(&bytes).ok());
-    token
-        .filter(|token| token.id == id)
-        .ok_or_else(|| InvalidRequest::new("record is malformed, expected the exported record of the token"))
-}
-
 impl TokenRecord {
-    fn find_binding(&self, name: &str) -> Option<Incarnation> {
+    /// Decodes the [`ExportedToken::record`] of the token `id`.
+    pub fn from_export(id: &str, text: &str) -> Result<Self, InvalidRequest> {
+        let token = hex::decode(text).ok().and_then(|bytes| codec::decode::<Self>(&bytes).ok());
+        token.filter(|token| token.id == id).ok_or_else(|| {
+            InvalidRequest::new("record is malformed, expected the exported record of the token")
+        })
+    }
+
+    /// Returns the incarnation to which a scope of the one `name` is bound.
+    pub fn find_binding(&self, name: &str) -> Option<Incarnation> {
         let scopes = self.definition.scopes.iter();
         scopes.filter(|scope| scope.contains_name(name)).find_map(DatabaseScope::get_incarnation)
     }
 
-    fn set_first_bindings(&mut self, is_selected: impl Fn(&str) -> bool, incarnation: Incarnation) {
-        for scope in &mut self.definition.scopes {
-            if scope.get_incarnation().is_some() && is_selected(scope.get_first_name()) {
-                let name = scope.get_first_name().into();
-                *scope = DatabaseScope::BoundName { name, incarnation, may_recreate: false };
+    /// Returns whether the token is bound to `incarnation` of `name`, or was until a restore.
+    pub fn has_been_bound_to(&self, name: &str, incarnation: Incarnation) -> bool {
+        self.find_binding(name) == Some(incarnation)
+            || self.former_bindings.iter().any(|former| former.0 == name && former.1 == incarnation)
+    }
+
+    /// Unlike a recreation, it keeps the kind of each scope: a copy has the request records of its source.
+    fn bind_to_copy(&mut self, name: &str, copy: Incarnation) {
+        use DatabaseScope::{BoundName, Name, Prefix, ReboundName};
+        for scope in self.definition.scopes.iter_mut().filter(|scope| scope.contains_name(name)) {
+            match scope {
+                BoundName { incarnation, may_recreate, .. }
+                | ReboundName { incarnation, may_recreate, .. } => {
+                    (*incarnation, *may_recreate) = (copy, false)
+                }
+                Name(_) => *scope = BoundName { name: name.into(), incarnation: copy, may_recreate: false },
+                Prefix(_) => {}
             }
+        }
+    }
+
+    fn add_former_binding(&mut self, name: &str, incarnation: Incarnation) {
+        let bindings = &mut self.former_bindings;
+        let indexes = Vec::from_iter((0..bindings.len()).filter(|&index| bindings[index].0 == name));
+        if indexes.len() >= MAX_FORMER_BINDING_COUNT {
+            bindings.remove(indexes[1]);
+        }
+        bindings.push((name.into(), incarnation));
+    }
+
+    /// The incarnations of another cluster identify no database of this one.
+    fn remove_bindings(&mut self) {
+        self.former_bindings.clear();
+        for scope in self.definition.scopes.iter_mut().filter(|scope| scope.get_incarnation().is_some()) {
+            let name = scope.get_first_name().into();
+            *scope = DatabaseScope::BoundName { name, incarnation: UNRESTORED, may_recreate: false };
         }
     }
 }
 
-/// Returns the result of importing `exported` into a catalog that has `current`.
+/// Returns the result of importing `exported` into a catalog of `cluster_version` that has `current`.
 fn merge_token(
     exported: &TokenRecord,
     current: Option<&TokenRecord>,
     rebinding: Option<&Rebinding>,
+    cluster_version: ProtocolVersion,
 ) -> TokenRecord {
     let mut token = exported.clone();
     match current {
         Some(current) if current.issued_at_ms >= exported.issued_at_ms => token = current.clone(),
-        Some(current) => token.definition = current.definition.clone(),
-        None => token.set_first_bindings(|_| true, UNRESTORED),
+        Some(current) => {
+            (token.definition, token.former_bindings) =
+                (current.definition.clone(), current.former_bindings.clone())
+        }
+        None => token.remove_bindings(),
     }
     if let Some(&Rebinding { ref name, source, copy }) = rebinding
-        && exported.find_binding(name) == Some(source)
+        && exported.has_been_bound_to(name, source)
+        // A delayed import of an earlier restore has no effect.
+        && let Some(bound) = token.find_binding(name).filter(|&bound| bound == UNRESTORED || bound < copy)
     {
-        match token.find_binding(name) {
-            Some(UNRESTORED) => token.set_first_bindings(|scope_name| scope_name == name, copy),
-            // A delayed import of an earlier restore has no effect.
-            Some(bound) if bound < copy => token = Arc::unwrap_or_clone(token.rebind_name(name, copy, false)),
-            _ => {}
+        token.bind_to_copy(name, copy);
+        if bound != UNRESTORED && cluster_version >= ProtocolVersion::V8 {
+            token.add_former_binding(name, bound);
         }
     }
     token
@@ -123,7 +159,7 @@ impl Catalog {
         record: Option<&str>,
         rebinding: Option<&Rebinding>,
     ) -> Result<bool, RequestError> {
-        let exported = record.map(|text| decode_token(id, text)).transpose()?;
+        let exported = record.map(|text| TokenRecord::from_export(id, text)).transpose()?;
         for round_index in 0..MAX_ROUND_COUNT {
             let current = match self.read_token_record(id).await? {
                 Some(Stored { record: Record::Token(record), versionstamp }) => {
@@ -133,7 +169,9 @@ impl Catalog {
                 None => None,
             };
             let current_token = current.as_ref().map(|current| &*current.record);
-            let token = exported.as_ref().map(|exported| merge_token(exported, current_token, rebinding));
+            let token = exported
+                .as_ref()
+                .map(|exported| merge_token(exported, current_token, rebinding, self.get_cluster_version()));
             if token.is_some() && token.as_ref() == current_token {
                 return Ok(false);
             }
@@ -172,8 +210,26 @@ mod tests {
             (build_rebinding(0, 3), Incarnation(3)),
             (build_rebinding(0, 2), Incarnation(3)),
         ] {
-            let token = merge_token(&exported, current.as_ref(), rebinding.as_ref());
+            let token = merge_token(&exported, current.as_ref(), rebinding.as_ref(), ProtocolVersion::V8);
             assert_eq!(current.insert(token).find_binding("game"), Some(expected), "{rebinding:?}");
+        }
+    }
+
+    #[test]
+    fn token_follows_every_copy_of_its_first_database_from_cluster_version_8() {
+        for (version, last_copy) in [(ProtocolVersion::FIRST, 1), (ProtocolVersion::V8, 20)] {
+            let mut token = TokenRecord::clone(&issue_token(1).record);
+            for copy in 1..=20 {
+                token = merge_token(&token, Some(&token), build_rebinding(0, copy).as_ref(), version);
+                token = codec::decode(&codec::encode(&token)).unwrap();
+            }
+            assert_eq!(token.find_binding("game"), Some(Incarnation(last_copy)));
+            assert_eq!(
+                token.former_bindings.len(),
+                if last_copy == 1 { 0 } else { MAX_FORMER_BINDING_COUNT }
+            );
+            assert_eq!(merge_token(&token, Some(&token), build_rebinding(21, 22).as_ref(), version), token);
+            assert_eq!(merge_token(&token, None, None, version).former_bindings, []);
         }
     }
 
@@ -181,7 +237,7 @@ mod tests {
     fn later_secret_wins_in_either_order() {
         let earlier = TokenRecord::clone(&issue_token(1).record);
         let later = TokenRecord { issued_at_ms: 1, ..TokenRecord::clone(&issue_token(2).record) };
-        assert_eq!(merge_token(&earlier, Some(&later), None).hash, later.hash);
-        assert_eq!(merge_token(&later, Some(&earlier), None).hash, later.hash);
+        assert_eq!(merge_token(&earlier, Some(&later), None, ProtocolVersion::V8).hash, later.hash);
+        assert_eq!(merge_token(&later, Some(&earlier), None, ProtocolVersion::V8).hash, later.hash);
     }
 }

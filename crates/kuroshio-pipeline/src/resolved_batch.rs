@@ -20,7 +20,7 @@ use crate::format::feed_record::{
     PseudoChange, append_event, append_feed_header, measure_event, measure_feed_header,
 };
 use crate::format::layout::{Section, join_suffix};
-use crate::format::recorded_reply::append_result_keys;
+use crate::format::recorded_reply::{append_result_keys, measure_original_reply};
 use crate::format::request_record::{
     RECORD_OVERHEAD_BYTES, RequestRecord, encode_timed_records, get_bucket_ms, measure_record,
     measure_timed_header, measure_timed_record,
@@ -143,7 +143,8 @@ impl ResolvedBatch {
         self.add_event(write_count, None);
     }
 
-    /// Like [`Self::add_system_event`], for `request`. Returns the size of the recorded reply.
+    /// Like [`Self::add_system_event`], for `request`. Returns the size of the recorded reply that counts toward the
+    /// quota, so that a restored record counts as much as its original.
     pub fn add_request_event(
         &mut self,
         write_count: usize,
@@ -177,7 +178,7 @@ impl ResolvedBatch {
             }
         }
         self.add_event(write_count, Some(EventRequest { index, id, bundle_hash, reply_bytes, is_committed }));
-        reply_bytes
+        measure_original_reply(&self.replies[start..])
     }
 
     fn add_event(&mut self, write_count: usize, request: Option<EventRequest>) {

@@ -94,6 +94,11 @@ pub(crate) fn find_result(reply: &[u8]) -> Result<&[u8], RequestStatus> {
     Ok(reader.0)
 }
 
+/// Returns the size of `reply` without a [`RestoredPrefix`].
+pub(crate) fn measure_original_reply(reply: &[u8]) -> usize {
+    split_restored_prefix(reply).1.map_or(0, <[u8]>::len)
+}
+
 /// Returns whether an erasure has changed `reply`.
 pub(crate) fn is_erased_reply(reply: &[u8]) -> bool {
     matches!(split_restored_prefix(reply).1, Ok([ERASED_TAG, ..]))

@@ -96,7 +96,9 @@ impl CommonArguments {
         let path = self.cluster.clone().or(read_variable("KUROSHIO_CLUSTER").map(PathBuf::from));
         let cluster = crate::admin_client::load_cluster_file(path.unwrap_or(DEFAULT_CLUSTER_PATH.into()))
             .context("expected --cluster FILE, or --url and --token")?;
+        // A retired region stays in the file.
         let mut regions = cluster.regions.clone();
+        regions.retain(|region| cluster.nodes.iter().any(|node| node.region == *region));
         if let Some(region) = &self.region {
             ensure!(regions.contains(region), "--region is {region:?}, expected one of {regions:?}");
             regions = vec![region.clone()];

@@ -271,12 +271,12 @@ async fn trimmed_feed_is_scanned_again_and_a_failed_restore_continues() {
     assert_cluster_equals(&new_cluster, &read_cluster(&cluster).await).await;
 }
 
-async fn issue_token(client: &Client, scopes: &[&str], access: Access) -> IssuedToken {
+pub async fn issue_token(client: &Client, scopes: &[&str], access: Access) -> IssuedToken {
     let databases = scopes.iter().map(|&scope| scope.into()).collect();
     client.create_token(TokenDefinition { databases, access, description: String::new() }).await.unwrap()
 }
 
-async fn can_read(cluster: &TestCluster, issued: &IssuedToken, name: &str) -> bool {
+pub async fn can_read(cluster: &TestCluster, issued: &IssuedToken, name: &str) -> bool {
     let output = run_command(cluster, &format!("db show {name} --token {}", issued.token)).await;
     if !output.status.success() {
         assert_failure(&output, "token");

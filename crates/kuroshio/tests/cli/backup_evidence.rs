@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use kuroshio_client::{Client, Database};
 use rustix::process::Signal;
 use serde_json::Value as Json;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::backup_locations::{push_value, restore_copy, start_follower};
 use crate::backup_points::create_database_at_sequence;
@@ -187,6 +188,22 @@ async fn restore_of_all_databases_refuses_a_backup_without_a_pass() {
         &run_command(&cluster, &format!("restore --all --from {location}")).await,
         "holds no complete backup",
     );
+}
+
+#[tokio::test]
+async fn time_that_an_idle_follower_has_reported_is_restored_after_its_kill() {
+    let cluster = start_cluster().await;
+    let location = build_path(&cluster, "backup");
+    push_value(&cluster.create_database("game", REGION).await).await;
+    let command_line = format!("backup --all --to {location} --follow --interval-ms 500 --json");
+    let mut follower = build_command(&cluster, &command_line).spawn().unwrap();
+    let mut reports = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut time_ms = Json::Null;
+    for _ in 0..4 {
+        time_ms = serde_json::from_str::<Json>(&reports.next_line().await.unwrap().unwrap()).unwrap()["last_time_ms"].take();
+    }
+    follower.kill().await.unwrap();
+    restore_copy(&cluster, &location, &format!("--source game --time {time_ms}")).await;
 }
 
 #[tokio::test]

@@ -136,7 +136,7 @@ async fn extension_refuses_a_backup_that_lacks_an_object() {
 }
 
 /// Rewrites a backup that has no feed object.
-fn convert_to_format_version_1(location: &str) {
+pub fn convert_to_format_version_1(location: &str) {
     let manifest = read_manifest(location);
     let mut backup = manifest["chains"]["0"].clone();
     backup["backup_id"] = manifest["backup_id"].clone();

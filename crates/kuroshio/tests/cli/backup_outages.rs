@@ -13,7 +13,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
 use crate::backup_locations::{is_trimmed, push_value, restore_copy, start_follower, stop_follower};
-use crate::common::{TestCluster, assert_failure, send_signal, wait_until};
+use crate::common::{TestCluster, assert_failure, reserve_base_port, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
 
@@ -55,7 +55,7 @@ impl Bucket {
         let outage_status_code =
             self.outage_status_code.filter(|_| method != Method::GET || !self.serves_reads);
         if let Some(Fault::Status(status_code)) = outage_status_code.map(Fault::Status).or(fault) {
-            return Some((status_code, Bytes::new()));
+            return Some((status_code, Bytes::from_static(b"the page of a proxy")));
         }
         let reply = match (method, self.objects.get(path)) {
             (Method::GET, Some(content)) => (200, content.clone()),
@@ -156,6 +156,34 @@ async fn backup_and_restore_repeat_each_request_after_transient_failures_only() 
     assert_failure(&run_s3_command(&format!("{backup} --follow")).await, "403");
     store.set_outage(Some(503));
     assert_failure(&run_s3_command(&format!("restore other --from {LOCATION} --timeout-s 1")).await, "503");
+}
+
+#[tokio::test]
+async fn page_of_a_proxy_with_status_404_is_not_a_missing_object() {
+    let (cluster, store) = (start_cluster().await, MockStore::start_server().await);
+    let database = cluster.create_database("game", REGION).await;
+    let mut follower = store
+        .spawn_command(&cluster, &format!("backup game --to {LOCATION} --follow --interval-ms 50 --json"));
+    wait_for_lines(&mut follower.stdout, "last_sequence", 1).await;
+    // The first attempt of each request fails.
+    {
+        let mut bucket = store.bucket.lock().unwrap();
+        (bucket.faults, bucket.attempt_counts) = (vec![Fault::Status(404)], HashMap::new());
+    }
+    push_value(&database).await;
+    stop_follower(follower).await;
+    // Only a first reply is final, because it suggests a wrong bucket name.
+    store.set_outage(Some(404));
+    let restore = format!("restore copy --from {LOCATION}");
+    assert_failure(&wait_for_output(store.spawn_command(&cluster, &restore)).await, "the page of a proxy");
+    store.set_outage(None);
+    store.bucket.lock().unwrap().attempt_counts =
+        [((Method::GET, "/backups/game/manifest.json".into()), 1)].into();
+    expect_exit_code(&wait_for_output(store.spawn_command(&cluster, &restore)).await, 0);
+    assert_equal_states(
+        &read_state(&open_database(&cluster, "copy").await).await,
+        &read_state(&database).await,
+    );
 }
 
 #[tokio::test]
@@ -343,4 +371,24 @@ async fn backup_waits_for_a_cluster_that_is_down_at_its_start() {
     wait_for_lines(&mut backup.stderr, "retrying", 1).await;
     cluster.restart_node("us-east-1");
     assert_eq!(parse_lines(&wait_for_output(backup).await, 0)[0]["last_sequence"], sequence);
+}
+
+#[tokio::test]
+async fn backup_waits_for_a_cluster_whose_first_region_is_retired() {
+    let cluster = start_cluster().await;
+    let mut file: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(cluster.get_cluster_path()).unwrap()).unwrap();
+    file["regions"].as_array_mut().unwrap().insert(0, "retired".into());
+    // Nothing listens on a reserved port.
+    let (port, _port_reservation) = reserve_base_port();
+    file["nodes"]
+        .as_array_mut()
+        .unwrap()
+        .iter_mut()
+        .for_each(|node| node["url"] = format!("http://127.0.0.1:{port}").into());
+    let (path, location) = (build_path(&cluster, "retired.json"), build_path(&cluster, "backup"));
+    std::fs::write(&path, file.to_string()).unwrap();
+    let mut backup =
+        build_command(&cluster, &format!("backup game --to {location} --cluster {path}")).spawn().unwrap();
+    wait_for_lines(&mut backup.stderr, "retrying", 1).await;
 }

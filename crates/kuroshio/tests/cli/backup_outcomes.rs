@@ -95,6 +95,7 @@ async fn every_restore_returns_the_original_outcomes_up_to_its_point() {
     send_signal(follower.id().unwrap(), Signal::TERM);
     expect_exit_code(&wait_for_output(follower).await, 0);
 
+    let size_bytes = run_json_command(&cluster, "db show game").await["size_bytes"].take();
     run_json_command(&cluster, &format!("restore earlier --from {location} --sequence {earlier_sequence}"))
         .await;
     let earlier = open_database(&cluster, "earlier").await;
@@ -114,5 +115,6 @@ async fn every_restore_returns_the_original_outcomes_up_to_its_point() {
         let restored = open_database(&cluster, name).await;
         assert_original_outcomes(&restored, &requests).await;
         assert_equal_states(&read_state(&restored).await, &last_state);
+        assert_eq!(run_json_command(&cluster, &format!("db show {name}")).await["size_bytes"], size_bytes);
     }
 }

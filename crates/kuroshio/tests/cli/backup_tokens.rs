@@ -1,0 +1,87 @@
+//! `restore NAME --keep-tokens`.
+
+use kuroshio_client::Access;
+use serde_json::json;
+
+use crate::backup_all::{can_read, issue_token};
+use crate::backup_locations::{convert_to_format_version_1, push_value};
+use crate::common::{TestCluster, assert_failure};
+use crate::program::*;
+
+/// Returns the standard error of a restore that must succeed.
+async fn restore_game(cluster: &TestCluster, location: &str) -> String {
+    let output = run_command(cluster, &format!("restore game --keep-tokens --from {location}")).await;
+    expect_exit_code(&output, 0);
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn restore_of_one_database_imports_invalidations_and_the_prefixes_that_reach_no_other() {
+    let (cluster, standby) = tokio::join!(start_cluster(), start_cluster());
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let backup = format!("backup --all --to {location}");
+    cluster.create_database("game", REGION).await;
+    standby.create_database("gallery", REGION).await;
+    let mut tokens = Vec::new();
+    for scopes in [&["game*"][..], &["game*"], &["game*"], &["ga*"], &["game", "gal*"]] {
+        tokens.push(issue_token(&client, scopes, Access::Read).await);
+    }
+    let [kept, revoked, replaced, wide, mixed] = &tokens[..] else { unreachable!() };
+    run_json_command(&cluster, &backup).await;
+    let stderr = restore_game(&standby, &location).await;
+    for (issued, is_expected) in
+        [(kept, true), (revoked, true), (replaced, true), (wide, false), (mixed, false)]
+    {
+        assert_eq!(can_read(&standby, issued, "game").await, is_expected, "{:?}", issued.record);
+        assert_eq!(stderr.contains(&issued.record.id), !is_expected, "{stderr}");
+    }
+    assert!(!can_read(&standby, mixed, "gallery").await);
+
+    let (_, rotated) =
+        tokio::try_join!(client.revoke_token(&revoked.record.id), client.rotate_token(&replaced.record.id))
+            .unwrap();
+    run_json_command(&cluster, &backup).await;
+    standby.connect_client(REGION).await.delete_database("game").await.unwrap();
+    restore_game(&standby, &location).await;
+    for (issued, is_expected) in
+        [(kept, true), (revoked, false), (replaced, false), (&rotated.unwrap(), true)]
+    {
+        assert_eq!(can_read(&standby, issued, "game").await, is_expected, "{:?}", issued.record);
+    }
+}
+
+#[tokio::test]
+async fn token_follows_each_restore_of_its_database_and_implies_the_incarnation() {
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    push_value(&cluster.create_database("game", REGION).await).await;
+    let issued = issue_token(&client, &["game"], Access::Write).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    client.delete_database("game").await.unwrap();
+    restore_game(&cluster, &location).await;
+    let issued = client.rotate_token(&issued.record.id).await.unwrap().unwrap();
+    let later = issue_token(&client, &["game"], Access::Write).await;
+    client.delete_database("game").await.unwrap();
+
+    let stderr = restore_game(&cluster, &location).await;
+    assert!(stderr.contains(&later.record.id) && !stderr.contains(&issued.record.id), "{stderr}");
+    assert!(!can_read(&cluster, &later, "game").await);
+    assert!(can_read(&cluster, &issued, "game").await);
+    let url = format!("{}/v1/databases/game/commit", cluster.file.nodes[0].url);
+    let request =
+        cluster.http.post(url).bearer_auth(&issued.token).body(json!({"request_id": "order"}).to_string());
+    assert_eq!(request.send().await.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn flag_is_refused_if_it_can_keep_no_token() {
+    let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
+    let location = build_path(&cluster, "backup");
+    cluster.create_database("game", REGION).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    let restore = format!("restore game --keep-tokens --from {location}");
+    assert_failure(&run_command(&new_cluster, &restore).await, "can keep no token");
+    convert_to_format_version_1(&location);
+    assert_failure(&run_command(&cluster, &restore).await, "can keep no token");
+}
