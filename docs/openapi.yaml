@@ -539,6 +539,7 @@ paths:
                 absent_nodes: {type: array, items: {type: string}}
                 accept_data_loss: {type: boolean, description: Whether replicas continue although they lack commits or a majority. It requires shards.}
                 shards: {type: array, items: {type: string}, description: "The shards to override, by default all. Two replicas that do not know each other as voters must not both be overridden."}
+                replace_voters: {type: boolean, description: "Whether this node's replicas continue those shards that have no voter left, empty if it has lost them too. It requires accept_data_loss."}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

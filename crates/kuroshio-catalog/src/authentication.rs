@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    Authentication, Bundle, Check, ClockState, FenceSubject, RequestError, SecretId, Unknown, UnknownReason,
-    build_invalid_token_error,
+    Authentication, Bundle, Check, ClockState, FenceSubject, RequestError, SecretId, ShardId, Unknown,
+    UnknownReason, build_invalid_token_error,
 };
 
 use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
@@ -235,6 +235,8 @@ impl Catalog {
     ) -> Result<IssuedToken, RequestError> {
         requested_id.map(validate_token_id).transpose()?;
         definition.validate_definition(self.estimate_time_ms())?;
+        // An error after the write would lose the only copy of the secret.
+        self.require_second_voter(ShardId::CATALOG).await?;
         self.bind_scopes(&mut definition.scopes).await?;
         for _ in 0..MAX_ROUND_COUNT {
             let generate_id = || hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());

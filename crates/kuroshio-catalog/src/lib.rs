@@ -39,6 +39,7 @@ mod record;
 mod regional;
 mod replication;
 mod retirement;
+mod second_voter;
 mod shard_comparison;
 mod shard_probe;
 mod spec;

@@ -206,15 +206,18 @@ impl Catalog {
     }
 
     /// Sends `fences` to every founded shard, and waits for the end of the earlier leases of those that commit them.
+    /// A shard that has them on the disk of a sole voter counts as unfenced.
     async fn fence_shards(&self, topology: &Topology, fences: &FenceSet) -> FenceRound {
         self.cache.merge_fences(fences);
         let checksum = fences.compute_checksum();
         let merges = topology.iter_founded_shards().map(|shard| async move {
             let result = self.client.merge_shard_fences(shard, fences, checksum, FENCE_TIMEOUT).await;
-            if result.is_ok() {
-                self.client.cluster.sleep_for(LEASE_EXPIRY_DELAY).await;
+            if result.is_err() {
+                return (shard, result);
             }
-            (shard, result)
+            let lease_expiry = self.client.cluster.sleep_for(LEASE_EXPIRY_DELAY);
+            let (replication, ()) = future::join(self.require_second_voter(shard), lease_expiry).await;
+            (shard, replication.and(result))
         });
         let mut round = FenceRound::default();
         for (shard, result) in future::join_all(merges).await {

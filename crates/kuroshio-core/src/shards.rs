@@ -76,6 +76,8 @@ impl TopologyView {
 
     fn build_catalog_view(&self, shard: ShardId) -> CatalogView {
         let (record, is_catalog) = (self.topology.shards.get(&shard), shard == ShardId::CATALOG);
+        let is_first_control_shard =
+            self.topology.iter_current_regions().next().map(get_control_shard) == Some(shard);
         CatalogView {
             placement: Placement {
                 revision: record.map_or(0, |record| record.revision),
@@ -87,6 +89,9 @@ impl TopologyView {
             requires_second_voter: record
                 .is_some_and(|record| !record.is_founded() || record.members.len() > 1),
             remote_watermark_policy: self.select_remote_watermark_policy(shard),
+            // After a stop of the whole cluster, the control shards wait for each other. The first region's gives up first,
+            // so that the second read of every other shard can succeed.
+            max_remote_read_count: if is_first_control_shard { 1 } else { 2 },
             awaited_catalog_nodes: match is_catalog || self.freshness == Freshness::Catalog {
                 true => Vec::new(),
                 false => self.topology.list_replica_peers(ShardId::CATALOG, None),

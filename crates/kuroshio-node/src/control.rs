@@ -73,13 +73,20 @@ impl PlacementHost for Node {
         reports.filter_map(|(shard, report)| Some((shard, report.status.led_position?))).collect()
     }
 
-    fn list_recovering_shards(&self) -> Vec<ShardId> {
+    fn list_unverified_shards(&self) -> Vec<ShardId> {
         let reports = self.core.list_shard_reports().into_iter();
-        reports.filter(|(_, report)| report.status.role == Role::Recovering).map(|(shard, _)| shard).collect()
+        reports.filter(|(_, report)| report.status.needs_remote_watermark).map(|(shard, _)| shard).collect()
     }
 
-    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>) {
-        let call = ShardInput::from_call(move |replica, _| replica.handle_remote_watermark(position));
+    fn deliver_remote_watermark(
+        &self,
+        shard: ShardId,
+        position: Option<EntryPosition>,
+        distant_position: Option<EntryPosition>,
+    ) {
+        let call = ShardInput::from_call(move |replica, _| {
+            replica.handle_remote_watermark(position, distant_position)
+        });
         self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
     }
 

@@ -34,6 +34,9 @@ pub struct ForcedRecovery {
     pub accept_data_loss: bool,
     /// The shards to which the override applies, or all.
     pub shards: Option<Vec<String>>,
+    /// Whether replicas that are no voters continue their shards instead, if those have no voter left.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replace_voters: bool,
 }
 
 /// The private key of a node's `[peer_tls]`, as the key of an HMAC.
@@ -66,7 +69,12 @@ pub(crate) async fn force_recovery(
     if let Some(proof) = headers.get(NODE_PROOF_HEADER) {
         node.require_valid_proof(&body, proof.as_bytes())?;
     }
-    let ForcedRecovery { absent_nodes, accept_data_loss, shards } = parse_body(&body)?;
+    let ForcedRecovery { absent_nodes, accept_data_loss, shards, replace_voters } = parse_body(&body)?;
+    if replace_voters && !accept_data_loss {
+        return Err(
+            InvalidRequest::new("accept_data_loss is false, expected true with replace_voters").into()
+        );
+    }
     if accept_data_loss && shards.is_none() {
         return Err(InvalidRequest::new("shards is missing, expected it with accept_data_loss").into());
     }
@@ -79,7 +87,9 @@ pub(crate) async fn force_recovery(
             if shards.is_some_and(|shards| !shards.contains(&replica.get_shard().to_string())) {
                 return;
             }
-            if accept_data_loss {
+            if replace_voters {
+                replica.replace_lost_voters(now, &absent_ids);
+            } else if accept_data_loss {
                 replica.accept_data_loss(now, &absent_ids);
             } else {
                 replica.force_recovery(now, &absent_ids);

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
-use kuroshio_catalog::{DeficitReport, ShardState, Topology, get_control_shard};
+use kuroshio_catalog::{DeficitReport, Topology, get_control_shard};
 use kuroshio_core::SampleStatus;
 use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
+use kuroshio_placement::list_watermark_regions;
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{MissingEvidence, ReplicaStatus, Role};
 
@@ -47,6 +48,9 @@ impl ReplicaReport {
             waiting_for: list_names(&status.waiting_for),
             lacks_commits: status.lacks_commits,
             missing_evidence: status.missing_evidence,
+            lacks_remote_watermark: status.lacks_remote_watermark
+                && list_watermark_regions(topology, shard).iter().any(|&region| region != shard.get_region()),
+            lacks_vote: status.lacks_vote,
             lacks_second_voter: status.lacks_second_voter,
             unhealthy_members: list_names(&status.unhealthy_members),
             domain_deficit,
@@ -54,6 +58,16 @@ impl ReplicaReport {
             commit_index: status.commit_index,
             applied_index: status.applied_index,
         }
+    }
+
+    fn describe_loss(&self) -> Option<String> {
+        (self.lacks_commits && self.role == "leader").then(|| {
+            format!(
+                "shard {} has resumed from old disks, and its remote watermark shows that it has lost acknowledged \
+                 commits; accept that with `kuroshio force-recovery --accept-data-loss`",
+                self.shard
+            )
+        })
     }
 
     fn describe_problem(&self) -> Option<String> {
@@ -100,6 +114,7 @@ impl Node {
         let mut warnings = self.credentials.list_warnings(now.get_later_time_ms());
         warnings.extend(self.clock.describe_disagreement());
         warnings.extend(self.describe_watermark_error());
+        warnings.extend(replicas.iter().filter_map(ReplicaReport::describe_loss));
         warnings.extend(self.describe_missing_databases());
         warnings.extend(self.describe_diverged_databases());
         warnings.extend(self.describe_time_leads());
@@ -193,11 +208,7 @@ impl Node {
         let control_shard = get_control_shard(self.id.get_region()).to_string();
         let mut shards = BTreeMap::<_, Vec<_>>::new();
         if replicas.iter().any(|replica| replica.shard == control_shard && replica.role == "leader") {
-            for shard in topology
-                .shards
-                .values()
-                .filter(|shard| !matches!(shard.state, ShardState::Founding | ShardState::Abandoned))
-            {
+            for shard in topology.shards.values().filter(|shard| shard.is_founded()) {
                 shards
                     .entry(topology.get_region_name(shard.id.get_region()))
                     .or_default()

@@ -121,10 +121,14 @@ pub struct ReplicaReport {
     pub awaits_other_regions: bool,
     /// The names of the nodes whose answer the restart rule still requires.
     pub waiting_for: Vec<String>,
-    /// Whether its log ends before an entry that is known to be committed, as on an old or empty disk.
+    /// Whether its log lacks an entry that is known to be committed, as on an old or empty disk.
     pub lacks_commits: bool,
     /// What the recovery lacks apart from `waiting_for`.
     pub missing_evidence: Option<MissingEvidence>,
+    /// Whether it has restarted, and the other region that keeps its remote watermark has not answered.
+    pub lacks_remote_watermark: bool,
+    /// Whether it is no voter. The role `recovering` does not show that, and `voters` may name a lost replica of its node.
+    pub lacks_vote: bool,
     /// Whether a leader refuses commits, because it is the only voter.
     pub lacks_second_voter: bool,
     /// On a leader, the names of the nodes whose replicas do not answer or have not caught up.

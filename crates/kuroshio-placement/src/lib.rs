@@ -163,11 +163,17 @@ pub trait PlacementHost: Send + Sync {
     /// Returns the shards that the node leads, each with its last committed entry.
     fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)>;
 
-    /// Returns the shards whose replicas on the node have not recovered since their start.
-    fn list_recovering_shards(&self) -> Vec<ShardId>;
+    /// Returns the shards whose replicas need their remote watermark: after a restart, and to detect an earlier loss.
+    fn list_unverified_shards(&self) -> Vec<ShardId>;
 
     /// Passes the remote watermark to the replica of `shard`. `position` is `None` if no control shard has answered.
-    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>);
+    /// `distant_position` is the answer of another region's, or else of the only one that keeps the watermark.
+    fn deliver_remote_watermark(
+        &self,
+        shard: ShardId,
+        position: Option<EntryPosition>,
+        distant_position: Option<EntryPosition>,
+    );
 }
 
 /// What the tasks of placement share.

@@ -1,7 +1,7 @@
 //! Each shard's committed position, kept by control shards so that it outlasts a rollback of the shard's own machines.
 //!
 //! A leader writes it to the control shards of the home region and of one other region: once per interval while it changes, and
-//! at once in a new term, which follows every start of a voter. A node reads both for each replica that is recovering.
+//! at once in a new term, which follows every start of a voter. A node reads both for each replica that needs them.
 //!
 //! The key has the shard and the term, and the value is the maximum of the indexes. So the last key of a shard holds its highest
 //! position, in whatever order the writes arrive.
@@ -25,6 +25,8 @@ use super::Placement;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// It covers an election and a round trip to any region.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first read has opened the links. A silent region delays each further answer of the home region by this time.
+const REPEATED_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// The shards of one write. They fit in a bundle.
 const MAX_SHARD_COUNT: usize = 256;
 
@@ -53,7 +55,13 @@ fn build_range(shard: ShardId, end_term: u64) -> KeyRange {
 }
 
 impl Placement<'_> {
+    /// The writes to the home regions do not wait for another region, which may be down.
     pub(super) async fn run_watermark_writer(&self) {
+        future::join(self.write_watermarks_periodically(true), self.write_watermarks_periodically(false))
+            .await;
+    }
+
+    async fn write_watermarks_periodically(&self, is_home: bool) {
         let client = self.catalog.get_client();
         let mut written_positions: BTreeMap<(RegionId, ShardId), EntryPosition> = BTreeMap::new();
         let mut next_write_ms = 0;
@@ -68,8 +76,11 @@ impl Placement<'_> {
             let mut positions = self.host.list_led_positions();
             // The founding of a control shard can be repeated under the same id.
             positions.retain(|(shard, _)| topology.shards.get(shard).is_some_and(ShardRecord::is_founded));
+            let unverified_shards = self.host.list_unverified_shards();
+            positions.retain(|(shard, _)| is_home || !unverified_shards.contains(shard));
             for (shard, position) in positions {
-                for region in list_watermark_regions(&topology, shard) {
+                let regions = list_watermark_regions(&topology, shard).into_iter();
+                for region in regions.filter(|&region| (region == shard.get_region()) == is_home) {
                     let written = written_positions.get(&(region, shard)).copied().unwrap_or_default();
                     let is_new_term = position.term > written.term;
                     if is_new_term || (is_due && position > written) {
@@ -129,13 +140,21 @@ impl Placement<'_> {
     }
 
     pub(super) async fn run_watermark_reader(&self) {
+        let mut is_repeated = false;
         loop {
-            let topology = &self.catalog.get_topology();
-            let lookups = self.host.list_recovering_shards().into_iter().map(|shard| async move {
+            let (topology, shards) = (&self.catalog.get_topology(), self.host.list_unverified_shards());
+            let timeout = if is_repeated { REPEATED_READ_TIMEOUT } else { CALL_TIMEOUT };
+            is_repeated = !shards.is_empty();
+            let lookups = shards.into_iter().map(|shard| async move {
                 let regions = list_watermark_regions(topology, shard).into_iter();
                 let positions =
-                    future::join_all(regions.map(|region| self.read_watermark(region, shard))).await;
-                self.host.deliver_remote_watermark(shard, positions.into_iter().flatten().max());
+                    future::join_all(regions.map(|region| self.read_watermark(region, shard, timeout))).await;
+                let distant_position = positions.last().copied().flatten();
+                self.host.deliver_remote_watermark(
+                    shard,
+                    positions.into_iter().flatten().max(),
+                    distant_position,
+                );
             });
             future::join_all(lookups).await;
             self.catalog.get_client().get_cluster().sleep_for(POLL_INTERVAL).await;
@@ -143,7 +162,12 @@ impl Placement<'_> {
     }
 
     /// Returns `None` if the control shard of `region` does not answer.
-    async fn read_watermark(&self, region: RegionId, shard: ShardId) -> Option<EntryPosition> {
+    async fn read_watermark(
+        &self,
+        region: RegionId,
+        shard: ShardId,
+        timeout: Duration,
+    ) -> Option<EntryPosition> {
         let ranges = vec![RangeRead {
             range: build_range(shard, u64::MAX),
             limit: 1,
@@ -152,12 +176,12 @@ impl Placement<'_> {
         }];
         let read = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
         let route = RegionalDatabase::Reports.get_route(region);
-        let entry =
-            match self.catalog.get_client().get_cluster().call_operation(route, &read, CALL_TIMEOUT).await {
-                Ok(Response::Read(mut response)) => response.ranges.pop()?.entries.pop(),
-                Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => None,
-                _ => return None,
-            };
+        let entry = match self.catalog.get_client().get_cluster().call_operation(route, &read, timeout).await
+        {
+            Ok(Response::Read(mut response)) => response.ranges.pop()?.entries.pop(),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => None,
+            _ => return None,
+        };
         let Some(entry) = entry else { return Some(EntryPosition::default()) };
         match (entry.key.decode_parts().ok()?.pop()?, entry.value) {
             (KeyPart::Bytes(term), Value::Int(index)) => Some(EntryPosition {

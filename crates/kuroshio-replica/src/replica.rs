@@ -128,6 +128,9 @@ impl Replica {
         {
             self.context.record_peer_message(from);
         }
+        if is_addressed && self.role.is_recovering() {
+            self.record_running_voter(sender, header.term, &body);
+        }
         match body {
             Body::Recover(request) => self.handle_recover(sender, request),
             Body::RecoverReply(reply) => self.handle_recover_reply(sender, header.term, reply),

@@ -97,6 +97,8 @@ pub struct CatalogView {
     pub requires_second_voter: bool,
     /// The use of the remote watermark.
     pub remote_watermark_policy: RemoteWatermarkPolicy,
+    /// The reads for which a quorum that may have restarted waits, unless one of them is conclusive.
+    pub max_remote_read_count: u32,
     /// The nodes of the catalog's shard, until it has confirmed that the copy is not older than this process.
     pub awaited_catalog_nodes: Vec<NodeId>,
     /// Whether the host drops the requests of other nodes for this shard, because it has no copy.

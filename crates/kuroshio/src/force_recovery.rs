@@ -105,12 +105,16 @@ fn may_accept_loss(answers: &[NodeAnswer], shard: &str, name: &String, survivor:
 struct Diagnosis {
     /// The shards with a leader that needs no absent node.
     led_shards: BTreeSet<String>,
-    /// The shards of which every voter that is not absent is known to lack commits.
+    /// The shards of which every voter that is not absent is known to lack commits, also if they have a leader.
     outdated_shards: BTreeSet<String>,
     /// The voters that are not absent, gave no status, and may have commits that all other voters of a shard lack.
     unanswered_voters: BTreeSet<String>,
     /// By shard, the name of its leader, or else of the running voter with the newest log.
     survivors: BTreeMap<String, String>,
+    /// The shards in which a restarted voter waits, and lacks the remote watermark that another region keeps.
+    unverified_shards: BTreeSet<String>,
+    /// By each shard that has no running voter, the name of the node with its newest log.
+    voterless_shards: BTreeMap<String, String>,
     /// By the name of a node, the shards in which it waits.
     waiting_shards: BTreeMap<String, Vec<String>>,
 }
@@ -138,7 +142,9 @@ impl Diagnosis {
                     && voter.leader.as_ref().is_some_and(is_unanswered)
                     && has_majority(voter, |name| !absent.contains(name))
             };
-            let is_led = voters.iter().any(|voter| is_leader(voter) || follows_unanswered_leader(voter));
+            let has_lost_commits = voters.iter().any(|voter| is_leader(voter) && voter.lacks_commits);
+            let is_led = !has_lost_commits
+                && voters.iter().any(|voter| is_leader(voter) || follows_unanswered_leader(voter));
             // A restarted learner has the same role as a restarted voter.
             let survivor = replicas.iter().max_by_key(|(name, replica)| {
                 (
@@ -152,7 +158,7 @@ impl Diagnosis {
                 && voters.iter().all(|voter| voter.lacks_commits && voter.leader.is_none());
             let unanswered_voters: Vec<_> =
                 voters.iter().flat_map(|voter| &voter.voters).filter(|name| is_unanswered(name)).collect();
-            let is_outdated = lacks_commits && unanswered_voters.is_empty();
+            let is_outdated = has_lost_commits || (lacks_commits && unanswered_voters.is_empty());
             if lacks_commits {
                 diagnosis.unanswered_voters.extend(unanswered_voters.into_iter().cloned());
             }
@@ -160,12 +166,30 @@ impl Diagnosis {
                 Some(replica) => is_voter(replica),
                 None => !running_names.contains(name) && !absent.contains(name),
             };
+            let may_have_voter = |replica: &&ReplicaReport| {
+                let is_silent =
+                    |name| is_unanswered(name) && answers.iter().any(|answer| answer.name == *name);
+                !replica.lacks_vote || replica.leader.is_some() || replica.voters.iter().any(is_silent)
+            };
+            let newest_replica = replicas.iter().max_by_key(|(_, replica)| replica.last_entry);
+            if let Some((&name, _)) = newest_replica
+                && !replicas.values().any(may_have_voter)
+            {
+                diagnosis.voterless_shards.insert(shard.clone(), name.clone());
+            }
             for (&name, replica) in &replicas {
                 if is_outdated
+                    || diagnosis.voterless_shards.get(shard) == Some(name)
+                    || matches!(
+                        replica.missing_evidence,
+                        Some(MissingEvidence::RemoteWatermark | MissingEvidence::Confirmation)
+                    )
                     || replica.waiting_for.iter().any(|name| absent.contains(name))
                     || (!is_led && !replica.voters.is_empty() && !has_majority(replica, may_vote))
                 {
                     diagnosis.waiting_shards.entry(name.clone()).or_default().push(shard.clone());
+                    let is_unverified = replica.lacks_remote_watermark && !replica.lacks_vote;
+                    diagnosis.unverified_shards.extend(is_unverified.then(|| shard.clone()));
                 }
             }
             diagnosis.led_shards.extend(is_led.then(|| shard.clone()));
@@ -219,6 +243,14 @@ fn describe_lost_routes(answers: &[NodeAnswer], absent: &[String]) -> Option<Str
     })
 }
 
+fn describe_unverified_shards(shards: &BTreeSet<String>) -> String {
+    format!(
+        "The other regions that keep the remote watermarks of shards {} do not answer, so an image of a machine would go \
+         undetected. Start or reconnect those regions, or add --accept-data-loss",
+        Vec::from_iter(shards.clone()).join(", ")
+    )
+}
+
 /// Sends `request` to `node`, with a proof if the directory of the cluster file has the node's key.
 async fn send_override(
     arguments: &ForceRecoveryArguments,
@@ -243,12 +275,13 @@ async fn send_override(
 }
 
 /// Sends the override to the waiting nodes until their shards have leaders. A replica may begin to wait, or name a further
-/// absent node, only after the first override. Returns the last answers.
+/// absent node, only after the first override. Only `lost_shards` may continue without a voter. Returns the last answers.
 async fn resume_shards(
     arguments: &ForceRecoveryArguments,
     cluster: &ClusterFile,
     client: &AdminClient<'_>,
     mut answers: Vec<NodeAnswer>,
+    lost_shards: &BTreeSet<String>,
 ) -> Result<Vec<NodeAnswer>> {
     let mut overrides: BTreeMap<&String, (Vec<String>, Option<Instant>)> = BTreeMap::new();
     let (mut leaderless_shards, mut resumed_shards) = (BTreeSet::new(), BTreeSet::new());
@@ -267,21 +300,29 @@ async fn resume_shards(
             let mut names = arguments.absent.clone();
             names.retain(|name| sent_names.contains(name) || depends_on_node(answer, name));
             if names != *sent_names || sent_time.is_none_or(|time| time.elapsed() >= RESEND_INTERVAL) {
-                let mut groups: BTreeMap<bool, Vec<_>> = BTreeMap::new();
+                // By `accept_data_loss` and `replace_voters`.
+                let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
                 for ReplicaReport { shard, .. } in iter_replicas(answer) {
-                    if let Some(may_accept) = may_accept_loss(&answers, shard, &node.name, &survivors[shard])
+                    if let Some(name) = diagnosis.voterless_shards.get(shard) {
+                        if *name == node.name && lost_shards.contains(shard) {
+                            groups.entry((true, true)).or_default().push(shard.clone());
+                        }
+                    } else if let Some(may_accept) =
+                        may_accept_loss(&answers, shard, &node.name, &survivors[shard])
+                        && (arguments.accept_data_loss || !diagnosis.unverified_shards.contains(shard))
                     {
                         groups
-                            .entry(may_accept && arguments.accept_data_loss)
+                            .entry((may_accept && arguments.accept_data_loss, false))
                             .or_default()
                             .push(shard.clone());
                     }
                 }
-                for (accept_data_loss, shards) in groups {
+                for ((accept_data_loss, replace_voters), shards) in groups {
                     let request = ForcedRecovery {
                         absent_nodes: names.clone(),
                         accept_data_loss,
                         shards: Some(shards),
+                        replace_voters,
                     };
                     requests.push(send_override(arguments, client, (node, answer), request));
                 }
@@ -304,9 +345,10 @@ async fn resume_shards(
             Vec::from_iter(leaderless_shards).join(", "),
             match arguments.accept_data_loss {
                 true =>
-                    "Each needs a running voter, and every node for which it waits must run or be in --absent",
+                    "Every node for which one waits must run or be in --absent, and the catalog needs a running voter".into(),
+                false if !diagnosis.unverified_shards.is_empty() => describe_unverified_shards(&diagnosis.unverified_shards),
                 false =>
-                    "If lost or absent nodes may have committed without the others, start one, or add --accept-data-loss",
+                    "If lost or absent nodes may have committed without the others, start one, or add --accept-data-loss".into(),
             }
         );
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -404,8 +446,14 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         answers.iter().filter(|answer| answer.name == *name).try_for_each(require_no_refusal)?;
     }
     require_no_peer_answer(&arguments.absent, &cluster, &client, &answers).await?;
-    let Diagnosis { outdated_shards, unanswered_voters, waiting_shards, .. } =
-        Diagnosis::new(&answers, &arguments.absent);
+    let Diagnosis {
+        outdated_shards,
+        unanswered_voters,
+        unverified_shards,
+        voterless_shards,
+        waiting_shards,
+        ..
+    } = Diagnosis::new(&answers, &arguments.absent);
     for (name, shards) in &waiting_shards {
         print_message!("Node {name} waits in shards {}.", shards.join(", "));
     }
@@ -435,11 +483,27 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         Vec::from_iter(outdated_shards).join(", ")
     );
     ensure!(
+        arguments.accept_data_loss
+            || waiting_shards.values().flatten().any(|shard| !unverified_shards.contains(shard)),
+        "nothing was changed. {}",
+        describe_unverified_shards(&unverified_shards)
+    );
+    let mut lost_shards = BTreeSet::from_iter(voterless_shards.into_keys());
+    lost_shards.remove(&ShardId::CATALOG.to_string());
+    if !lost_shards.is_empty() {
+        print_message!(
+            "Shards {} have no running voter. If their other nodes are absent or have none either, --accept-data-loss \
+             continues them without their commits, and their databases must be restored from backups.",
+            Vec::from_iter(lost_shards.clone()).join(", ")
+        );
+    }
+    lost_shards.retain(|_| arguments.accept_data_loss);
+    ensure!(
         arguments.confirm_current_disks || arguments.accept_data_loss,
         "nothing was changed. If a waiting node runs on an old copy of its disk, the override loses the commits that \
          only it and {absent_names} had acknowledged. If none does, add --confirm-current-disks"
     );
-    let result = resume_shards(arguments, &cluster, &client, answers).await;
+    let result = resume_shards(arguments, &cluster, &client, answers, &lost_shards).await;
     if result.is_err() {
         // The operator may start a node as soon as the command has failed.
         tokio::time::sleep(OVERRIDE_LIFETIME).await;
@@ -536,6 +600,29 @@ mod tests {
                 ("follower".into(), Some("n2".into()), is_ready);
             assert_eq!(Diagnosis::new(&[answer], &[absent.into()]).led_shards.contains(SHARD), is_led);
         }
+    }
+
+    #[test]
+    fn replica_waits_for_evidence_although_every_voter_runs() {
+        for (evidence, expected_count) in
+            [(None, 0), (Some(MissingEvidence::RemoteWatermark), 1), (Some(MissingEvidence::Confirmation), 1)]
+        {
+            let mut answers = [1, 2].map(|index| build_answer(index, &["n1", "n2"]));
+            answers[0].status.as_mut().unwrap().replicas[0].missing_evidence = evidence;
+            assert_eq!(Diagnosis::new(&answers, &[]).waiting_shards.len(), expected_count, "{evidence:?}");
+        }
+    }
+
+    #[test]
+    fn shard_has_no_voter_only_if_every_silent_voter_is_absent() {
+        let mut answers = Vec::from([1, 2].map(|index| build_answer(index, &["n0", "n1", "n2"])));
+        answers.iter_mut().for_each(|answer| answer.status.as_mut().unwrap().replicas[0].lacks_vote = true);
+        answers.push(NodeAnswer::new("n0".into(), "east".into(), Err("connection refused".into())));
+        assert_eq!(Diagnosis::new(&answers, &[]).voterless_shards, [].into());
+        assert_eq!(
+            Diagnosis::new(&answers, &["n0".into()]).voterless_shards,
+            [(SHARD.into(), "n2".into())].into()
+        );
     }
 
     #[test]

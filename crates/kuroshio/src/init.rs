@@ -158,6 +158,14 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     plan.nodes.iter().try_for_each(|node| render_config(&founding, node).map(drop))?;
     let allow_fewer_zones = plan.config.get("allow_fewer_zones") == Some(&true.into());
     let notices = founding.spec.validate_failure_domains(allow_fewer_zones)?;
+    // Without the setting, only a region of one node has a notice. Loopback addresses describe a test on one machine.
+    let is_local = plan.nodes.iter().all(|node| node.host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()));
+    ensure!(
+        notices.is_empty() || allow_fewer_zones || is_local,
+        "the plan has a region of one node, which acknowledges commits on one disk:\n  {}\nTo accept that the loss of \
+         that disk destroys databases, set allow_fewer_zones = true under [config]",
+        notices.join("\n  ")
+    );
     for notice in notices.into_iter().chain(describe_region_limit(&plan.regions)) {
         print_message!("Notice: {notice}");
     }

@@ -7,7 +7,7 @@ use kuroshio_catalog::{
     Access, Binding, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
     validate_list_limit,
 };
-use kuroshio_proto::{InvalidRequest, RequestError};
+use kuroshio_proto::{InvalidRequest, RequestError, ShardId};
 
 use super::{Service, Session};
 
@@ -37,7 +37,23 @@ impl Service {
             &definitions,
             count_free_names,
         );
-        self.catalog.confirm_refusal(&session.grant, self.perform_change(session, creation).await).await
+        self.change_databases(session, creation).await
+    }
+
+    /// Performs `change`, and reports its success only once the catalog has it on two disks.
+    async fn change_databases<T>(
+        &self,
+        session: &Session,
+        change: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let confirmed_change = async {
+            let result = change.await?;
+            self.catalog.require_second_voter(ShardId::CATALOG).await?;
+            Ok(result)
+        };
+        self.catalog
+            .confirm_refusal(&session.grant, self.perform_change(session, confirmed_change).await)
+            .await
     }
 
     /// Returns the definition, placement and size of the database `name`.
@@ -67,7 +83,7 @@ impl Service {
             )
         })?;
         let deletion = self.catalog.delete_database_as(&session.grant, name, revision);
-        self.catalog.confirm_refusal(&session.grant, self.perform_change(session, deletion).await).await
+        self.change_databases(session, deletion).await
     }
 
     /// Starts a move of the database `name`, unless it has not had `revision`, or has another `incarnation`.
@@ -88,7 +104,7 @@ impl Service {
         };
         let change =
             self.catalog.move_database_as(&session.grant, name, home_region, survive, revision, binding);
-        self.catalog.confirm_refusal(&session.grant, self.perform_change(session, change).await).await
+        self.change_databases(session, change).await
     }
 
     /// Lists the databases that the token may read. Neither the page nor its continuation names any other.

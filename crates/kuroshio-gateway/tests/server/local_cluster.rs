@@ -184,6 +184,22 @@ impl ClusterClient for LocalCluster {
                 sink.deliver_results(vec![Delivery::new(tag, result)]);
                 continue;
             }
+            if let Operation::Shard(_) = operation {
+                let voters = Vec::from([0, 1, 2].map(NodeId));
+                let (learners, slow_nodes, healthy_nodes) = (Vec::new(), Vec::new(), voters.clone());
+                let status = ShardStatus {
+                    leader: voters[0],
+                    term: TERM,
+                    revision: 0,
+                    voters,
+                    learners,
+                    healthy_nodes,
+                    slow_nodes,
+                };
+                let result = codec::encode(&OperationResult::Ok(Response::Shard(status)));
+                sink.deliver_results(vec![Delivery::new(tag, result)]);
+                continue;
+            }
             let mut failure = None;
             if !database.is_system() {
                 state.operations.push(operation.clone());

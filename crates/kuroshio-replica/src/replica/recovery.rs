@@ -12,10 +12,13 @@
 //!    there is no leader.
 //! 5. One of two voters also repeats the round while there is no leader, to learn whether the other is lost.
 //! 6. Watermarks and the catalog add conditions for disks that are older than the answers can show (`rollback`).
-//! 7. A round that lacks a voter or a local watermark needs further evidence of the disk's age (`evidence`).
+//! 7. A round that lacks a voter or a local watermark, or in which a quorum may have restarted, needs further evidence of
+//!    the disks' age (`evidence`).
 
 mod evidence;
+mod late_evidence;
 mod live_quorum;
+mod lost_voters;
 mod overrides;
 mod rollback;
 mod survivor;
@@ -56,6 +59,8 @@ struct Round {
     requesters: BTreeSet<ReplicaId>,
     /// Whether the operator has accepted the loss of what lost or overridden members committed without this replica.
     accepts_data_loss: bool,
+    /// Whether the operator lets this replica replace voters that are all lost (`lost_voters`).
+    replaces_voters: bool,
 }
 
 impl Round {
@@ -82,6 +87,8 @@ pub(super) struct Recovery {
     answered_nonces: VecDeque<u64>,
     /// The time of the last new nonce.
     answered_us: Option<u64>,
+    /// The highest term in which a message has shown that the other voters do not need a restarted quorum (`evidence`).
+    running_term: u64,
 }
 
 impl Replica {
@@ -104,6 +111,7 @@ impl Replica {
             lost_voter,
             requesters,
             accepts_data_loss: false,
+            replaces_voters: false,
         });
     }
 
@@ -191,6 +199,9 @@ impl Replica {
     /// Returns the nodes whose answer the current round still needs.
     pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(round) = &self.recovery.round else { return Vec::new() };
+        if round.replaces_voters {
+            return self.list_unanswered_record_nodes(round);
+        }
         let is_overridden = |voter: Address| self.recovery.overridden_nodes.contains(&voter.node);
         let is_present = |voter: Address| {
             voter.id == self.context.raft.id || is_overridden(voter) || round.has_answer_from(voter)
@@ -243,10 +254,13 @@ impl Replica {
             }
         }
         self.advance_survivor();
+        self.advance_voter_replacement();
         let awaited_nodes = self.list_awaited_nodes();
         let is_complete = awaited_nodes.is_empty()
             && self.recovery.round.as_ref().is_some_and(|round| {
-                !self.is_membership_superseded(round) && !self.awaits_remote_watermark(round)
+                (round.accepts_data_loss || !self.is_membership_superseded(round))
+                    && !round.replaces_voters
+                    && !self.awaits_remote_watermark(round)
             })
             && self.get_awaited_catalog_nodes().is_empty();
         let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
@@ -289,8 +303,9 @@ impl Replica {
         let is_loss_accepted = self.recovery.round.as_ref().is_some_and(|round| self.is_loss_accepted(round));
         let Some(round) = self.recovery.round.take() else { return };
         let minimum_position = self.find_newest_position(&round);
+        let is_unverified = self.lacks_remote_watermark() && self.may_quorum_have_restarted(&round);
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
-        self.skip_lost_terms(is_loss_accepted);
+        self.skip_lost_terms(is_unverified, is_loss_accepted);
         if self.context.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
             self.context.raft.vote = self.context.raft.id;

@@ -41,10 +41,17 @@ fn is_flow_ready(leader: Option<&Leader>, Flow { database, class }: Flow) -> boo
         || pipeline.is_some_and(|pipeline| pipeline.has_bundle_capacity(database))
 }
 
-/// Returns whether `operation` stores an outcome that a client relies on.
+/// Returns whether `operation` stores an outcome or a change of a database that a client relies on.
 fn stores_outcome(operation: &Operation) -> bool {
-    let is_sequenced =
-        |operation: &Operation| matches!(operation, Operation::Commit { .. } | Operation::Cancel { .. });
+    let is_sequenced = |operation: &Operation| {
+        matches!(
+            operation,
+            Operation::Commit { .. }
+                | Operation::Cancel { .. }
+                | Operation::Configure { .. }
+                | Operation::Delete { .. }
+        )
+    };
     match operation {
         Operation::Move { step: MoveStep::WriteChunk(_), .. } => true,
         Operation::Forwarded { operation, .. } => {

@@ -52,10 +52,16 @@ pub struct ReplicaStatus {
     pub is_installing_snapshot: bool,
     /// The nodes whose answer the recovery needs.
     pub waiting_for: Vec<NodeId>,
-    /// Whether the log ends before an entry that a watermark shows to be committed.
+    /// Whether the log lacks an entry that a watermark or the catalog shows to be committed.
     pub lacks_commits: bool,
     /// What the recovery lacks apart from `waiting_for`.
     pub missing_evidence: Option<MissingEvidence>,
+    /// Whether it has restarted, and the most distant shard that keeps its remote watermark has not answered.
+    pub lacks_remote_watermark: bool,
+    /// Whether the host must read the remote watermark, and must not overwrite that of another region.
+    pub needs_remote_watermark: bool,
+    /// Whether its id is not among the voters that it knows.
+    pub lacks_vote: bool,
     /// Whether a leader refuses tenants' commits, because it is the only voter.
     pub lacks_second_voter: bool,
     /// On a leader, the members and target nodes that do not answer or have not caught up.
@@ -208,8 +214,13 @@ impl Replica {
             is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader && !is_removal_imminent,
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
-            lacks_commits: self.is_log_outdated(),
+            lacks_commits: self.is_log_outdated() || self.has_lost_commits(),
             missing_evidence: self.find_missing_evidence(),
+            lacks_remote_watermark: self.lacks_remote_watermark(),
+            needs_remote_watermark: self.role.is_recovering()
+                || self.awaits_log_comparison()
+                || self.has_lost_commits(),
+            lacks_vote: !self.context.is_voter(),
             lacks_second_voter: leader.is_some() && self.context.lacks_second_voter(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),
             can_stop: self.can_stop(),

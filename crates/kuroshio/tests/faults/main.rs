@@ -12,6 +12,7 @@ mod follower_reads;
 mod full_disks;
 mod hot_leaders;
 mod ledger;
+mod lost_shards;
 mod machine_images;
 mod old_disks;
 mod outages;

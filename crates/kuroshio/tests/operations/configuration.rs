@@ -149,6 +149,18 @@ fn plan_with_two_zones_and_the_declaration_is_accepted_with_notices() {
 }
 
 #[test]
+fn plan_with_a_region_of_one_node_needs_the_declaration() {
+    // The second region keeps its first node.
+    let plan = PLAN_TEXT.split("[[node]]").take(5).collect::<Vec<_>>().join("[[node]]");
+    let directory = TempDir::new().unwrap();
+    assert_failure(
+        &run_init(&directory, &plan),
+        "a region of one node, which acknowledges commits on one disk",
+    );
+    assert_success(&run_init(&directory, &plan.replace("#stop_delay_ms = 5000", "allow_fewer_zones = true")));
+}
+
+#[test]
 fn invalid_plan_names_the_field_and_writes_nothing() {
     let directory = TempDir::new().unwrap();
     for (valid_text, invalid_text, expected_text) in [

@@ -92,6 +92,11 @@ impl Simulation {
         self.call_replica(shard, node, move |replica, now| replica.accept_data_loss(now, &absent));
     }
 
+    /// Lets the replica of `shard` on `node` continue without any of its voters.
+    pub fn replace_lost_voters(&mut self, shard: ShardId, node: NodeId, absent: Vec<NodeId>) {
+        self.call_replica(shard, node, move |replica, now| replica.replace_lost_voters(now, &absent));
+    }
+
     pub(super) fn call_replica(
         &mut self,
         shard: ShardId,

@@ -13,17 +13,19 @@ use parking_lot::Mutex;
 use super::{ProcessId, ProcessInput};
 use crate::ClusterHandle;
 
+type ReplicaSummary = (Role, Option<EntryPosition>, bool);
+
 pub(crate) struct SimulatedPlacementHost {
     pub process: ProcessId,
     pub disk: DiskId,
     pub handle: ClusterHandle,
-    /// The `role` and the `led_position` of each replica after its last turn.
-    pub replicas: Mutex<BTreeMap<ShardId, (Role, Option<EntryPosition>)>>,
+    /// The `role`, the `led_position` and `needs_remote_watermark` of each replica after its last turn.
+    pub replicas: Mutex<BTreeMap<ShardId, ReplicaSummary>>,
 }
 
 impl PlacementHost for SimulatedPlacementHost {
     fn is_shard_leader(&self, shard: ShardId) -> bool {
-        matches!(self.replicas.lock().get(&shard), Some((Role::Leader, _)))
+        matches!(self.replicas.lock().get(&shard), Some((Role::Leader, ..)))
     }
 
     fn get_disk(&self) -> DiskId {
@@ -31,16 +33,31 @@ impl PlacementHost for SimulatedPlacementHost {
     }
 
     fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)> {
-        self.replicas.lock().iter().filter_map(|(&shard, &(_, position))| Some((shard, position?))).collect()
+        self.replicas
+            .lock()
+            .iter()
+            .filter_map(|(&shard, &(_, position, _))| Some((shard, position?)))
+            .collect()
     }
 
-    fn list_recovering_shards(&self) -> Vec<ShardId> {
+    fn list_unverified_shards(&self) -> Vec<ShardId> {
         let replicas = self.replicas.lock();
-        replicas.iter().filter(|(_, (role, _))| *role == Role::Recovering).map(|(&shard, _)| shard).collect()
+        replicas
+            .iter()
+            .filter(|(_, (.., needs_watermark))| *needs_watermark)
+            .map(|(&shard, _)| shard)
+            .collect()
     }
 
-    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>) {
-        let call = ShardInput::from_call(move |replica, _| replica.handle_remote_watermark(position));
+    fn deliver_remote_watermark(
+        &self,
+        shard: ShardId,
+        position: Option<EntryPosition>,
+        distant_position: Option<EntryPosition>,
+    ) {
+        let call = ShardInput::from_call(move |replica, _| {
+            replica.handle_remote_watermark(position, distant_position)
+        });
         self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
     }
 

@@ -1,9 +1,10 @@
 //! Shards without a quorum: when they resume unaided, when they need the operator, and why some must wait.
 
 use kuroshio_proto::{Consistency, NodeId, UnknownReason};
+use kuroshio_replica::Role;
 use kuroshio_sim::{LinkFault, RollbackScope, Simulation};
 
-use crate::old_disks::assert_no_leader;
+use crate::old_disks::{assert_no_leader, kill_nodes, start_nodes};
 use crate::restarts::{assert_unavailable, start_with_two_voters};
 use crate::scenario::*;
 
@@ -260,6 +261,49 @@ fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_waterm
             assert_resumed_after_gap(scenario, &[]);
         }
     }
+}
+
+#[test]
+fn images_from_before_the_move_of_a_replica_resume_only_if_the_operator_accepts_data_loss() {
+    for absent in [vec![], vec![GATEWAY]] {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.commit_increments(5);
+        let images = [A, B, C, GATEWAY].map(|node| (node, scenario.simulation.take_disk_image(node)));
+        scenario.change_members(&[A, B, GATEWAY]);
+        let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+        simulation.run_for(SECOND);
+        for (node, image) in images {
+            simulation.roll_back_disk(node, image, RollbackScope::Directory);
+        }
+        [A, B, C, GATEWAY]
+            .into_iter()
+            .filter(|node| !absent.contains(node))
+            .for_each(|node| simulation.start_node(node));
+        simulation.run_for(SECOND);
+        [A, B, C].into_iter().for_each(|node| simulation.force_recovery(shard, node, absent.clone()));
+        assert_no_leader(simulation, shard);
+        assert!(simulation.get_status(shard, A).unwrap().lacks_commits);
+        [A, B, C].into_iter().for_each(|node| simulation.accept_data_loss(shard, node, absent.clone()));
+        assert!(simulation.run_until(3 * SECOND, |simulation| simulation.find_leader(shard).is_some()));
+    }
+}
+
+#[test]
+fn lost_voters_are_not_replaced_while_one_answers_or_is_not_absent() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(5);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    kill_nodes(simulation, &[A, B, C]);
+    [A, B].into_iter().for_each(|node| simulation.erase_disk(node));
+    for nodes in [&[A, B][..], &[C]] {
+        start_nodes(simulation, nodes);
+        simulation.run_for(SECOND);
+        simulation.replace_lost_voters(shard, A, Vec::new());
+        assert_no_leader(simulation, shard);
+        assert_eq!(simulation.get_status(shard, A).unwrap().role, Role::Joining);
+    }
+    simulation.accept_data_loss(shard, C, Vec::new());
+    assert_resumed_after_gap(scenario, &[]);
 }
 
 // Each of the following runs has one damaged disk, and ends in a state that the running nodes cannot tell from one in

@@ -21,7 +21,10 @@ fn stop_members(simulation: &mut Simulation, shard: ShardId) -> [(NodeId, DiskIm
     images
 }
 
-fn start_on_images(simulation: &mut Simulation, images: [(NodeId, DiskImage); 2]) -> [NodeId; 2] {
+fn start_on_images<const N: usize>(
+    simulation: &mut Simulation,
+    images: [(NodeId, DiskImage); N],
+) -> [NodeId; N] {
     images.map(|(node, image)| {
         simulation.roll_back_disk(node, image, RollbackScope::Directory);
         simulation.start_node(node);
@@ -96,4 +99,58 @@ fn region_with_fast_clocks_keeps_current_watermarks() {
         simulation.force_recovery(shard, node, vec![absent_node]);
     }
     assert_no_leader(&mut simulation, shard);
+}
+
+#[test]
+fn voters_that_all_start_on_images_do_not_resume() {
+    for shard in [get_control_shard(WEST), ShardId::new(WEST, 2)] {
+        for is_cluster_stopped in [false, true] {
+            let mut simulation = start_managed_cluster(&[3, 3]);
+            let images = stop_members(&mut simulation, shard);
+            if is_cluster_stopped {
+                kill_nodes(&mut simulation, &[A, B, C]);
+                start_nodes(&mut simulation, &[A, B, C]);
+            }
+            let nodes = start_on_images(&mut simulation, images);
+            assert_no_leader(&mut simulation, shard);
+            assert_eq!(
+                nodes.map(|node| simulation.get_status(shard, node).unwrap().lacks_commits),
+                [true; 3]
+            );
+        }
+    }
+}
+
+/// The third voter has kept running, but has missed the commits.
+#[test]
+fn majority_on_images_does_not_resume_beside_a_voter_that_lags() {
+    let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), get_control_shard(WEST));
+    let [lagging_node, nodes @ ..]: [_; 3] =
+        simulation.fetch_topology().shards[&shard].members[..].try_into().unwrap();
+    let images = nodes.map(|node| (node, simulation.take_disk_image(node)));
+    simulation.partition_nodes(&[lagging_node], LinkFault::Drop);
+    simulation.run_for(6 * SECOND);
+    kill_nodes(&mut simulation, &nodes);
+    simulation.heal_network();
+    start_on_images(&mut simulation, images);
+    assert_no_leader(&mut simulation, shard);
+}
+
+#[test]
+fn isolated_region_waits_for_the_other_only_after_the_restart_of_a_quorum() {
+    let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), get_control_shard(WEST));
+    let members = simulation.fetch_topology().shards[&shard].members.clone();
+    simulation.partition_nodes(&members, LinkFault::Drop);
+    // Each start first waits 2 s for the clocks of the other region. The second restart of one node is that of one of two voters.
+    for (dead_count, restarted_count, timeout) in [(0, 1, 3 * SECOND), (0, 3, 8 * SECOND), (1, 1, 3 * SECOND)]
+    {
+        kill_nodes(&mut simulation, &members[3 - dead_count..]);
+        simulation.run_for(3 * SECOND);
+        kill_nodes(&mut simulation, &members[..restarted_count]);
+        start_nodes(&mut simulation, &members[..restarted_count]);
+        let is_ready = |simulation: &Simulation| {
+            simulation.get_status(shard, members[0]).is_some_and(|status| status.is_ready)
+        };
+        assert!(simulation.run_until(timeout, is_ready), "{dead_count} dead, {restarted_count} restarted");
+    }
 }

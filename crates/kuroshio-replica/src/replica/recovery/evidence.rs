@@ -2,10 +2,13 @@
 //!
 //! The answers of all voters suffice while a minority of the disks is damaged. A first round that lacks a voter or the local
 //! watermark has no such margin, so it also waits for the remote watermark, which other shards keep. That lags the commits.
+//! An ordinary restart of a whole quorum equals one on images, so it waits too, but only for a bounded number of reads.
 //! The survivor of two voters has no other evidence, so after a restart it also needs the operator's confirmation.
 
 use super::Round;
 use crate::entry_log::EntryPosition;
+use crate::membership::Address;
+use crate::message::Body;
 use crate::{RemoteWatermarkPolicy, Replica};
 
 /// What a restarted replica lacks apart from the answers of nodes.
@@ -27,17 +30,58 @@ pub(super) enum RemoteRead {
     Pending,
     Failed,
     Answered,
+    /// The control shard of another region has answered, or the cluster has none.
+    Conclusive,
 }
 
 impl Replica {
-    /// Takes the result of a read of the remote watermark, which is `None` if no shard has answered. The host repeats the
-    /// read while the role is `Recovering`.
-    pub fn handle_remote_watermark(&mut self, position: Option<EntryPosition>) {
-        let result = if position.is_some() { RemoteRead::Answered } else { RemoteRead::Failed };
+    /// Takes the result of a read of the remote watermark, which is `None` if no shard has answered. `distant_position` is
+    /// the answer of the most distant shard that keeps it. The host repeats the read while the status asks for it.
+    pub fn handle_remote_watermark(
+        &mut self,
+        position: Option<EntryPosition>,
+        distant_position: Option<EntryPosition>,
+    ) {
+        let result = match (position, distant_position) {
+            (_, Some(_)) => RemoteRead::Conclusive,
+            (Some(_), None) => RemoteRead::Answered,
+            (None, None) => RemoteRead::Failed,
+        };
+        distant_position.into_iter().for_each(|position| self.compare_log(position));
+        self.rollback_guard.finished_read_count = self.rollback_guard.finished_read_count.saturating_add(1);
         if self.role.is_recovering() {
             self.rollback_guard.remote_read = self.rollback_guard.remote_read.max(result);
             self.record_committed_position(position.unwrap_or_default());
         }
+    }
+
+    /// Records a message that only a replica sends which has completed its recovery, if no quorum excludes such replicas.
+    pub(in crate::replica) fn record_running_voter(&mut self, sender: Address, term: u64, body: &Body) {
+        let is_evidence = match body {
+            Body::Heartbeat(_) => true,
+            Body::VoteRequest { .. } => {
+                !self.context.history.get_latest().has_quorum(|voter| voter != sender)
+            }
+            _ => false,
+        };
+        if is_evidence {
+            self.recovery.running_term = self.recovery.running_term.max(term);
+        }
+    }
+
+    /// Returns whether every voter that had a commit may have restarted. A term up to those of the answers may be from
+    /// before the restarts. An empty log is exempt, because the control shards of a new cluster would wait for each other.
+    pub(super) fn may_quorum_have_restarted(&self, round: &Round) -> bool {
+        let answered_term = round.answers.values().map(|answer| answer.term).max().unwrap_or(0);
+        self.recovery.running_term <= answered_term && self.context.get_last_position().index > 0
+    }
+
+    /// Returns whether a restarted replica has no conclusive read of a remote watermark that other shards keep.
+    pub(in crate::replica) fn lacks_remote_watermark(&self) -> bool {
+        let guard = &self.rollback_guard;
+        self.role.is_recovering()
+            && guard.remote_policy != RemoteWatermarkPolicy::NotKept
+            && guard.remote_read < RemoteRead::Conclusive
     }
 
     pub(super) fn awaits_remote_watermark(&self, round: &Round) -> bool {
@@ -51,9 +95,12 @@ impl Replica {
             let mut voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
             voters.any(|&voter| voter.id != self.context.raft.id && !round.has_answer_from(voter))
         };
-        self.role.is_recovering()
-            && guard.remote_read < expected_read
-            && (guard.lacks_watermark || self.is_override_pending() || lacks_voter())
+        let lacks_margin = || guard.lacks_watermark || self.is_override_pending() || lacks_voter();
+        let has_further_read =
+            guard.finished_read_count < guard.max_read_count && !self.is_override_pending();
+        self.lacks_remote_watermark()
+            && ((guard.remote_read < expected_read && lacks_margin())
+                || (has_further_read && self.may_quorum_have_restarted(round)))
     }
 
     /// Returns whether the survivor of two voters cannot know that its disk is current.

@@ -41,10 +41,13 @@ impl Replica {
         }
     }
 
-    /// Like [`Self::force_recovery`], but a voter without a leader also continues if its log lacks committed entries,
+    /// Like [`Self::force_recovery`], but a voter without a leader also continues if it lacks committed entries or memberships,
     /// or if lost replicas and the nodes in `absent` may have committed without it. Those commits are lost.
     pub fn accept_data_loss(&mut self, now: Now, absent: &[NodeId]) {
         self.context.update_time(now);
+        if self.has_lost_commits() {
+            return self.accept_reported_loss();
+        }
         let is_waiting = self.get_leader().is_none() && self.context.is_voter();
         if is_waiting && self.lacks_commits() {
             self.override_missing_commits();
@@ -78,6 +81,7 @@ impl Replica {
             self.recovery.latest_override = Some(latest);
             return;
         }
+        self.cancel_voter_replacement();
         self.recovery.overridden_nodes.clear();
         self.recovery.round.iter_mut().for_each(|round| round.accepts_data_loss = false);
         // A leader that the override has produced has a higher term than the missing commits, so its entries suffice.

@@ -3,7 +3,7 @@
 //! | The replica | Waits for |
 //! |---|---|
 //! | Has a log that is older than its node's watermark, or that of a node that answers | A leader |
-//! | Knows only memberships that the catalog's record supersedes | A later membership, from the nodes of the record |
+//! | Knows only memberships that the catalog's record supersedes | A later membership, from the nodes of the record. If the operator accepts the loss, only for their answers |
 //! | Finds a voter lost that was departing, or any voter while the record has a later target | Every target node |
 //! | May continue as a minority, because the operator accepts the loss of commits | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
@@ -15,11 +15,12 @@ use rand::Rng;
 
 use super::Round;
 use super::evidence::RemoteRead;
+use super::late_evidence::LogComparison;
 use crate::entry_log::EntryPosition;
 use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
 
 /// More than the elections of a lost history. The number is random, because the same disks may be resumed twice.
-const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
+pub(super) const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
 /// It outlives the replica's ids.
 #[derive(Default)]
@@ -32,6 +33,10 @@ pub(in crate::replica) struct RollbackGuard {
     pub(super) lacks_watermark: bool,
     pub(super) remote_policy: RemoteWatermarkPolicy,
     pub(super) remote_read: RemoteRead,
+    pub(super) finished_read_count: u32,
+    /// See `CatalogView::max_remote_read_count`.
+    pub(super) max_read_count: u32,
+    pub(super) log_comparison: LogComparison,
     /// The newest record that the host or an answer has reported.
     pub placement: Placement,
     awaited_catalog_nodes: Vec<NodeId>,
@@ -61,6 +66,7 @@ impl Replica {
         self.context.failure_domains = view.failure_domains;
         self.context.requires_second_voter = view.requires_second_voter;
         self.rollback_guard.remote_policy = view.remote_watermark_policy;
+        self.rollback_guard.max_read_count = view.max_remote_read_count;
         self.rollback_guard.awaited_catalog_nodes = view.awaited_catalog_nodes;
         self.set_drops_peer_requests(view.drops_peer_requests);
         let cluster_version = &mut self.context.config.pipeline.cluster_version;
@@ -81,15 +87,21 @@ impl Replica {
     /// that is known to be committed, or although those voters are no quorum.
     pub(super) fn is_loss_accepted(&self, round: &Round) -> bool {
         let newest_position = self.find_newest_position(round).max(self.context.get_last_position());
-        (round.accepts_data_loss && newest_position < self.get_committed_position())
+        let lacks_commits =
+            newest_position < self.get_committed_position() || self.is_membership_superseded(round);
+        (round.accepts_data_loss && lacks_commits)
+            || round.replaces_voters
             || self.plan_minority_membership().is_some()
     }
 
     /// Skips the terms that a lost history may have used, so that new entries differ from its entries and exceed its watermarks.
-    /// Any override may lose commits, because the watermarks may lag or be unreachable.
+    /// Any override may lose commits, because the watermarks may lag or be unreachable. So may a restart that `is_unverified`.
     /// With `is_loss_accepted`, the term also makes the pipeline skip the lost sequence numbers.
-    pub(super) fn skip_lost_terms(&mut self, is_loss_accepted: bool) {
-        if std::mem::take(&mut self.rollback_guard.lacks_watermark) || self.is_override_pending() {
+    pub(super) fn skip_lost_terms(&mut self, is_unverified: bool, is_loss_accepted: bool) {
+        if std::mem::take(&mut self.rollback_guard.lacks_watermark)
+            || is_unverified
+            || self.is_override_pending()
+        {
             let term = self.context.raft.term
                 + self.random.random_range(SKIPPED_TERM_COUNTS)
                 + u64::from(is_loss_accepted) * TERMS_PER_ACCEPTED_LOSS;
@@ -127,6 +139,7 @@ impl Replica {
     /// Unlike [`Self::lacks_commits`], it ignores an override. The other voters may still need theirs.
     pub(in crate::replica) fn is_log_outdated(&self) -> bool {
         self.context.get_last_position() < self.rollback_guard.committed_position
+            || self.recovery.round.as_ref().is_some_and(|round| self.is_membership_superseded(round))
     }
 
     pub(super) fn lacks_commits(&self) -> bool {
@@ -156,7 +169,9 @@ impl Replica {
     pub(super) fn list_possible_voters(&self, round: &Round) -> Vec<NodeId> {
         let (latest, placement) = (self.context.history.get_latest(), &self.rollback_guard.placement);
         let mut nodes = Vec::new();
-        if self.is_membership_superseded(round) {
+        if self.is_membership_superseded(round) && round.accepts_data_loss {
+            nodes = self.list_unanswered_record_nodes(round);
+        } else if self.is_membership_superseded(round) {
             nodes.extend(&placement.nodes);
         } else if latest.is_sole_voter(self.context.raft.id)
             || self.may_voter_have_left(round)
@@ -173,9 +188,10 @@ impl Replica {
     /// Returns the nodes of the catalog, if only it can tell whether the shard has had further voters.
     pub(in crate::replica) fn get_awaited_catalog_nodes(&self) -> &[NodeId] {
         let (latest, nodes) = (self.context.history.get_latest(), &self.rollback_guard.awaited_catalog_nodes);
+        let is_sole_target =
+            latest.is_sole_voter(self.context.raft.id) && latest.target == [self.context.config.node];
         let is_awaited = self.role.is_recovering()
-            && latest.is_sole_voter(self.context.raft.id)
-            && latest.target == [self.context.config.node]
+            && (is_sole_target || self.recovery.round.as_ref().is_some_and(|round| round.replaces_voters))
             && !nodes.iter().any(|node| self.recovery.overridden_nodes.contains(node));
         if is_awaited { nodes } else { &[] }
     }
