@@ -6,7 +6,7 @@
 import type { ResolvedConfig } from "./config.js";
 import { adjustIdleCount, closeIdleConnections } from "./idle-connections.js";
 import { recordDateHeader } from "./request-id.js";
-import { loadNodeModule, POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS } from "./runtime.js";
+import { loadNodeModule, POOLED_FETCH_OPTIONS, protectBody, UNPOOLED_FETCH_OPTIONS } from "./runtime.js";
 
 export interface HttpRequest {
   method: "GET" | "POST" | "PUT" | "DELETE";
@@ -168,7 +168,7 @@ export function createSender(config: ResolvedConfig): StartExchange {
         ...(isPooled ? pooledOptions : unpooledOptions),
         method,
         headers: handleChunk ? batchHeaders : headers,
-        body,
+        body: body && protectBody(body),
         redirect: "manual",
         signal: controller.signal,
       } as const;

@@ -33,6 +33,14 @@ export const POOLED_FETCH_OPTIONS = createFetchOptions({});
 export const UNPOOLED_FETCH_OPTIONS =
   runtimeName === "Bun" ? { keepalive: false } : createFetchOptions({ poolMaxIdlePerHost: 0 });
 
+/**
+ * Returns `body` in a form that `fetch` sends at most once. Deno re-sends a string when a reused connection closes, and
+ * the refusal of that copy would hide one that can take effect. It streams a `Blob`, which it cannot repeat.
+ */
+export function protectBody(body: string): string | Blob {
+  return Deno ? new Blob([body]) : body;
+}
+
 /** Returns a module of Node.js 20.16 or Bun 1.4 and later, without an import that a bundler would have to resolve. */
 export function loadNodeModule<Module>(name: string): Module | undefined {
   return hasNodeHttp ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;

@@ -1,4 +1,4 @@
-// The application of runtimes.test.ts. Each scenario throws unless its calls commit.
+// The application of runtimes.test.ts. Each scenario throws unless its calls end as expected.
 import { BundleBuilder, Client, requireCommitted } from "./sdk/index.js";
 
 const commitTo = async (client, name, bundle = new BundleBuilder()) =>
@@ -14,6 +14,13 @@ const SCENARIOS = {
     const { retryCount } = client.getMetrics();
     for (let index = 0; index < 3; index++) await commitTo(client, "game");
     if (client.getMetrics().retryCount >= retryCount + 3) throw new Error("each later call used a lost connection");
+  },
+  async resetConnection(client) {
+    // It leaves a connection in the pool, unless a slow machine makes it time out.
+    await client.getDatabase("game").commit(new BundleBuilder());
+    await new Promise((resolve) => setTimeout(resolve, 20));
+    const { status, reason } = await client.getDatabase("reset").commit(new BundleBuilder());
+    if (status !== "unknown" || reason === "rate_limited") throw new Error(`the outcome is ${status} ${reason}`);
   },
   async stallOtherDatabase(client) {
     void Promise.allSettled(startCommits(client, "stalled", 300));

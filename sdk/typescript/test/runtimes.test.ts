@@ -22,6 +22,7 @@ const COMMIT = JSON.stringify({
   time_ms: 0,
   results: [],
 });
+const REFUSAL = JSON.stringify({ status: "unknown", retryable: true, reason: "rate_limited", message: "" });
 const POOL_CALL_COUNT = 30;
 const COMMANDS = {
   node: [process.execPath, "main.js"],
@@ -32,12 +33,16 @@ const COMMANDS = {
 
 /**
  * Returns the URL of a gateway that never answers for the database `stalled`. It answers the requests for `pool` once
- * it has `POOL_CALL_COUNT` of them, and ignores later requests on their connections.
+ * it has `POOL_CALL_COUNT` of them, and ignores later requests on their connections. It closes the connection of the
+ * first request for `reset`, and refuses the later ones.
  */
 async function startGateway(context: TestContext): Promise<string> {
   const [poolResponses, lostSockets] = [[] as ServerResponse[], new Set<Socket>()];
+  let resetRequestCount = 0;
   const server = createServer((request, response) => {
     request.resume().on("end", () => {
+      if (request.url!.includes("/reset/"))
+        return void (resetRequestCount++ === 0 ? request.socket.destroy() : response.writeHead(429).end(REFUSAL));
       if (lostSockets.has(request.socket) || request.url!.includes("/stalled/")) return;
       if (!request.url!.includes("/pool/") || poolResponses.length === POOL_CALL_COUNT)
         return void response.end(COMMIT);
@@ -86,6 +91,8 @@ for (const runtime of ["node", "deno", "bun", "workerd"] as const) {
   for (const hasCustomFetch of runtime === "workerd" ? [false] : [false, true]) {
     test(`on ${runtime}, calls leave lost idle connections${hasCustomFetch ? " of a custom fetch" : ""}`, (context) =>
       runScenario(context, runtime, "loseIdleConnections", {}, hasCustomFetch));
+    test(`on ${runtime}, a reset commit is not rate_limited${hasCustomFetch ? " with a custom fetch" : ""}`, (context) =>
+      runScenario(context, runtime, "resetConnection", { totalTimeoutMs: 2000 }, hasCustomFetch));
   }
   const timeouts = { attemptTimeoutMs: 2 * WAIT_TIMEOUT_MS, totalTimeoutMs: 2 * WAIT_TIMEOUT_MS };
   test(`on ${runtime}, the open requests of a stalled database delay no other`, (context) =>
