@@ -147,7 +147,9 @@ impl Service {
 
 pub(crate) fn get_required_access(operation: &Operation) -> Access {
     match operation {
-        Operation::Lookup(_) | Operation::Read(_) | Operation::Changes(_) => Access::Read,
+        Operation::Lookup(_) | Operation::Read(_) | Operation::Changes(_) | Operation::Describe => {
+            Access::Read
+        }
         _ => Access::Write,
     }
 }
