@@ -19,7 +19,7 @@ A revision is a Unix time, because a counter would repeat after the catalog has 
 An empty disk has no mark, so nodes also stop offering the earlier version in their handshakes.
 
 An unknown `op` was a final `not_committed`, which a gateway of the next version could contradict by committing the same id. It is now `unknown`.
-An unknown field stays final, as it was documented, so a later release adds an `op` and not a field.
+An unknown field stayed final at first. It is [now `unknown` too](../bugs/fixed/malformed-read-gives-false-not-committed.md).
 
 ## Tests
 

@@ -166,7 +166,9 @@ impl Client {
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
         if request.len() > max_bytes {
             let message = format!("the request has {} bytes, expected at most {max_bytes}", request.len());
-            return Err(InvalidRequest::new_too_large(message).into());
+            // Every valid bundle fits, so the cause is the read of a commit.
+            let is_inconclusive = class.can_have_effect();
+            return Err(InvalidRequest { is_inconclusive, ..InvalidRequest::new_too_large(message) }.into());
         }
         let is_bulk = can_have_large_reply || request.len() >= MIN_BULK_REQUEST_BYTES;
         let (sender, receiver) = oneshot::channel();

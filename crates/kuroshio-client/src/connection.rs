@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::stream;
 use kuroshio_grpc::{KuroshioClient, MAX_REPLY_MESSAGE_BYTES, parse_status};
-use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{Unknown, UnknownReason};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -237,11 +237,11 @@ impl Connection {
             let start_time = Instant::now();
             let status =
                 self.run_stream().await.err().unwrap_or_else(|| Status::unavailable("the stream ended"));
-            let mut failure = match parse_status(&status) {
-                RequestError::Unknown(cause) => cause,
-                // The error concerns the stream, and says nothing about the calls on it.
-                RequestError::Invalid(error) => Unknown::new(UnknownReason::Unavailable, error.message),
-            };
+            let mut failure = parse_status(&status).into_unknown();
+            // The error concerns the stream, and says nothing about the calls on it.
+            if failure.reason == UnknownReason::InvalidRequest {
+                failure.reason = UnknownReason::Unavailable;
+            }
             failure.message = format!("{}: {}", self.url, failure.message);
             self.report_failure(failure);
             failure_count =

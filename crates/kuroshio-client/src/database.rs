@@ -86,7 +86,7 @@ impl Database {
         let cache_updates = CacheUpdate::for_commit(self, &bundle).zip(CacheUpdate::for_read(self, &read));
         let call = async {
             read.validate_in_commit()?;
-            require_client_fields(&read).map_err(InvalidRequest::mark_outside_bundle)?;
+            require_client_fields(&read).map_err(InvalidRequest::mark_inconclusive)?;
             let response = self.start_commit(&request_id, bundle, Some(read.clone().into()))?.await?;
             response.into_outcome_reply().ok_or_else(describe_mismatched_reply)
         };
@@ -282,10 +282,7 @@ fn extract_outcome(response: Response) -> Result<Outcome, RequestError> {
 
 /// For the error of a request other than the commit, whose invalidity proves nothing about the commit.
 pub(crate) fn convert_to_unknown(error: RequestError) -> RequestError {
-    match error {
-        RequestError::Invalid(error) => Unknown::new(UnknownReason::Conflict, error.message).into(),
-        unknown => unknown,
-    }
+    error.into_unknown().into()
 }
 
 pub(crate) fn describe_mismatched_reply() -> RequestError {

@@ -36,9 +36,10 @@ fn decode_with_limit<M: Message + Default>(
     if encoded_message.len() > 2 * max_field_count {
         let field_count = count_fields(&encoded_message).map_err(convert_decode_error)?;
         if field_count > max_field_count {
-            return Err(InvalidRequest::new_too_large(format!(
+            let message = format!(
                 "the message has {field_count} fields and list elements, expected at most {max_field_count}"
-            )));
+            );
+            return Err(InvalidRequest::new_too_large(message).mark_inconclusive());
         }
     }
     M::decode(encoded_message).map_err(convert_decode_error)

@@ -73,7 +73,9 @@ pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_mi
 pub const PENALTY_HEADER: &str = "kuroshio-penalty-ms";
 
 fn require_field<T>(field: Option<T>, name: &str) -> Result<T, InvalidRequest> {
-    field.ok_or_else(|| InvalidRequest::new(format!("{name} is missing or has an unknown variant")))
+    field.ok_or_else(|| {
+        InvalidRequest::new(format!("{name} is missing or has an unknown variant")).mark_inconclusive()
+    })
 }
 
 /// A malformed reply says nothing about the request, so it leaves the outcome unknown.

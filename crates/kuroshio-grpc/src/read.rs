@@ -64,7 +64,7 @@ impl TryFrom<v1::CommitRead> for ReadRequest {
 
     fn try_from(selection: v1::CommitRead) -> Result<Self, InvalidRequest> {
         let read =
-            parse_selection(selection).map_err(|error| error.prepend_path("read").mark_outside_bundle())?;
+            parse_selection(selection).map_err(|error| error.prepend_path("read").mark_inconclusive())?;
         read.validate_in_commit()?;
         Ok(read)
     }

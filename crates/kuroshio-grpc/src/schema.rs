@@ -39,14 +39,15 @@ impl HasSchema for RequestBatch {
 }
 
 pub(crate) fn convert_decode_error(error: DecodeError) -> InvalidRequest {
-    InvalidRequest::new(error.to_string())
+    InvalidRequest::new(error.to_string()).mark_inconclusive()
 }
 
 impl Schema {
     /// Refuses an encoded message with an unknown field, or two members of a oneof, at any depth, or with more than
-    /// [`MAX_FIELD_COUNT`] elements in nested lists.
+    /// [`MAX_FIELD_COUNT`] elements in nested lists. The error is inconclusive, because another encoding of the bundle may be
+    /// valid, and a later version may know the field.
     pub fn validate_fields(&self, input: &[u8]) -> Result<(), InvalidRequest> {
-        self.validate_level(input, false, &mut 0)
+        self.validate_level(input, false, &mut 0).map_err(InvalidRequest::mark_inconclusive)
     }
 
     fn validate_level(
@@ -59,10 +60,10 @@ impl Schema {
         while !input.is_empty() {
             let (field_number, wire_type) = decode_key(&mut input).map_err(convert_decode_error)?;
             let Some(field) = self.fields.iter().find(|field| field.number == field_number) else {
-                let error =
-                    InvalidRequest::new(format!("{} has the unknown field {field_number}", self.name));
-                let is_mutation = self.name == v1::Mutation::SCHEMA.name;
-                return Err(if is_mutation { error.mark_unknown_mutation() } else { error });
+                return Err(InvalidRequest::new(format!(
+                    "{} has the unknown field {field_number}",
+                    self.name
+                )));
             };
             if field.is_in_oneof
                 && let Some(earlier_number) = oneof_number.replace(field_number)
@@ -86,9 +87,7 @@ impl Schema {
                 let mut content = &field_start[..field_start.len() - input.len()];
                 decode_varint(&mut content).map_err(convert_decode_error)?;
                 if nested_schema.name == v1::CommitRead::SCHEMA.name {
-                    nested_schema
-                        .validate_level(content, true, &mut 0)
-                        .map_err(InvalidRequest::mark_outside_bundle)?;
+                    nested_schema.validate_level(content, true, &mut 0)?;
                 } else {
                     nested_schema.validate_level(content, true, element_count)?;
                 }

@@ -99,7 +99,7 @@ impl v1::OutcomeRequest {
     /// Validates the request of a `Cancel` call.
     pub fn parse_cancellation(self) -> Result<DatabaseOperation, InvalidRequest> {
         Ok(DatabaseOperation {
-            operation: Operation::Cancel(self.request_id.parse()?),
+            operation: Operation::Cancel(self.request_id.parse().map_err(InvalidRequest::mark_inconclusive)?),
             database: self.database,
             incarnation: self.incarnation,
         })
@@ -108,7 +108,7 @@ impl v1::OutcomeRequest {
     /// Validates the request of a `Lookup` call.
     pub fn parse_lookup(self) -> Result<DatabaseOperation, InvalidRequest> {
         Ok(DatabaseOperation {
-            operation: Operation::Lookup(self.request_id.parse()?),
+            operation: Operation::Lookup(self.request_id.parse().map_err(InvalidRequest::mark_inconclusive)?),
             database: self.database,
             incarnation: self.incarnation,
         })

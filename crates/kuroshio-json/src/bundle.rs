@@ -38,7 +38,7 @@ impl FromJson for CommitRequest {
 }
 
 fn parse_commit_read(element: Element) -> Result<ReadRequest, InvalidRequest> {
-    let read = ReadRequest::from_json(element).map_err(InvalidRequest::mark_outside_bundle)?;
+    let read = ReadRequest::from_json(element).map_err(InvalidRequest::mark_inconclusive)?;
     read.validate_in_commit()?;
     Ok(read)
 }
@@ -194,7 +194,7 @@ impl FromJson for Mutation {
                 let (prefix, count, min_count) = parse_queue_fields(&object)?;
                 Ok(Self::Pop { prefix, count, min_count, into: object.parse_optional("into")? })
             }
-            _ => Err(operation_name.describe_mismatch(MUTATION_NAMES).mark_unknown_mutation()),
+            _ => Err(operation_name.describe_mismatch(MUTATION_NAMES)),
         }
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! An object or array is split into the unparsed text of its members, so no number is rounded and no nesting
 //! causes recursion. Each member carries its path, so that every error names the field that caused it.
+//!
+//! An error of the syntax, of a field's name or of its type is inconclusive. Another spelling of the request may be valid, and
+//! a later version may accept this one.
 
 use std::borrow::Cow;
 use std::fmt::{self, Display};
@@ -19,9 +22,13 @@ pub trait FromJson: Sized {
 /// Parses a whole UTF-8 document, which may start with a byte-order mark.
 pub fn parse_json<T: FromJson>(document: &[u8]) -> Result<T, InvalidRequest> {
     let text = str::from_utf8(document)
-        .map_err(|error| InvalidRequest::new(format!("the document is not UTF-8: {error}")))?;
+        .map_err(|error| describe_form_error(format!("the document is not UTF-8: {error}")))?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text).trim_ascii();
     T::from_json(Element { text, members: None, path: Path::Root })
+}
+
+fn describe_form_error(message: String) -> InvalidRequest {
+    InvalidRequest::new(message).mark_inconclusive()
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +73,7 @@ impl<'a> Element<'a> {
     pub fn describe_mismatch(&self, expected: impl Display) -> InvalidRequest {
         let ellipsis = if self.text.chars().nth(48).is_some() { "..." } else { "" };
         let text = if self.text.is_empty() { "empty" } else { self.text };
-        InvalidRequest::new(format!("{} is {text:.48}{ellipsis}, expected {expected}", self.path))
+        describe_form_error(format!("{} is {text:.48}{ellipsis}, expected {expected}", self.path))
     }
 
     /// Prepends the path to the message of `error`.
@@ -75,7 +82,7 @@ impl<'a> Element<'a> {
     }
 
     fn describe_syntax_error(&self, error: serde_json::Error) -> InvalidRequest {
-        InvalidRequest::new(format!("{} is not valid JSON: {error}", self.path))
+        describe_form_error(format!("{} is not valid JSON: {error}", self.path))
     }
 
     pub(crate) fn is_number(&self) -> bool {
@@ -170,7 +177,7 @@ impl Object<'_> {
 
     /// Builds the error "PATH `predicate`".
     pub(crate) fn describe_error(&self, predicate: impl Display) -> InvalidRequest {
-        InvalidRequest::new(format!("{} {predicate}", self.path))
+        describe_form_error(format!("{} {predicate}", self.path))
     }
 
     /// Returns the name and value of the only field.

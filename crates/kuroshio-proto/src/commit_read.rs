@@ -26,7 +26,7 @@ impl ReadRequest {
             true => self.validate_limits(),
             false => Err(InvalidRequest::new("consistency is eventual, expected strong")),
         };
-        result.map_err(|error| error.prepend_path("read").mark_outside_bundle())
+        result.map_err(|error| error.prepend_path("read").mark_inconclusive())
     }
 }
 

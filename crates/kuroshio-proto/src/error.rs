@@ -25,13 +25,9 @@ impl InvalidRequest {
         Self { is_too_large: true, ..Self::new(message) }
     }
 
-    /// Attributes this error to the read of a commit.
-    pub fn mark_outside_bundle(self) -> Self {
-        Self { is_inconclusive: true, ..self }
-    }
-
-    /// Attributes this error to an unknown kind of mutation, which a gateway of a later protocol version may accept.
-    pub fn mark_unknown_mutation(self) -> Self {
+    /// Marks an error that says nothing about the bundle: it concerns the encoding, another part of the request, or a form
+    /// that a gateway of a later version may accept. Only a violated constant of the protocol is left unmarked.
+    pub fn mark_inconclusive(self) -> Self {
         Self { is_inconclusive: true, ..self }
     }
 }
@@ -70,7 +66,7 @@ pub enum UnknownReason {
     RequestIdQuotaExceeded,
     /// The name was deleted and created again, and the request does not say which of its databases it addresses.
     IncarnationRequired,
-    /// The read of a commit is invalid, or its result is too large.
+    /// This copy is [malformed](InvalidRequest::mark_inconclusive), or the result of a commit's read is too large.
     InvalidRequest,
 }
 

@@ -387,8 +387,8 @@ async fn check_feed(client: &ValidatingClient) {
 async fn check_errors(client: &ValidatingClient) {
     let oversized_set = json!({"op": "set", "key": ["a"], "value": {"string": "x".repeat(262_145)}});
     for (request_line, body, status_code, status, expected_text) in [
-        ("POST game/commit", json!({}), 400, "not_committed", "`request_id`"),
-        ("POST game/commit", json!({"request_id": "a", "check": []}), 400, "not_committed", "`check`"),
+        ("POST game/commit", json!({}), 400, "unknown", "`request_id`"),
+        ("POST game/commit", json!({"request_id": "a", "check": []}), 400, "unknown", "`check`"),
         (
             "POST game/commit",
             json!({"request_id": "a", "mutations": [oversized_set]}),
@@ -403,13 +403,7 @@ async fn check_errors(client: &ValidatingClient) {
         ("GET game/requests/%FF", Json::Null, 400, "unknown", "UTF-8"),
         ("PUT new", json!({"home_region": "atlantis"}), 400, "not_committed", "atlantis"),
         ("PUT game", json!({"home_region": "us-east", "survive": "region"}), 409, "unknown", "conflict"),
-        (
-            "PUT game",
-            json!({"home_region": "us-east", "max_size_bytes": null}),
-            400,
-            "not_committed",
-            "is null",
-        ),
+        ("PUT game", json!({"home_region": "us-east", "max_size_bytes": null}), 400, "unknown", "is null"),
         ("GET game/changes?after=0&after=1", Json::Null, 400, "not_committed", "duplicate field `after`"),
         ("GET game/commit", Json::Null, 405, "unknown", "method_not_allowed"),
         ("GET game/absent", Json::Null, 404, "unknown", "route_not_found"),

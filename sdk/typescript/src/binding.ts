@@ -37,7 +37,7 @@ function formatKey(name: string, requestId: string): string {
 
 function hasNoEffect(error: unknown): boolean {
   if (!(error instanceof RequestError)) return false;
-  return error.status === "not_committed" || error.reason === "request_id_conflict" || excludesEffect(error);
+  return error.reason === "request_id_conflict" || excludesEffect(error);
 }
 
 export class BindingTable {

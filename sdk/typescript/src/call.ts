@@ -78,7 +78,8 @@ export interface CallContext {
 
 /** Returns whether `error` promises that the attempt which received it has no effect. */
 export function excludesEffect(error: unknown): error is RequestError {
-  return error instanceof RequestError && (error.reason === "overloaded" || error.reason === "rate_limited");
+  if (!(error instanceof RequestError)) return false;
+  return error.reason === "overloaded" || error.reason === "rate_limited" || error.status === "not_committed";
 }
 
 export class Call {
@@ -291,6 +292,8 @@ export class Call {
       this.request.method !== "GET" && !this.request.isReadOnly && this.#ineffectiveAttemptCount < this.attemptCount;
     if (!canHaveEffect || !excludesEffect(error)) return this.reject(error);
     const message = `one attempt may take effect, and another was refused: ${error.message}`;
+    // The other attempt may have reached a gateway of a later version, which accepts more.
+    if (error.status === "not_committed") return this.reject(new RequestError(error.reason, message));
     this.reject(new RequestError("unavailable", message, { retryable: true }));
   }
 

@@ -33,7 +33,7 @@ export class RequestError extends Error {
   readonly reason: ErrorReason;
   /** Whether the same request can succeed later. */
   readonly retryable: boolean;
-  /** `not_committed` only if a node found the complete request invalid. */
+  /** `not_committed` only if the request violates a constant of the protocol. */
   readonly status: "unknown" | "not_committed";
   /** With `feed_trimmed`, the first sequence number that the feed still has. */
   readonly oldestSequence?: bigint;

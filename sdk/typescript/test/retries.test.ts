@@ -92,6 +92,20 @@ for (const [senderName, sender] of [
     assert.deepEqual(client.getMetrics(), { callCount: 1, retryCount: 0, pendingCallCount: 0 });
   });
 
+  test(`${senderName}: an invalid retry is final only if no other attempt can take effect`, async (context) => {
+    const invalid = JSON.stringify({ status: "not_committed", reason: "invalid_request", message: "" });
+    for (const [statusCode, firstReply, expectedStatus] of [
+      [502, "Bad Gateway", "unknown"],
+      [429, REFUSAL, "not_committed"],
+    ] as const) {
+      const { commitBundle } = await startServer(context, (response, index) =>
+        index === 0 ? response.writeHead(statusCode).end(firstReply) : response.writeHead(400).end(invalid),
+      );
+      const outcome = await commitBundle();
+      assert.deepEqual([outcome.status, "reason" in outcome && outcome.reason], [expectedStatus, "invalid_request"]);
+    }
+  });
+
   test(`${senderName}: a commit is not overloaded if an earlier attempt may take effect`, async (context) => {
     const { commitBundle } = await startServer(
       context,

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kuroshio_proto::Unknown;
+use kuroshio_grpc::v1::{StreamReply, stream_reply};
+use kuroshio_proto::{RequestError, Unknown};
 
 use super::{CallSender, convert_to_ms};
 use crate::feed_affinity::PollGuard;
@@ -71,6 +72,18 @@ impl Call {
         if let Some(bulk) = &mut self.bulk_state {
             bulk.open_attempts.retain(|&(open_index, _)| open_index != index);
         }
+    }
+
+    /// Replaces the final error `invalid` in `reply` if another attempt may take effect. That attempt may have reached a
+    /// gateway of a later version, which accepts more than the one that has replied.
+    pub fn convert_invalid_retry(&self, mut reply: StreamReply) -> StreamReply {
+        if let Some(stream_reply::Result::Error(error)) = &mut reply.result
+            && self.throttle_key.class.can_have_effect()
+            && self.ineffective_attempt_count + 1 < self.attempt_count
+        {
+            *error = RequestError::from(RequestError::from(error.clone()).into_unknown()).into();
+        }
+        reply
     }
 
     /// Ends the call with `cause`, which excludes an effect only if the refusals of all attempts did.

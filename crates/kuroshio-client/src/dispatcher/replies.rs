@@ -32,6 +32,7 @@ impl Dispatcher {
             if let Some(refusal) = get_refusal(&reply) {
                 self.handle_refusal(now_ms, index, &reply, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
+                let reply = call.convert_invalid_retry(reply);
                 self.record_bulk_answer(now_ms, index, &call, batch_bytes);
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
                 self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);

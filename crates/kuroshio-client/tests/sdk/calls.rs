@@ -103,6 +103,33 @@ async fn other_refusals_are_unknown_and_not_retried() {
 }
 
 #[tokio::test]
+async fn invalid_retry_is_final_only_if_no_other_attempt_can_take_effect() {
+    let mut cluster = MockCluster::start(1, None);
+    let client = cluster.connect_client(|_| {}).await;
+    for request_id in ["reward/1".parse().unwrap(), generate_request_id()] {
+        for first_reason in [UnknownReason::Unavailable, UnknownReason::RateLimited] {
+            let (database, request_id) = (client.get_database("game"), request_id.clone());
+            let call =
+                tokio::spawn(async move { database.commit_with_id(request_id, BundleBuilder::new()).await });
+            cluster.receive_attempt().await.send_unknown(first_reason);
+            cluster
+                .receive_attempt()
+                .await
+                .send_result(Err(InvalidRequest::new("the field 7 is unknown").into()));
+            let outcome = call.await.unwrap();
+            if first_reason.excludes_effect() {
+                assert!(
+                    matches!(outcome, CommitOutcome::NotCommitted(NotCommitted::Invalid(_))),
+                    "{outcome:?}"
+                );
+            } else {
+                assert_eq!(get_unknown_reason(outcome), UnknownReason::InvalidRequest);
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn deadline_yields_unknown_with_the_request_id() {
     let cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.total_timeout = Duration::from_millis(50)).await;

@@ -63,7 +63,9 @@ async fn admit_call(
         let session = service.open_session(&head.headers, &head.extensions).await?;
         let mut body_reservation = None;
         if head.uri.path() != EXCHANGE_PATH {
-            let (content, reservation) = service.read_body(&session, body).await?;
+            // A shorter copy of the same bundle can commit.
+            let (content, reservation) =
+                service.read_body(&session, body).await.map_err(RequestError::into_unknown)?;
             // A small body is decoded at once, and the budget of feed requests covers the wait that follows.
             let is_covered =
                 is_feed_route(head.uri.path()) && reservation.get_size_bytes() <= MAX_INLINE_RESULT_BYTES;

@@ -128,8 +128,8 @@ impl FromJson for RequestLine {
         };
         let operation = match name {
             "commit" => parse_commit(body.into_root()),
-            "cancel" => OutcomeRequest::from_json(body)?.request_id.parse().map(Operation::Cancel),
-            "lookup" => OutcomeRequest::from_json(body)?.request_id.parse().map(Operation::Lookup),
+            "cancel" => OutcomeRequest::from_json(body)?.parse_id().map(Operation::Cancel),
+            "lookup" => OutcomeRequest::from_json(body)?.parse_id().map(Operation::Lookup),
             "get_incarnation" => {
                 element.parse_object(&["database", "get_incarnation"])?;
                 body.parse_object(&[])?;

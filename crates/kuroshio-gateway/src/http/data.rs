@@ -36,7 +36,9 @@ fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Respons
 }
 
 pub fn require_request_id(request_id: Option<RequestId>) -> Result<RequestId, InvalidRequest> {
-    request_id.ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))
+    request_id.ok_or_else(|| {
+        InvalidRequest::new("the document lacks the required field `request_id`").mark_inconclusive()
+    })
 }
 
 /// The short form of a commit whose only mutation is an erasure.
@@ -102,7 +104,13 @@ async fn reply_with_outcome(
 
 /// Names the request that a cancellation or a lookup is about.
 pub struct OutcomeRequest {
-    pub request_id: String,
+    request_id: String,
+}
+
+impl OutcomeRequest {
+    pub fn parse_id(&self) -> Result<RequestId, InvalidRequest> {
+        self.request_id.parse().map_err(InvalidRequest::mark_inconclusive)
+    }
 }
 
 impl FromJson for OutcomeRequest {
@@ -120,10 +128,10 @@ pub async fn cancel_request(
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let route = database.route;
-    let (OutcomeRequest { request_id }, reservation) =
-        read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
+    let (request, reservation) =
+        read_json::<OutcomeRequest>(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
-    let operation = Operation::Cancel(request_id.parse()?);
+    let operation = Operation::Cancel(request.parse_id()?);
     service
         .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
         .await?;
@@ -139,7 +147,8 @@ pub async fn look_up_request(
     let binding = Binding::for_query(incarnation);
     let route = service.resolve_bound_database(&session, &name, Access::Read, binding).await?.route;
     let _charge = service.charge_database(&session, route, 0)?;
-    reply_with_outcome(&service, &session, route, Operation::Lookup(request_id.parse()?)).await
+    let operation = Operation::Lookup(OutcomeRequest { request_id }.parse_id()?);
+    reply_with_outcome(&service, &session, route, operation).await
 }
 
 pub struct IncarnationReply(pub u64);

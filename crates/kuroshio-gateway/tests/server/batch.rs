@@ -1,6 +1,7 @@
 //! The batch route of the HTTP API.
 
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};
+use reqwest::Method;
 use reqwest::RequestBuilder;
 use serde_json::{Value as Json, json};
 
@@ -53,6 +54,29 @@ impl ReplyLines {
 }
 
 #[tokio::test]
+async fn each_call_needs_the_access_of_its_own_route() {
+    let gateway = TestGateway::start().await;
+    let id = json!({"request_id": "a"});
+    for access in ["monitor", "read", "write", "admin"] {
+        let token = gateway.create_token("game", access).await;
+        for (operation, body, method, suffix) in [
+            ("commit", id.clone(), Method::POST, "/commit"),
+            ("cancel", id.clone(), Method::POST, "/cancel"),
+            ("lookup", id.clone(), Method::GET, "/requests/a"),
+            ("read", json!({}), Method::POST, "/read"),
+            ("get_incarnation", json!({}), Method::GET, "/incarnation"),
+        ] {
+            let route_body = if method == Method::POST { body.clone() } else { Json::Null };
+            let status =
+                crate::incarnations::fetch_status(&gateway, &token, method, suffix, route_body).await;
+            let calls = [json!({"database": "game", operation: body})];
+            let replies = ReplyLines::send_batch(&gateway, &token, &calls).await.collect_replies().await;
+            assert_eq!(replies[0]["status_code"], status, "{operation} with access {access}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn each_call_gets_the_reply_of_its_own_route() {
     let gateway = TestGateway::start().await;
     gateway.set_key(json!(["item", 1]), "first\nline").await;
@@ -78,7 +102,7 @@ async fn each_call_gets_the_reply_of_its_own_route() {
         [1, 200, "not_committed", "cancelled"],
         [2, 200, null, null],
         [3, 404, "unknown", "not_seen"],
-        [4, 400, "not_committed", "invalid_request"],
+        [4, 400, "unknown", "invalid_request"],
         [5, 404, "unknown", "database_not_found"],
         [6, 403, "unknown", "permission_denied"],
     ]);

@@ -10,6 +10,7 @@ mod delayed_input;
 mod exchange_limits;
 mod feed;
 mod feed_text;
+mod finality;
 mod grpc;
 mod harness;
 mod incarnations;

@@ -84,17 +84,6 @@ fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
         reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
     }
     ensure!(input.len() <= MAX_INPUT_BYTES, "the bundle exceeds the limit of {MAX_INPUT_BYTES} bytes");
-    // Input that was cut off says nothing about the bundle, which an earlier run may have committed.
-    let text = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input);
-    let is_incomplete = |text: &[u8]| {
-        serde_json::from_slice::<serde::de::IgnoredAny>(text).is_err_and(|error| error.is_eof())
-    };
-    // The parser reports a number without its last digit as a syntax error.
-    ensure!(
-        !is_incomplete(text) && !is_incomplete(&[text, b"0"].concat()),
-        "the bundle ends after {} bytes, expected a complete JSON document",
-        input.len()
-    );
     Ok(input)
 }
 
@@ -174,7 +163,8 @@ pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
     let parse_result: Result<CommitRequest, InvalidRequest> = parse_json(&read_input(bundle)?);
     match parse_result {
         Ok(request) => send_request(database, request, arguments).await,
-        Err(error) if error.is_inconclusive => Err(error.into()),
+        // Malformed input says nothing about the bundle, which an earlier run may have committed.
+        Err(error) if error.is_inconclusive || !error.is_too_large => Err(error.into()),
         Err(error) => {
             let outcome = CommitOutcome::NotCommitted(NotCommitted::Invalid(error));
             Ok(report_outcome(outcome, None, None, arguments.common.json))

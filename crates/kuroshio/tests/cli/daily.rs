@@ -110,12 +110,15 @@ async fn exit_code_of_commit_is_the_outcome() {
         let child = build_command(&cluster, "commit game").arg(argument).spawn().unwrap();
         expect_exit_code(&wait_for_output(child).await, 1);
     }
+    for malformed_retry in [r#"{"cheks":[]}"#, r#"{"incarnation":0}"#, r#"{"request_id":""}"#, "{}text"] {
+        expect_exit_code(&run_command(&cluster, &format!("{retry} {malformed_retry}")).await, 1);
+    }
     let child = build_command(&cluster, &retry).stdin(Stdio::null()).spawn().unwrap();
     expect_exit_code(&wait_for_output(child).await, 1);
 
     for (command_line, expected_code, expected_reason) in [
         (r#"commit game --json {"checks":[{"key":["gold",42],"at_least":101}]}"#, 3, "check_failed"),
-        (r#"commit game --json {"cheks":[]}"#, 3, "invalid_request"),
+        (r#"commit game --json {"mutations":[{"op":"delete","key":[]}]}"#, 3, "invalid_request"),
         (&format!("{retry} {{}}"), 4, "request_id_conflict"),
         ("commit other --json {}", 4, "database_not_found"),
     ] {
