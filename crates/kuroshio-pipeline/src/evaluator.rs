@@ -8,6 +8,7 @@ mod claim;
 mod patch;
 mod purge;
 mod ranked_set;
+mod set_protection;
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -17,12 +18,13 @@ use kuroshio_proto::limits::{
 };
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
-    Rejection, RejectionReason, Value, Versionstamp,
+    ProtocolVersion, Rejection, RejectionReason, Value, Versionstamp,
 };
 
 use self::claim::Leases;
 pub(crate) use self::claim::{matches_queue_key, parse_lease_end_ms};
 pub(crate) use self::ranked_set::compute_score;
+use self::set_protection::SetProtection;
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::purge::PurgeSet;
 use crate::format::request_record::RequestRecord;
@@ -126,6 +128,8 @@ pub(crate) struct Evaluation {
     /// The number of writes that the evaluation appended to those of its batch.
     pub write_count: usize,
     pub size_change_bytes: i64,
+    /// The part of `size_change_bytes` by which claims and pops lengthen the keys that they move.
+    pub relocation_bytes: i64,
     /// What a record upload records in place of `outcome`.
     pub restored_record: Option<Box<RequestRecord>>,
 }
@@ -164,7 +168,7 @@ impl Evaluation {
             Rejection { sequence, time_ms, reason, mutation_index: None, failed_checks: Vec::new() };
         self.outcome = Outcome::NotCommitted(rejection);
         batch_writes.truncate(batch_writes.len() - std::mem::take(&mut self.write_count));
-        (self.size_change_bytes, self.restored_record) = (0, None);
+        (self.size_change_bytes, self.relocation_bytes, self.restored_record) = (0, 0, None);
     }
 }
 
@@ -231,12 +235,14 @@ impl Work {
 
     /// Evaluates this work at `versionstamp` and `time`. It ignores the size quota, and takes no record upload.
     /// If the work commits, its writes are appended to `batch_writes`.
+    #[expect(clippy::too_many_arguments)]
     pub fn evaluate_work(
         &self,
         source: &impl RowSource,
         purges: &PurgeSet,
         versionstamp: Versionstamp,
         time: BatchTime,
+        cluster_version: ProtocolVersion,
         scan_work: &mut ScanWork,
         batch_writes: &mut Vec<RowWrite>,
     ) -> Result<Evaluation, Missing> {
@@ -245,8 +251,11 @@ impl Work {
             purges,
             versionstamp,
             time,
+            cluster_version,
+            set_protection: SetProtection::default(),
             writes: BundleWrites::new(batch_writes),
             size_change_bytes: 0,
+            relocation_bytes: 0,
             range_key_count: 0,
             scan_work,
             missing: Missing::default(),
@@ -262,7 +271,7 @@ impl Work {
             Self::Cancellation => Err(RejectionReason::Cancelled.into()),
             Self::Expiry(keys) => transaction.remove_overdue_keys(keys).map(|()| Vec::new()),
         };
-        let Transaction { writes, size_change_bytes, mutation_index, .. } = transaction;
+        let Transaction { writes, size_change_bytes, relocation_bytes, mutation_index, .. } = transaction;
         let (write_count, time_ms) = (writes.get_writes().len(), time.commit_ms);
         if results.is_err() || !transaction.missing.is_empty() {
             writes.discard_writes();
@@ -271,7 +280,13 @@ impl Work {
             _ if !transaction.missing.is_empty() => Err(transaction.missing),
             Ok(results) => {
                 let outcome = Outcome::Committed(Commit { versionstamp, time_ms, results });
-                Ok(Evaluation { outcome, write_count, size_change_bytes, restored_record: None })
+                Ok(Evaluation {
+                    outcome,
+                    write_count,
+                    size_change_bytes,
+                    relocation_bytes,
+                    restored_record: None,
+                })
             }
             Err(Abort::Rejected(reason)) => {
                 let sequence = versionstamp.sequence;
@@ -284,7 +299,13 @@ impl Work {
                     mutation_index,
                     failed_checks,
                 });
-                Ok(Evaluation { outcome, write_count: 0, size_change_bytes: 0, restored_record: None })
+                Ok(Evaluation {
+                    outcome,
+                    write_count: 0,
+                    size_change_bytes: 0,
+                    relocation_bytes: 0,
+                    restored_record: None,
+                })
             }
             Err(Abort::Missing(missing)) => Err(missing),
         }
@@ -315,8 +336,11 @@ struct Transaction<'a, S> {
     purges: &'a PurgeSet,
     versionstamp: Versionstamp,
     time: BatchTime,
+    cluster_version: ProtocolVersion,
+    set_protection: SetProtection,
     writes: BundleWrites<'a>,
     size_change_bytes: i64,
+    relocation_bytes: i64,
     /// The live keys that count toward `MAX_RANGE_KEY_COUNT`.
     range_key_count: usize,
     scan_work: &'a mut ScanWork,
@@ -351,12 +375,18 @@ impl<S: RowSource> Transaction<'_, S> {
         if !self.failed_checks.is_empty() {
             return Err(RejectionReason::CheckFailed.into());
         }
+        self.set_protection.is_load = bundle.get_load_id().is_some();
         let mut results = Vec::with_capacity(bundle.mutations.len());
         for (index, mutation) in bundle.mutations.iter().enumerate() {
             self.mutation_index = Some(index as u32);
             self.scan_work.charge_work(OPERATION_NS / 2)?;
+            let earlier_change_bytes = self.size_change_bytes;
             results.push(self.apply_mutation(index, mutation)?);
+            if matches!(mutation, Mutation::Claim { .. } | Mutation::Pop { .. }) {
+                self.relocation_bytes += (self.size_change_bytes - earlier_change_bytes).max(0);
+            }
         }
+        self.verify_removals()?;
         Ok(results)
     }
 
@@ -412,18 +442,23 @@ impl<S: RowSource> Transaction<'_, S> {
     fn apply_mutation(&mut self, index: usize, mutation: &Mutation) -> Result<MutationResult, Abort> {
         match mutation {
             Mutation::Set { key, value, expiry } => {
+                self.prepare_key_write(key)?;
                 self.write_value(key, value.clone(), self.compute_deadline_ms(*expiry))?;
                 Ok(MutationResult::Empty)
             }
-            Mutation::Delete { key } => self.write_row(key, None).map(|()| MutationResult::Empty),
+            Mutation::Delete { key } => {
+                self.record_key_removal(key)?;
+                self.write_row(key, None).map(|()| MutationResult::Empty)
+            }
             Mutation::DeleteRange { range } => {
                 let (rows, listed_range) = self.list_live_rows(range, usize::MAX, false)?;
-                self.clear_range(&rows, listed_range)?;
+                self.remove_rows(&rows, Some(listed_range))?;
                 Ok(MutationResult::Empty)
             }
             Mutation::PurgeRange { range } => self.purge_range(range).map(|()| MutationResult::Empty),
             Mutation::Erase { .. } => Ok(MutationResult::Empty),
             Mutation::Counter { key, operation, expiry } => {
+                self.prepare_key_write(key)?;
                 let row = self.get_live_row(key)?;
                 let counter =
                     row.map(|row| get_counter(row).ok_or(RejectionReason::TypeMismatch)).transpose()?;
@@ -439,6 +474,7 @@ impl<S: RowSource> Transaction<'_, S> {
             | Mutation::SetVersionstamped { prefix, value, expiry } => {
                 let index = matches!(mutation, Mutation::Push { .. }).then_some(index);
                 let key = build_stamped_key(prefix, self.versionstamp, index);
+                self.require_unprotected_key(&key)?;
                 // In KV Connect, a set may replace an earlier write of the same bundle.
                 if index.is_some()
                     || self.get_live_row(&key)?.is_some_and(|row| row.versionstamp != self.versionstamp)
@@ -449,6 +485,7 @@ impl<S: RowSource> Transaction<'_, S> {
                 Ok(MutationResult::Key(key))
             }
             Mutation::Patch { key, operations } => {
+                self.require_unprotected_key(key)?;
                 self.collect_missing(|transaction| transaction.patch_document(key, operations))?;
                 Ok(MutationResult::Empty)
             }
@@ -502,20 +539,31 @@ impl<S: RowSource> Transaction<'_, S> {
         if rows.len() < min_count && self.missing.is_empty() {
             return Err(RejectionReason::TooFewEntries.into());
         }
-        self.popped_bytes += rows.iter().map(|(key, row)| key.len() + row.get_value_bytes()).sum::<usize>();
+        self.remove_popped_rows(&rows, Some(listed_range))?;
+        Ok(rows)
+    }
+
+    fn remove_popped_rows(
+        &mut self,
+        rows: &[(Key, Row)],
+        cleared_range: Option<KeyRange>,
+    ) -> Result<(), Abort> {
+        self.popped_bytes += rows.iter().map(measure_popped_row).sum::<usize>();
         if self.popped_bytes > MAX_RESULT_BYTES {
             return Err(RejectionReason::ResultTooLarge.into());
         }
         let omitted_rows = rows.iter().filter(|(_, row)| row.is_omitted());
         self.missing.keys.extend(omitted_rows.map(|(key, _)| (key.clone(), true)));
-        self.clear_range(&rows, listed_range)?;
-        Ok(rows)
+        self.remove_rows(rows, cleared_range)
     }
 
-    /// Deletes `rows`, which are all the live rows of `range`.
-    fn clear_range(&mut self, rows: &[(Key, Row)], range: KeyRange) -> Result<(), Abort> {
+    /// Deletes the live `rows`. `cleared_range` has no others.
+    fn remove_rows(&mut self, rows: &[(Key, Row)], cleared_range: Option<KeyRange>) -> Result<(), Abort> {
         self.count_range_keys(rows.len())?;
-        self.cleared_ranges.add_range(range);
+        rows.iter().try_for_each(|(key, _)| self.record_key_removal(key))?;
+        if let Some(range) = cleared_range {
+            self.cleared_ranges.add_range(range);
+        }
         // A large deletion is evaluated again after each round of fetches, and its writes would be discarded.
         if !self.missing.is_empty() && rows.len() > MAX_POP_COUNT as usize {
             return Ok(());
@@ -537,6 +585,7 @@ impl<S: RowSource> Transaction<'_, S> {
         if rows.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES) {
             return Err(RejectionReason::ResultTooLarge.into());
         }
+        rows.iter().try_for_each(|(key, _)| self.require_unprotected_key(key))?;
         for (key, row) in rows {
             if self.get_stored_row(key).is_err() {
                 self.missing.keys.push((key.clone(), false));
@@ -673,6 +722,11 @@ impl<S: RowSource> Transaction<'_, S> {
 /// Includes the write to the overlay, which hashes, compares and copies `key`.
 fn estimate_write_ns(key: &Key) -> u64 {
     OPERATION_NS / 2 + key.len() as u64
+}
+
+/// Returns the size that counts toward `MAX_RESULT_BYTES`.
+fn measure_popped_row((key, row): &(Key, Row)) -> usize {
+    key.len() + row.get_value_bytes()
 }
 
 fn is_live(row: Option<&Row>, time_ms: u64) -> bool {

@@ -186,7 +186,7 @@ impl CapturedRead {
             CapturedRanks::Snapshot => request.ranks.iter().map(estimate_read_count).sum(),
             CapturedRanks::Results(_) => request.count_max_members() / ROWS_PER_READ,
             // The overlay has the branches.
-            CapturedRanks::Load(_) => 2 * request.ranks.len() + request.count_max_members() / ROWS_PER_READ,
+            CapturedRanks::Load(_) => 2 * request.ranks.len() + request.count_max_members(),
         };
         stored_key_count
             + rank_read_count

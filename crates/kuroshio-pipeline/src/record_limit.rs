@@ -18,9 +18,12 @@ use crate::requests::Request;
 use crate::sequencer::Refusal;
 
 /// Request records may exceed the size quota by this fraction of it, and at least by `MIN_RECORD_MARGIN_BYTES`, so that
-/// a bundle at the quota gets a final rejection. Removals and cancellations have a second such margin to themselves.
+/// a bundle at the quota gets a final rejection. Removals and cancellations have a second such margin.
 const RECORD_MARGIN_DIVISOR: u64 = 16;
 const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
+/// A claim must precede the deletion that frees an entry's space, and lengthens its key. So relocations may use half of the
+/// margin of removals, which other bundles cannot fill. The other half remains for the acknowledgments.
+const RELOCATION_HALF_MARGIN_COUNT: u64 = 3;
 /// An upper bound of a record without results and failed checks.
 const MAX_EMPTY_RECORD_BYTES: usize = 256;
 /// The variant indexes of `Ok` and `Response::Outcome`, which precede a recorded outcome.
@@ -56,7 +59,12 @@ impl RecordUsage<'_> {
             if get_charged_bytes(id, time_ms).is_some() {
                 let record_bytes = max_record_bytes.min(GUARANTEED_RECORD_BYTES);
                 let added_bytes = reserved_bytes + reserved_row_bytes + record_bytes;
-                check_size_margin(bundle, settings.max_size_bytes, contents, added_bytes)?;
+                check_size_margin(
+                    count_size_half_margins(bundle),
+                    settings.max_size_bytes,
+                    contents,
+                    added_bytes,
+                )?;
             }
             match id {
                 RequestId::Timed(_) => {
@@ -72,9 +80,18 @@ impl RecordUsage<'_> {
     }
 }
 
-/// Fails if `added_bytes` more would grow the database beyond the margin of `bundle` above `max_size_bytes`.
+/// Returns the number of half margins above the size quota that the record of a request may use.
+fn count_size_half_margins(bundle: Option<&Bundle>) -> u64 {
+    match bundle.map(Bundle::get_space_effect) {
+        None | Some(SpaceEffect::Deletes | SpaceEffect::Consumes) => 4,
+        Some(SpaceEffect::Relocates) => RELOCATION_HALF_MARGIN_COUNT,
+        Some(SpaceEffect::Grows) => 2,
+    }
+}
+
+/// Fails if `added_bytes` more would grow the database beyond `half_margin_count` half margins above `max_size_bytes`.
 fn check_size_margin(
-    bundle: Option<&Bundle>,
+    half_margin_count: u64,
     max_size_bytes: u64,
     contents: &Contents,
     added_bytes: u64,
@@ -82,12 +99,20 @@ fn check_size_margin(
     let free_bytes = max_size_bytes.saturating_sub(contents.size_bytes);
     let growth_bytes = contents.get_excess_growth_bytes(max_size_bytes);
     let margin_bytes = (max_size_bytes / RECORD_MARGIN_DIVISOR).max(MIN_RECORD_MARGIN_BYTES);
-    let margin_count =
-        if bundle.is_none_or(|bundle| bundle.get_space_effect() <= SpaceEffect::Consumes) { 2 } else { 1 };
-    if growth_bytes + added_bytes.saturating_sub(free_bytes) > margin_count * margin_bytes {
+    if growth_bytes + added_bytes.saturating_sub(free_bytes) > half_margin_count * margin_bytes / 2 {
         return Err(Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes });
     }
     Ok(())
+}
+
+/// Returns whether the rows of `evaluation` would grow the database beyond `max_size_bytes`. If only its relocations grow it,
+/// their margin is the limit.
+pub(crate) fn exceeds_size_quota(evaluation: &Evaluation, max_size_bytes: u64, contents: &Contents) -> bool {
+    let Ok(growth_bytes @ 1..) = u64::try_from(evaluation.size_change_bytes) else { return false };
+    contents.size_bytes + growth_bytes > max_size_bytes
+        && (evaluation.size_change_bytes > evaluation.relocation_bytes
+            || check_size_margin(RELOCATION_HALF_MARGIN_COUNT, max_size_bytes, contents, growth_bytes)
+                .is_err())
 }
 
 /// Returns whether `evaluation` would grow the database beyond the margin of `bundle`. Its record counts `charged_bytes`
@@ -104,17 +129,21 @@ pub(crate) fn exceeds_size_margin(
         + REPLY_TAG_BYTES
         + codec::measure_encoding(&evaluation.outcome);
     let growth_bytes = (record_bytes as u64).saturating_add_signed(evaluation.size_change_bytes);
-    growth_bytes > 0 && check_size_margin(Some(bundle), max_size_bytes, contents, growth_bytes).is_err()
+    growth_bytes > 0
+        && check_size_margin(count_size_half_margins(Some(bundle)), max_size_bytes, contents, growth_bytes)
+            .is_err()
 }
 
-/// Returns the number of margins beyond a limit that a request may use. Removals have one. Their outcomes can hold values
-/// too, so cancellations and unconditional deletions have a second margin to themselves.
-fn count_margins(bundle: Option<&Bundle>) -> u64 {
-    let Some(bundle) = bundle else { return 2 };
+/// Returns the number of half margins beyond the limit of UUIDv7s that a request may use. Removals have one margin, and
+/// relocations half of it. Their outcomes can hold values too, so cancellations and unconditional deletions have a second
+/// margin to themselves.
+fn count_timed_half_margins(bundle: Option<&Bundle>) -> u64 {
+    let Some(bundle) = bundle else { return 4 };
     match bundle.get_space_effect() {
-        SpaceEffect::Deletes if bundle.checks.is_empty() => 2,
-        SpaceEffect::Deletes | SpaceEffect::Consumes => 1,
-        SpaceEffect::Relocates | SpaceEffect::Grows => 0,
+        SpaceEffect::Deletes if bundle.checks.is_empty() => 4,
+        SpaceEffect::Deletes | SpaceEffect::Consumes => 2,
+        SpaceEffect::Relocates => 1,
+        SpaceEffect::Grows => 0,
     }
 }
 
@@ -128,7 +157,7 @@ fn check_timed_limit(
     let records = &contents.timed_records;
     let charged_bytes = records.get_charged_bytes(max_request_bytes) + reserved_bytes;
     let Some(excess_bytes) = charged_bytes.checked_sub(max_request_bytes) else { return Ok(()) };
-    if excess_bytes >= count_margins(bundle) * (max_request_bytes / 2) {
+    if excess_bytes >= count_timed_half_margins(bundle) * (max_request_bytes / 2) / 2 {
         return Err(Refusal::RequestBytesExceeded { request_bytes: records.size_bytes, max_request_bytes });
     }
     Ok(())

@@ -68,6 +68,7 @@ pub(crate) fn build_upload_evaluation(
         outcome: Outcome::Committed(Commit { versionstamp, time_ms, results: Vec::new() }),
         write_count: 0,
         size_change_bytes: 0,
+        relocation_bytes: 0,
         restored_record: record,
     };
     if evaluation.restored_record.is_none() {

@@ -84,7 +84,7 @@ pub enum RejectionReason {
     CheckFailed,
     /// A cancellation was sequenced before any copy of the bundle.
     Cancelled,
-    /// A counter operation or a patch met a value of another type, or a score met a damaged ranked set.
+    /// A counter operation or a patch met a value of another type, or a mutation met or would leave a damaged ranked set.
     TypeMismatch,
     /// An addition left the signed 64-bit range.
     Overflow,

@@ -13,6 +13,7 @@
 //! Nodes are never merged, which would need the rows of their siblings. An empty one is removed, so there are no more leaves
 //! than members, and the height is logarithmic in the number of insertions.
 
+mod key_space;
 mod node;
 mod query;
 #[cfg(test)]
@@ -22,14 +23,17 @@ mod update;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 
+pub use self::key_space::{build_root_key, build_row_ranges, list_bound_prefixes, list_key_prefixes};
 use self::node::Branch;
 pub use self::node::MAX_ROW_BYTES;
 pub(crate) use self::update::compute_max_written_bytes;
 use crate::limits::MAX_MUTATION_COUNT;
 use crate::tuple::encode_unsigned;
-use crate::{Key, Member, Value};
+use crate::{Key, Member, ProtocolVersion, Value, canonicalize_json_number};
 
 const MEMBER_PART: &[u8] = b"\x02$member\x00";
 const RANK_PART: &[u8] = b"\x02$rank\x00";
@@ -43,9 +47,23 @@ const MAX_POSITION_BYTES: usize = r#"{"order":,"score":}"#.len() + 39 + 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub struct Position {
     /// Orders equal scores. It is not the versionstamp of the member's row, which a restore replaces.
+    #[serde(deserialize_with = "deserialize_order")]
     pub order: u128,
     /// The score.
     pub score: i64,
+}
+
+/// Also accepts the canonical form of an integer with many trailing zeros, such as `1.2e+22`.
+fn deserialize_order<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
+    let text = <&RawValue>::deserialize(deserializer)?.get();
+    let parse_exponential = || {
+        let (mantissa, exponent) = text.split_once('e')?;
+        let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let zero_count = exponent.parse::<u32>().ok()?.checked_sub(fraction.len() as u32)?;
+        [integer, fraction].concat().parse::<u128>().ok()?.checked_mul(10_u128.checked_pow(zero_count)?)
+    };
+    let order = text.parse().ok().or_else(parse_exponential);
+    order.ok_or_else(|| D::Error::custom(format!("order is {text}, expected an unsigned integer")))
 }
 
 impl Position {
@@ -54,9 +72,14 @@ impl Position {
         Self { order: u128::from(sequence) * MAX_MUTATION_COUNT as u128 + mutation_index as u128, score }
     }
 
-    /// Returns the value of the member's row.
-    pub fn to_value(self) -> Value {
-        Value::Json(format!(r#"{{"order":{},"score":{}}}"#, self.order, self.score).into())
+    /// Returns the value of the member's row. It is canonical JSON from version 8: earlier releases parse no exponent.
+    pub fn to_value(self, cluster_version: ProtocolVersion) -> Value {
+        let digits = self.order.to_string();
+        let order = match cluster_version >= ProtocolVersion::V8 {
+            true => canonicalize_json_number(&digits).expect("an integer is a JSON number"),
+            false => digits.as_str().into(),
+        };
+        Value::Json(format!(r#"{{"order":{order},"score":{}}}"#, self.score).into())
     }
 
     /// The member with the lowest sort key has rank 1.
@@ -65,7 +88,7 @@ impl Position {
     }
 }
 
-/// Other mutations have written or removed some rows of the set.
+/// The rows of the set contradict each other, or would after a mutation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct DamagedSet;
 

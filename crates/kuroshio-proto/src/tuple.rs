@@ -115,6 +115,14 @@ pub fn split_encoded_parts(key: &[u8]) -> Result<Vec<&[u8]>, InvalidRequest> {
     Ok(parts)
 }
 
+/// Iterates over the lengths of the tuples that begin `key`, including the empty one. The rest of `key` may be any bytes.
+pub(crate) fn iter_part_offsets(key: &[u8]) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(0), |&offset| {
+        let (&tag, body) = key[offset..].split_first()?;
+        Some(key.len() - split_payload(tag, body)?.1.len())
+    })
+}
+
 /// Visits the encoding and the payload of each part of `key`.
 fn visit_parts<'a>(key: &'a [u8], mut visitor: impl FnMut(&'a [u8], &'a [u8])) -> Result<(), InvalidRequest> {
     let mut input = key;

@@ -147,7 +147,12 @@ impl Generator {
             true => RequestId::Permanent(format!("request-{:x}", self.random.random::<u64>()).into()),
             false => RequestId::from_time(self.unix_time_ms, &self.random.random()),
         };
-        let request = (request_id, self.generate_bundle());
+        let bundle = if self.random.random_ratio(1, 40) {
+            self.generate_set_row_bundle()
+        } else {
+            self.generate_bundle()
+        };
+        let request = (request_id, bundle);
         push_recent(&mut self.recent_requests, request.clone());
         if self.old_requests.len() < OLD_REQUEST_COUNT {
             self.old_requests.push(request.clone());
@@ -201,9 +206,13 @@ impl Generator {
         bundle
             .mutations
             .insert(self.random.random_range(0..=bundle.mutations.len()), Mutation::PurgeRange { range });
-        let value = Value::from(self.random.random::<[u8; 12]>().to_vec());
-        bundle.mutations.push(Mutation::Set { key: build_purge_marker_key(), value, expiry: None });
+        bundle.mutations.push(self.generate_purge_marker());
         bundle
+    }
+
+    fn generate_purge_marker(&mut self) -> Mutation {
+        let value = Value::from(self.random.random::<[u8; 12]>().to_vec());
+        Mutation::Set { key: build_purge_marker_key(), value, expiry: None }
     }
 
     /// Returns an erasure, alone or before the mutations of any bundle.
@@ -245,7 +254,7 @@ impl Generator {
 
     fn generate_mutation(&mut self) -> Mutation {
         let expiry = self.generate_expiry();
-        match self.random.random_range(0..51) {
+        match self.random.random_range(0..52) {
             0..7 => Mutation::Set { key: self.generate_key("value"), value: self.generate_value(), expiry },
             7..10 => Mutation::Delete { key: self.generate_key("value") },
             10 => Mutation::Delete { key: self.generate_key("counter") },
@@ -295,6 +304,11 @@ impl Generator {
                     Some(lease_ms) => Mutation::Claim { prefix, count, min_count, lease_ms },
                     None => Mutation::Pop { prefix, count, min_count, into: None },
                 }
+            }
+            // The name recurs and sorts first, so a claim may take it from the queue and from an ended lease.
+            51 => {
+                let key = self.generate_queue().append_bytes(&key![""]);
+                Mutation::Set { key, value: self.generate_value(), expiry }
             }
             _ => Mutation::Counter {
                 key: self.generate_key("counter"),

@@ -7,6 +7,7 @@ pub(crate) mod claim;
 mod patch;
 mod purge;
 mod ranked_set;
+mod set_protection;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -15,6 +16,8 @@ use kuroshio_proto::{
     Bounds, Bundle, Change, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck, Key, KeyPart,
     KeyRange, Mutation, MutationResult, Outcome, RangeToken, Rejection, RejectionReason, Value, Versionstamp,
 };
+
+use self::set_protection::SetProtection;
 
 /// The final state of each key that a bundle wrote or removed.
 pub(crate) type Writes = BTreeMap<Key, Option<Entry>>;
@@ -136,12 +139,16 @@ impl Model {
             writes: Writes::new(),
             purged_ranges: Vec::new(),
         };
+        let mut protection = SetProtection::default();
         let mut results = Vec::new();
         for (index, mutation) in (0..).zip(&bundle.mutations) {
-            match transaction.apply_mutation(index, mutation) {
+            match protection.apply_mutation(&mut transaction, index, mutation) {
                 Ok(result) => results.push(result),
-                Err(reason) => return reject_bundle(reason, Some(index), Vec::new()),
+                Err((reason, index)) => return reject_bundle(reason, Some(index), Vec::new()),
             }
+        }
+        if let Err((reason, index)) = protection.require_complete_sets(|_| true) {
+            return reject_bundle(reason, Some(index), Vec::new());
         }
         (Outcome::Committed(Commit { versionstamp, time_ms, results }), transaction.writes)
     }
@@ -219,6 +226,7 @@ fn build_token_key(token: &RangeToken) -> (Key, Key, [u8; 16]) {
 }
 
 /// The state as the earlier mutations of one bundle left it.
+#[derive(Clone)]
 struct Transaction<'a> {
     model: &'a Model,
     versionstamp: Versionstamp,

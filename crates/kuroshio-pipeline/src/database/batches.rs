@@ -35,7 +35,7 @@ use crate::gate::{Query, encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
-use crate::record_limit::{RecordUsage, exceeds_size_margin};
+use crate::record_limit::{RecordUsage, exceeds_size_margin, exceeds_size_quota};
 use crate::record_upload::build_upload_evaluation;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
@@ -313,9 +313,7 @@ impl Database {
                     break;
                 }
             };
-            let size_bytes =
-                self.evaluated.contents.size_bytes.saturating_add_signed(evaluation.size_change_bytes);
-            if evaluation.size_change_bytes > 0 && size_bytes > max_size_bytes {
+            if exceeds_size_quota(&evaluation, max_size_bytes, &self.evaluated.contents) {
                 evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
             }
             charge_expiry(bundle, context);
@@ -477,6 +475,7 @@ impl Database {
             &self.evaluated.contents.purges,
             bundle.versionstamp,
             time,
+            context.config.cluster_version,
             &mut scan_work,
             &mut resolved.row_writes,
         );
@@ -506,7 +505,7 @@ impl Database {
     ) {
         let (contents, time_ms) = (&mut self.evaluated.contents, resolved.time_ms);
         floors.time_ms = Some(time_ms);
-        let Evaluation { outcome, write_count, mut size_change_bytes, restored_record } = evaluation;
+        let Evaluation { outcome, write_count, mut size_change_bytes, restored_record, .. } = evaluation;
         let client_bundle = if let Work::Bundle(bundle) = &bundle.work { Some(bundle) } else { None };
         if let (Some(committed), Outcome::Committed(_)) = (client_bundle, &outcome) {
             begin_background_ranges(committed, bundle.versionstamp.sequence, contents, resolved);

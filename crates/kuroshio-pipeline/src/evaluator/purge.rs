@@ -1,4 +1,4 @@
-//! Evaluates `Mutation::PurgeRange` within its bundle. It reads no row: the purge begins once the bundle has committed.
+//! Evaluates `Mutation::PurgeRange` within its bundle. It removes no stored row: the purge begins once the bundle has committed.
 
 use kuroshio_proto::KeyRange;
 
@@ -9,6 +9,7 @@ use crate::work::OPERATION_NS;
 impl<S: RowSource> Transaction<'_, S> {
     pub(super) fn purge_range(&mut self, range: &KeyRange) -> Result<(), Abort> {
         self.scan_work.charge_work(OPERATION_NS / 16 * self.writes.get_writes().len() as u64)?;
+        self.record_range_removal(range)?;
         // A purge spares the rows of its own sequence number.
         let writes =
             self.writes.get_writes().iter().filter(|(key, row)| row.is_some() && range.contains_key(key));

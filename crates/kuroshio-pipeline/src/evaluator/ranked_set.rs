@@ -1,6 +1,8 @@
 //! Evaluates `Mutation::SetScore` and `Mutation::RemoveScore` on the rows of a [`RankTree`].
 
-use kuroshio_proto::rank_tree::{DamagedSet, MAX_ROW_BYTES, Position, RankTree, build_member_key};
+use kuroshio_proto::rank_tree::{
+    DamagedSet, MAX_ROW_BYTES, Position, RankTree, build_member_key, build_root_key,
+};
 use kuroshio_proto::{Key, Member, RejectionReason, ScoreMode};
 
 use super::{Abort, RowSource, Transaction};
@@ -51,6 +53,8 @@ impl<S: RowSource> Transaction<'_, S> {
         member: &Member,
         compute_position: impl FnOnce(Option<Position>) -> Result<Option<Position>, RejectionReason>,
     ) -> Result<(), Abort> {
+        self.prepare_score(prefix)?;
+        let cluster_version = self.cluster_version;
         let mut tree = RankTree::new(prefix, |key| -> Result<_, Abort> {
             self.scan_work.charge_work(OPERATION_NS + key.len() as u64)?;
             let Some(row) = self.get_live_row(key)? else { return Ok(None) };
@@ -67,12 +71,14 @@ impl<S: RowSource> Transaction<'_, S> {
         if new == old {
             return Ok(());
         }
-        let member_write = (build_member_key(prefix, member), new.map(Position::to_value));
-        tree.move_member(member, old, new)?.into_iter().chain([member_write]).try_for_each(|(key, value)| {
-            match value {
-                Some(value) => self.write_value(&key, value, None),
-                None => self.write_row(&key, None),
-            }
+        let member_write = (build_member_key(prefix, member), new.map(|new| new.to_value(cluster_version)));
+        let tree_writes = tree.move_member(member, old, new)?;
+        if old.is_none() && self.get_live_row(&build_root_key(prefix))?.is_none() {
+            self.require_absent_set(prefix)?;
+        }
+        tree_writes.into_iter().chain([member_write]).try_for_each(|(key, value)| match value {
+            Some(value) => self.write_value(&key, value, None),
+            None => self.write_row(&key, None),
         })
     }
 }

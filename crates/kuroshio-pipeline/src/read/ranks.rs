@@ -19,7 +19,8 @@ const DESCENT_READ_COUNT: usize = 8;
 const TYPICAL_LEAF_MEMBER_COUNT: usize = 12;
 
 pub(super) fn estimate_read_count(read: &RankRead) -> usize {
-    DESCENT_READ_COUNT + read.count_max_members() / TYPICAL_LEAF_MEMBER_COUNT
+    let member_count = read.count_max_members();
+    DESCENT_READ_COUNT + member_count + member_count / TYPICAL_LEAF_MEMBER_COUNT
 }
 
 enum QueryError {

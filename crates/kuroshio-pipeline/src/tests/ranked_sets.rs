@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::host::Host;
-use super::scenarios::{DATABASE, get_unknown_reason, start_host};
+use super::scenarios::{DATABASE, start_host};
 use crate::PipelineConfig;
 use crate::job::Task;
 
@@ -164,13 +164,17 @@ fn extreme_scores_are_ordered_and_an_overflow_rejects_the_bundle() {
 }
 
 #[test]
-fn set_without_its_rank_rows_is_reported_as_damaged() {
-    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
-    let range = KeyRange::from_prefix(&key!["board", "$rank"]);
-    host.execute_mutations(vec![build_score(1, Some(1)), Mutation::DeleteRange { range }]).unwrap();
-    assert_eq!(host.execute_mutations(vec![build_score(1, Some(1))]), Err(RejectionReason::TypeMismatch));
-    let result = read_ranks(&mut host, vec![RankRead::for_member(key!["board"], 1, None)]);
-    assert_eq!(get_unknown_reason(&result), Some(UnknownReason::Conflict));
+fn longest_list_of_a_cold_set_has_its_result_without_an_apply() {
+    let mut host = start_cold_host();
+    host.send_mutations(DATABASE, (0..5000).step_by(10).map(|member| build_score(member, Some(1))).collect());
+    host.run_evaluation();
+    while host.commit_entry().is_some() {}
+    let ranks = vec![RankRead::for_ranks(key!["board"], 1, 10_000)];
+    let request = ReadRequest { ranks, consistency: Consistency::Eventual, ..ReadRequest::default() };
+    let token = host.send_request(DATABASE, Operation::Read(request));
+    host.run_evaluation();
+    let result = &host.replies[&token].as_ref().unwrap().get_read().unwrap().ranks[0];
+    assert_eq!(result.members.as_ref().map(Vec::len), Some(5000));
 }
 
 #[test]

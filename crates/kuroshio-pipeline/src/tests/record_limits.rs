@@ -108,6 +108,16 @@ fn concurrent_outcomes_stop_at_the_limit_and_their_space_returns_after_the_reten
 }
 
 #[test]
+fn relocations_use_half_of_the_margin_of_removals_beyond_the_limit() {
+    let mut host = start_filled_host(1 << 20);
+    host.execute_failing_commits(&build_add());
+    let claim = Mutation::Claim { prefix: key!["queue"], count: 1, min_count: 1, lease_ms: 1000 };
+    host.execute_mutations(vec![claim.clone()]).unwrap();
+    host.execute_failing_commits(&claim);
+    host.assert_request_bytes(MAX_REQUEST_BYTES / 4 * 5);
+}
+
+#[test]
 fn concurrent_string_ids_stop_at_the_margin_of_the_size_quota() {
     let mut host = start_filled_host(1 << 20);
     for index in 0..2000 {

@@ -1,6 +1,6 @@
 //! The encodings of a rank tree's rows. They are searched and changed without being decoded as a whole.
 //!
-//! A node begins with its height, which is 0 for a leaf. A client can overwrite any row, so none is trusted.
+//! A node begins with its height, which is 0 for a leaf. A load can write any row, so none is trusted.
 
 use std::ops::Range;
 

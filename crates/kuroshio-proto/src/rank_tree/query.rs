@@ -5,8 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::node::{Branch, find_count, find_member, get_height, iter_counts, iter_entries, require_height};
-use super::{DamagedSet, ROOT_ROW, RankTree};
+use super::{DamagedSet, Position, ROOT_ROW, RankTree};
 use crate::{Key, Member, RankResult, RankSelector, Standing, Value};
+
+/// An entry of a leaf, with its rank.
+type ListedMember = (Member, Position, u64);
 
 impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<'_, F> {
     /// Returns the part of the set that `selector` names.
@@ -25,7 +28,23 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
         let Some(mut ranks) = ranks else { return Ok(RankResult { standing, members: None }) };
         let (root, mut members) = (self.load_root()?, Vec::new());
         self.list_members(ROOT_ROW, &root, 1, &mut ranks, &mut members)?;
-        Ok(RankResult { standing, members: Some(members) })
+        self.verify_members(&members)?;
+        let members = members
+            .into_iter()
+            .map(|(member, Position { score, .. }, rank)| (member, Standing { score, rank }));
+        Ok(RankResult { standing, members: Some(members.collect()) })
+    }
+
+    /// Requires the row of each member to agree with its leaf, because earlier releases let any mutation change it.
+    /// It continues after an error, so that one attempt names all the rows that its caller has to load.
+    fn verify_members(&mut self, members: &[ListedMember]) -> Result<(), E> {
+        let mut result = Ok(());
+        for (member, position, _) in members {
+            let require_match =
+                |stored| if stored == Some(*position) { Ok(()) } else { Err(DamagedSet.into()) };
+            result = result.and(self.get_position(member).and_then(require_match));
+        }
+        result
     }
 
     fn find_standing(&mut self, member: &Member) -> Result<Option<Standing>, E> {
@@ -49,7 +68,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
         node: &Bytes,
         mut first_rank: u64,
         ranks: &mut Range<u64>,
-        members: &mut Vec<(Member, Standing)>,
+        members: &mut Vec<ListedMember>,
     ) -> Result<(), E> {
         let Some(child_height) = get_height(node).checked_sub(1) else {
             for (rank, entry) in (first_rank..ranks.end).zip(iter_entries(node)) {
@@ -57,7 +76,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
                 if rank == ranks.start {
                     let member =
                         Member::try_from(Key(node.slice_ref(entry.member))).map_err(|_| DamagedSet)?;
-                    members.push((member, Standing { score: entry.position.score, rank }));
+                    members.push((member, entry.position, rank));
                     ranks.start += 1;
                 }
             }

@@ -1,4 +1,4 @@
-//! The specified meaning of a claim.
+//! The specified meaning of a claim, without the limits on the sizes of keys and results.
 
 use kuroshio_proto::{Entry, Key, KeyPart, KeyRange, RejectionReason, key};
 
@@ -36,11 +36,14 @@ impl Transaction<'_> {
             parse_lease_key(&entry.key).is_some_and(|(deadline_ms, _)| deadline_ms <= self.times.confirmed_ms)
         });
         entries.extend(self.list_entries(&KeyRange::from_prefix(prefix)));
-        let lease_prefix = leases.append_bytes(&key![(self.times.ttl_start_ms + lease_ms) as f64]);
         let mut entries = self.take_entries(entries, count, min_count)?;
         for entry in &mut entries {
             let suffix = parse_lease_key(&entry.key).map(|(_, suffix)| suffix);
-            entry.key = lease_prefix.append_bytes(suffix.as_deref().unwrap_or(&entry.key[prefix.len()..]));
+            let suffix = suffix.as_deref().unwrap_or(&entry.key[prefix.len()..]);
+            entry.key = (self.times.ttl_start_ms + lease_ms..)
+                .map(|deadline_ms| leases.append_bytes(&key![deadline_ms as f64]).append_bytes(suffix))
+                .find(|key| self.get_entry(key).is_none())
+                .expect("the deadlines are unbounded");
             entry.versionstamp = self.versionstamp;
             self.insert_moved_entry(&entry.key, entry)?;
         }

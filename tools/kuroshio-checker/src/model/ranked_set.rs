@@ -18,7 +18,7 @@ struct Record {
     order: u64,
 }
 
-fn build_range(prefix: &Key, part: &str) -> KeyRange {
+pub(super) fn build_range(prefix: &Key, part: &str) -> KeyRange {
     KeyRange::from_prefix(&prefix.append_bytes(&key![part]))
 }
 
