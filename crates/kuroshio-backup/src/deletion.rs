@@ -1,6 +1,7 @@
 //! What a backup knows about deleted databases. It shows the commits and the databases that no pass has seen.
 
 use kuroshio_grpc::v1::DatabaseDeletion;
+use kuroshio_proto::INCARNATIONS_PER_CATALOG_LOSS;
 use serde::{Deserialize, Serialize};
 
 /// What the shard had when it was asked about a deletion.
@@ -15,7 +16,8 @@ pub(crate) enum Evidence {
     Tombstone,
 }
 
-/// The deletion of the databases `first_incarnation..=incarnation` of one name.
+/// The deletion of the databases `first_incarnation..=incarnation` of one name, and of any earlier ones since the
+/// previous deletion whose numbers precede a loss of the catalog.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Deletion {
     pub first_incarnation: u64,
@@ -54,6 +56,8 @@ impl Deletion {
             (None, Some(time_ms)) => (Evidence::Successor, time_ms),
             (None, None) => (Evidence::None, listed_at_ms),
         };
+        let first_incarnation =
+            first_incarnation.max(incarnation - incarnation % INCARNATIONS_PER_CATALOG_LOSS);
         let is_single = first_incarnation == incarnation;
         Self {
             first_incarnation,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
-use kuroshio_proto::{DatabaseHead, Operation, Response};
+use kuroshio_proto::{DatabaseHead, INCARNATIONS_PER_CATALOG_LOSS, Operation, Response};
 
 use crate::heads::HEAD_TIMEOUT;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
@@ -25,9 +25,11 @@ pub struct DatabaseDeletion {
 }
 
 impl DatabaseRecord {
-    /// Returns the latest incarnation of the name whose deletion has begun.
+    /// Returns the latest incarnation of the name whose deletion has begun. After a recreation, that is the number before
+    /// the record's, also if a loss of the catalog has made it skip numbers.
     pub fn get_deleted_incarnation(&self) -> Option<Incarnation> {
-        self.get_current_or_next_incarnation().0.checked_sub(1).map(Incarnation)
+        let Incarnation(number) = self.get_current_or_next_incarnation();
+        (!number.is_multiple_of(INCARNATIONS_PER_CATALOG_LOSS)).then(|| Incarnation(number - 1))
     }
 
     /// Returns whether the record is the tombstone of an unfinished restore or import.
@@ -81,5 +83,23 @@ impl Catalog {
         let is_continued = Incarnation::from_revision(status.revision) == record.get_incarnation()
             && status.settings.initial_sequence > record.settings.initial_sequence;
         is_continued.then(|| status.settings.initial_sequence - 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::build_record;
+
+    #[test]
+    fn first_database_of_a_name_has_no_deleted_predecessor_after_a_loss_of_the_catalog() {
+        for first in [0, INCARNATIONS_PER_CATALOG_LOSS].map(Incarnation) {
+            let find_deletion = |incarnation: Incarnation, state| {
+                build_record(incarnation.get_first_revision(), state).get_deleted_incarnation()
+            };
+            assert_eq!(find_deletion(first, DatabaseState::Active), None);
+            assert_eq!(find_deletion(first, DatabaseState::Deleting), Some(first));
+            assert_eq!(find_deletion(first.get_successor(), DatabaseState::Active), Some(first));
+        }
     }
 }
