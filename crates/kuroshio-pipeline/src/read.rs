@@ -326,7 +326,13 @@ impl CapturedRead {
                     rank_reader.read_snapshot(read, view)?
                 }
             };
-            execution.add_rank_result(result);
+            let is_empty_list =
+                result.as_ref().is_ok_and(|result| result.members.as_ref().is_some_and(Vec::is_empty));
+            if is_empty_list && rank_reader.has_members_without_root(&read.prefix, view, &allowance)? {
+                execution.add_rank_result(Err(DamagedSet));
+            } else {
+                execution.add_rank_result(result);
+            }
         }
         Ok(true)
     }

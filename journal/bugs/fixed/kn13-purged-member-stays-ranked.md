@@ -7,8 +7,8 @@
   `type_mismatch`. So is a bundle that removes some rows and leaves others; it may remove all with several mutations. The first score of a set requires that no row
   is there. Loads and expiries are exempt, and so are claimed entries, which are acknowledged one by one. A bundle that writes a root where none is may write the
   other rows too, so an application can still copy a small set.
-- **Earlier damage.** A list compares each member with its row, and fails with `conflict` on a difference. Two cases need more than logarithmic time or point reads,
-  and stay undetected: a leaf entry without a row counts in the ranks below it until a list includes it, and a set without any `"$rank"` row lists nobody.
+- **Earlier damage.** A list compares each member with its row, and fails with `conflict` on a difference. So does an empty list if member rows have no root.
+  Damage away from the rows that a query reads stays undetected, because finding it takes linear time: a leaf entry without a row still counts in the ranks below it.
 - **Rejected.** Treating the removal of a member's row as `remove_score`: a purge reads no rows, and a range deletion would have the footprint of 10,000 scores.
   Reserving the key parts everywhere: it would reject the keys of applications that have no set.
 - **Cost.** A list reads one row per member, besides one per leaf of about 12. The first score of a set lists two ranges, which takes a further round of fetches if

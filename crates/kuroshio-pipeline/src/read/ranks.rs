@@ -3,12 +3,15 @@
 //! A query does not know its keys in advance, so the leader cannot copy their unapplied rows for a job. It answers from its
 //! overlay instead. If that lacks rows, a task loads them into the overlay, and the read starts again.
 
+use std::ops::ControlFlow;
+
 use foldhash::HashMap;
 use kuroshio_proto::limits::READ_PAGE_BYTES;
-use kuroshio_proto::rank_tree::{DamagedSet, RankTree};
+use kuroshio_proto::rank_tree::{DamagedSet, RankTree, build_root_key, build_row_ranges};
 use kuroshio_proto::{Key, RankRead, RankResult, Value};
-use kuroshio_storage::ReadError;
+use kuroshio_storage::{Direction, ReadError};
 
+use super::ScanAllowance;
 use crate::format::layout::StoreView;
 use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
@@ -52,6 +55,26 @@ impl RankReader<'_> {
 
     pub fn read_snapshot(self, read: &RankRead, view: StoreView<'_>) -> Result<QueryResult, ReadError> {
         execute_query(read, |key| Ok(self.get_live_value(key, Row::load_record(view, key)?.as_ref())))
+    }
+
+    /// Returns whether the set under `prefix` has lost its tree in `view`, which no point read can tell from an empty set.
+    /// It returns `false` if `allowance` ends first.
+    pub fn has_members_without_root(
+        self,
+        prefix: &Key,
+        view: StoreView<'_>,
+        allowance: &ScanAllowance<'_>,
+    ) -> Result<bool, ReadError> {
+        let root_key = build_root_key(prefix);
+        if self.get_live_value(&root_key, Row::load_record(view, &root_key)?.as_ref()).is_some() {
+            return Ok(false);
+        }
+        let ([member_range, _], mut has_member) = (build_row_ranges(prefix), false);
+        view.scan_live_rows(&member_range, Direction::Forward, allowance, |key, record| {
+            has_member = self.get_live_value(key, Some(&Row::decode_record(record)?)).is_some();
+            Ok(if has_member { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(has_member)
     }
 
     /// Answers `reads` from the versions of `overlay` at `sequence`, or prepares the load of the rows that it lacks.

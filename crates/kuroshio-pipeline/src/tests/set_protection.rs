@@ -140,6 +140,27 @@ fn bundle_may_remove_all_rows_and_start_the_set_again() {
 }
 
 #[test]
+fn removed_set_is_empty_before_and_after_the_apply() {
+    let range = build_prefix_range(key![]);
+    for removal in [Mutation::DeleteRange { range: range.clone() }, Mutation::PurgeRange { range }] {
+        let mut host = start_cold_host();
+        host.send_mutations(DATABASE, vec![removal]);
+        host.run_evaluation();
+        while host.commit_entry().is_some() {}
+        let ranks = vec![RankRead::for_ranks(key!["game", "board"], 1, 10)];
+        let request = ReadRequest { ranks, consistency: Consistency::Eventual, ..ReadRequest::default() };
+        let token = host.send_request(DATABASE, Operation::Read(request));
+        host.run_evaluation();
+        assert_eq!(
+            host.replies[&token].as_ref().unwrap().get_read().unwrap().ranks[0].members,
+            Some(Vec::new())
+        );
+        host.run_until_idle();
+        assert_scores(&mut host, key!["game", "board"], 0);
+    }
+}
+
+#[test]
 fn whole_set_may_be_moved_or_claimed() {
     let mut host = start_cold_host();
     host.execute_mutations(vec![build_pop(key!["game"], 1000, Some(key!["archive"]))]).unwrap();
@@ -232,6 +253,7 @@ fn set_without_its_tree_takes_no_score_until_its_rows_are_removed() {
     let ranks = vec![RankRead::for_member(key!["game", "board"], 1, None)];
     let result = host.execute_operation(Operation::Read(ReadRequest { ranks, ..ReadRequest::default() }));
     assert_eq!(get_unknown_reason(&result), Some(UnknownReason::Conflict));
+    assert_eq!(list_scores(&mut host, key!["game", "board"]), Err(Some(UnknownReason::Conflict)));
     host.execute_mutations(vec![Mutation::PurgeRange { range: build_prefix_range(key![]) }]).unwrap();
     host.execute_mutations(vec![build_score(1, 0)]).unwrap();
     assert_scores(&mut host, key!["game", "board"], 1);
