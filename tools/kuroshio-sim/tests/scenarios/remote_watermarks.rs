@@ -125,13 +125,15 @@ fn voters_that_all_start_on_images_do_not_resume() {
 #[test]
 fn majority_on_images_does_not_resume_beside_a_voter_that_lags() {
     let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), get_control_shard(WEST));
-    let [lagging_node, nodes @ ..]: [_; 3] =
-        simulation.fetch_topology().shards[&shard].members[..].try_into().unwrap();
-    let images = nodes.map(|node| (node, simulation.take_disk_image(node)));
+    let [(lagging_node, _), images @ ..] = stop_members(&mut simulation, shard);
+    let nodes = images.each_ref().map(|&(node, _)| node);
+    start_nodes(&mut simulation, &[lagging_node, nodes[0], nodes[1]]);
+    simulation.run_for(2 * SECOND);
     simulation.partition_nodes(&[lagging_node], LinkFault::Drop);
     simulation.run_for(6 * SECOND);
     kill_nodes(&mut simulation, &nodes);
     simulation.heal_network();
+    simulation.run_for(3 * SECOND);
     start_on_images(&mut simulation, images);
     assert_no_leader(&mut simulation, shard);
 }
