@@ -77,7 +77,7 @@ impl Catalog {
             let message = "the token is from before the upgrade, and the catalog has not migrated it yet";
             return Err(Unknown::new(UnknownReason::Unavailable, message));
         }
-        let grant = Grant::Scoped(record);
+        let grant = Grant::Scoped(self.rebind_admin_names(&record).unwrap_or(record));
         self.require_unexpired_grant(&grant).map(|()| grant)
     }
 

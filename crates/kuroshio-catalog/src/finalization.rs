@@ -94,6 +94,7 @@ impl Catalog {
             return Ok(survey.build_result(active));
         }
         survey.require_programs(next)?;
+        while self.run_migration_round().await? > 0 {}
 
         let confirmation = self.write_version_record(&survey.topology, active, next, |_| true).await?;
         if let Err(error) = confirmation.require_programs(next) {
@@ -124,15 +125,21 @@ impl Catalog {
         if topology.cluster_version != record {
             return Err(build_overlap_error());
         }
-        let nodes = topology.nodes.keys().copied().filter(is_awaited).collect();
+        let nodes: Vec<_> = topology.nodes.keys().copied().filter(is_awaited).collect();
+        let (node_count, deadline_us) = (nodes.len(), self.compute_report_deadline_us());
         let parse_report = |[counter]: [u64; 1]| {
-            let report = VersionReport::decode_counter(counter);
-            (report.revision == revision).then_some(report.program)
+            Some(VersionReport::decode_counter(counter)).filter(|report| report.revision >= revision)
         };
-        let deadline_us = self.compute_report_deadline_us();
-        let programs = self
+        let reports = self
             .collect_reports(nodes, |node| [VersionReport::build_key(node)], parse_report, deadline_us)
             .await;
+        let programs: BTreeMap<_, _> = (reports.into_iter())
+            .filter_map(|(node, report)| (report.revision == revision).then_some((node, report.program)))
+            .collect();
+        // A node skips to the revision of another finalization, which may have raised the version.
+        if programs.len() < node_count && self.fetch_topology().await?.cluster_version != record {
+            return Err(build_overlap_error());
+        }
         Ok(Reports { topology, programs })
     }
 }

@@ -3,17 +3,19 @@
 //! - A token from before incarnations names a database by its name alone, and a revision of that time does not show
 //!   whether the name was deleted and created again. The token keeps the name only if it cannot precede such a deletion.
 //! - A deletion that failed could leave `may_recreate` set. It is cleared if the database still exists.
+//! - An `admin` token that had created its own database again was not marked. Below cluster version 8, every such token of a
+//!   later incarnation therefore counts as rebound, and the finalization stores that.
 //! - No fences were recorded, so the shards get a floor in their place.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kuroshio_proto::limits::MAX_READ_KEY_COUNT;
-use kuroshio_proto::{ShardId, Unknown, Versionstamp};
+use kuroshio_proto::{ProtocolVersion, ShardId, Unknown, Versionstamp};
 
 use crate::catalog_client::Stored;
 use crate::record::{Record, Table};
-use crate::{Catalog, DatabaseRecord, DatabaseScope, Incarnation, TokenRecord};
+use crate::{Access, Catalog, DatabaseRecord, DatabaseScope, Incarnation, TokenRecord};
 
 /// Before incarnations, a creation, a deletion and the next creation took one revision each.
 const MIN_RECREATED_REVISION: u64 = 3;
@@ -55,6 +57,27 @@ fn requires_migration(
 }
 
 impl Catalog {
+    /// Returns `token` with each name rebound that it may have created again under an earlier release, if there is one.
+    pub(crate) fn rebind_admin_names(&self, token: &TokenRecord) -> Option<Arc<TokenRecord>> {
+        let may_be_rebound = |scope: &DatabaseScope| {
+            matches!(scope, DatabaseScope::BoundName { incarnation, .. }
+                if ![Incarnation::default(), Incarnation::UNKNOWN].contains(incarnation))
+        };
+        if token.definition.access != Access::Admin
+            || !token.definition.scopes.iter().any(may_be_rebound)
+            || self.get_cluster_version() >= ProtocolVersion::V8
+        {
+            return None;
+        }
+        let mut token = token.clone();
+        for scope in token.definition.scopes.iter_mut().filter(|scope| may_be_rebound(scope)) {
+            if let DatabaseScope::BoundName { name, incarnation, may_recreate } = scope.clone() {
+                *scope = DatabaseScope::ReboundName { name, incarnation, may_recreate };
+            }
+        }
+        Some(Arc::new(token))
+    }
+
     /// Returns whether the migration may still take a name from `token`.
     pub(crate) fn is_binding_undecided(&self, token: &TokenRecord) -> bool {
         token.definition.scopes.iter().any(|scope| {
@@ -81,12 +104,13 @@ impl Catalog {
     }
 
     /// Returns the number of tokens whose migration it has attempted.
-    async fn run_migration_round(&self) -> Result<usize, Unknown> {
+    pub(crate) async fn run_migration_round(&self) -> Result<usize, Unknown> {
         self.wait_for_copy(self.client.read_page(Table::Token.get_range(), 1).await?.sequence).await?;
         let mut tokens = self.cache.list_tokens();
         tokens.retain(|token| {
             let mut scopes = token.definition.scopes.iter();
             scopes.any(|scope| requires_migration(scope, || self.get_cached_database(scope.get_first_name())))
+                || self.rebind_admin_names(token).is_some()
         });
         for chunk in tokens.chunks(MAX_READ_KEY_COUNT) {
             self.migrate_chunk(chunk).await?;
@@ -127,6 +151,7 @@ impl Catalog {
                 }
                 token = token.rebind_name(name, incarnation, false);
             }
+            let token = self.rebind_admin_names(&token).unwrap_or(token);
             if token != record {
                 writes.push((Some(versionstamp), Record::Token(token)));
             }

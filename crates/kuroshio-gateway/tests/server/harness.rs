@@ -9,7 +9,7 @@ use kuroshio_catalog::{
 };
 use kuroshio_feed::{FeedConfig, FeedHost, FeedHub};
 use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};
-use kuroshio_proto::{DiskId, NodeId, Operation, RegionId};
+use kuroshio_proto::{DiskId, NodeId, Operation, ProtocolVersion, RegionId};
 pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use reqwest::{Client, Method, RequestBuilder};
 use serde_json::{Value as Json, json};
@@ -64,6 +64,15 @@ impl TestGateway {
         limits: GatewayLimits,
         tls: Option<Arc<rustls::ServerConfig>>,
     ) -> Self {
+        Self::start_at_version(ProtocolVersion::LATEST, region_names, limits, tls).await
+    }
+
+    pub async fn start_at_version(
+        cluster_version: ProtocolVersion,
+        region_names: &[&str],
+        limits: GatewayLimits,
+        tls: Option<Arc<rustls::ServerConfig>>,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let build_region = |(index, name): (usize, &&str)| {
@@ -81,7 +90,8 @@ impl TestGateway {
             (RegionSpec { name: name.to_string(), rtt_ms }, node)
         };
         let (regions, nodes) = region_names.iter().enumerate().map(build_region).unzip();
-        let spec = Arc::new(ClusterSpec::plan_cluster(regions, nodes, 1, ADMIN_TOKEN).unwrap());
+        let spec = ClusterSpec::plan_cluster(regions, nodes, 1, ADMIN_TOKEN).unwrap();
+        let spec = Arc::new(ClusterSpec { cluster_version, ..spec });
         let cluster = LocalCluster::start();
         let catalog =
             Catalog::new(NODE, spec.clone(), cluster.clone(), Arc::new(MemoryControlStorage::default()));

@@ -11,6 +11,7 @@ mod exchange_limits;
 mod feed;
 mod feed_text;
 mod finality;
+mod finalization;
 mod grpc;
 mod harness;
 mod incarnations;

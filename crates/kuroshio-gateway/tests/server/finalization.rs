@@ -1,0 +1,69 @@
+//! The finalization of an upgrade from cluster version 7.
+
+use kuroshio_gateway::GatewayLimits;
+use kuroshio_proto::{ProtocolVersion, UnknownReason};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::grpc::get_reason;
+use crate::harness::*;
+use crate::incarnations::fetch_status;
+
+async fn start_at_first_version() -> TestGateway {
+    TestGateway::start_at_version(ProtocolVersion::FIRST, &["home"], GatewayLimits::default(), None).await
+}
+
+/// Makes the node report a program of version 8.
+fn start_reports(gateway: &TestGateway) {
+    let catalog = gateway.catalog.clone();
+    tokio::spawn(
+        async move { catalog.follow_cluster_version(ProtocolVersion::V8, None, async |_| Ok(())).await },
+    );
+}
+
+#[tokio::test]
+async fn overtaken_finalization_does_not_report_the_earlier_version() {
+    let gateway = start_at_first_version().await;
+    let get_revision = || gateway.catalog.get_topology().cluster_version.revision;
+    // The deadline of the reports never passes.
+    gateway.cluster.set_clock_frozen(true);
+    let mut calls = Vec::new();
+    for _ in 0..2 {
+        let (catalog, previous_revision) = (gateway.catalog.clone(), get_revision());
+        calls.push(tokio::spawn(async move { catalog.finalize_upgrade().await }));
+        wait_until("the survey has begun", async || get_revision() > previous_revision).await;
+    }
+    start_reports(&gateway);
+    assert_eq!(calls.pop().unwrap().await.unwrap().unwrap().cluster_version, ProtocolVersion::V8);
+    gateway.cluster.set_clock_frozen(false);
+    let result = calls.pop().unwrap().await.unwrap();
+    assert_eq!(get_reason(&result), Some(UnknownReason::Unavailable), "{result:?}");
+}
+
+#[tokio::test]
+async fn admin_token_from_before_version_8_implies_no_later_incarnation() {
+    let gateway = start_at_first_version().await;
+    gateway.recreate_database().await;
+    // An earlier release stored the same record for a token that had created its own database again.
+    let (old_admin, old_writer) =
+        (gateway.create_token("game", "admin").await, gateway.create_token("game", "write").await);
+    let commit_with = async |token: &str, suffix| {
+        fetch_status(&gateway, token, Method::POST, suffix, json!({"request_id": "order/7"})).await
+    };
+    assert_eq!(
+        [commit_with(&old_admin, "/commit").await, commit_with(&old_writer, "/commit").await],
+        [409, 200]
+    );
+
+    start_reports(&gateway);
+    assert_eq!(gateway.catalog.finalize_upgrade().await.unwrap().cluster_version, ProtocolVersion::V8);
+    let new_admin = gateway.create_token("game", "admin").await;
+    for (token, suffix, expected_status) in [
+        (&old_admin, "/commit", 409),
+        (&old_admin, "/commit?incarnation=1", 200),
+        (&old_writer, "/commit", 200),
+        (&new_admin, "/commit", 200),
+    ] {
+        assert_eq!(commit_with(token, suffix).await, expected_status, "{suffix}");
+    }
+}
