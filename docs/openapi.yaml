@@ -622,7 +622,7 @@ components:
     Incarnation:
       name: incarnation
       in: query
-      description: The request is a conflict in any other database of the name. After a recreation, string ids, updates and moves require it.
+      description: The request is a conflict in any other database of the name. After a recreation, string ids, UUIDv7s from before it, updates and moves require it.
       schema: {type: integer, format: int64, minimum: 0}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 

@@ -3,6 +3,9 @@
 //! A deletion discards the records of string ids, so a delayed copy of a request looks new to the next database. A
 //! request that could take effect twice therefore names its incarnation, by a parameter or by its token. One that names
 //! none reaches only the first. Equal requests thus never take effect in two databases, however long they are delayed.
+//!
+//! The record of a UUIDv7 outlasts a deletion, so such a commit applies once without an incarnation. Its time keeps a
+//! first copy out of a database that was created after it was sent.
 
 use kuroshio_proto::{
     INCARNATIONS_PER_CATALOG_LOSS, Operation, REVISIONS_PER_INCARNATION, RequestError, RequestId, Unknown,
@@ -56,10 +59,13 @@ impl Incarnation {
 /// The incarnations that a request may reach, within the limit of its token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Binding {
-    /// Any, because the request changes nothing, or its record outlasts a deletion.
+    /// Any, because the request changes no data.
     Any,
     /// The one that the token implies, or else the first.
     Implied,
+    /// That of a commit under this UUIDv7: any that was not created after the time of the id. Only
+    /// [`Catalog::require_binding`](crate::Catalog::require_binding) decides that.
+    Timed([u8; 16]),
     /// The one that the request names.
     Explicit(Incarnation),
 }
@@ -75,11 +81,19 @@ impl Binding {
         incarnation.map(Incarnation).map_or(Self::Implied, Self::Explicit)
     }
 
+    /// Returns the binding of a commit under `request_id`.
+    pub fn for_commit(request_id: &RequestId, incarnation: Option<u64>) -> Self {
+        match (request_id, incarnation) {
+            (RequestId::Timed(bytes), None) => Self::Timed(*bytes),
+            _ => Self::for_change(incarnation),
+        }
+    }
+
     /// Returns the binding of a client's `operation`.
     pub fn for_operation(operation: &Operation, incarnation: Option<u64>) -> Self {
         match operation {
-            Operation::Commit { request_id: RequestId::Permanent(_), .. }
-            | Operation::Cancel(RequestId::Permanent(_)) => Self::for_change(incarnation),
+            Operation::Commit { request_id, .. } => Self::for_commit(request_id, incarnation),
+            Operation::Cancel(RequestId::Permanent(_)) => Self::for_change(incarnation),
             _ => Self::for_query(incarnation),
         }
     }

@@ -3,6 +3,9 @@
 //! The gateway fences each request with the latest incarnation that it knows, and the shard refuses it in any later one.
 //! The gateway then answers `Unavailable`, and admits later requests for the incarnation that the shard has reported, so
 //! it needs no catalog. It never sends a refused request again, because only the client knows whether it still waits.
+//!
+//! A commit under a UUIDv7 names no incarnation, and can be delayed before it reaches a gateway. An id that is later than
+//! this process's knowledge of the deletion passes at once. For an earlier one, the shard tells the time of the creation.
 
 use std::time::Duration;
 
@@ -10,10 +13,13 @@ use dashmap::DashMap;
 use foldhash::fast::RandomState;
 use kuroshio_proto::DELETION_MARGIN;
 use kuroshio_proto::{
-    DatabaseId, FencedRoute, Operation, OperationResult, RequestError, Response, Unknown, UnknownReason,
+    DatabaseId, FencedRoute, Operation, OperationResult, RequestError, RequestId, Response, Unknown,
+    UnknownReason,
 };
 
 use crate::{Binding, Catalog, DatabaseDefinition, DatabaseRecord, DatabaseState, Grant, Incarnation};
+
+const MARGIN_MS: u64 = DELETION_MARGIN.as_millis() as u64;
 
 #[derive(Clone, Copy, Default)]
 struct Succession {
@@ -21,6 +27,8 @@ struct Succession {
     incarnation: Incarnation,
     /// The monotonic time at which this process learned of it.
     learned_us: u64,
+    /// The time from which a UUIDv7 belongs to `incarnation`, once its shard has been asked.
+    min_id_time_ms: Option<u64>,
 }
 
 /// The latest deletion of each name of which this process has learned, from the catalog or from a shard.
@@ -38,7 +46,8 @@ impl SuccessionLog {
     pub(crate) fn record_deletion(&self, database: DatabaseId, incarnation: Incarnation) {
         let mut current = self.databases.entry(database).or_default();
         if current.incarnation < incarnation {
-            *current = Succession { incarnation, learned_us: (self.read_monotonic_us)() };
+            *current =
+                Succession { incarnation, learned_us: (self.read_monotonic_us)(), min_id_time_ms: None };
         }
     }
 
@@ -46,6 +55,15 @@ impl SuccessionLog {
     pub(crate) fn revert_deletions(&self, database: DatabaseId, incarnation: Incarnation) {
         if let Some(mut current) = self.databases.get_mut(&database) {
             current.incarnation = current.incarnation.min(incarnation);
+            current.min_id_time_ms = None;
+        }
+    }
+
+    fn record_min_id_time(&self, database: &AuthorizedDatabase, time_ms: u64) {
+        if let Some(mut current) = self.databases.get_mut(&database.route.route.database)
+            && current.incarnation == database.get_incarnation()
+        {
+            current.min_id_time_ms = Some(time_ms);
         }
     }
 
@@ -101,7 +119,76 @@ impl Catalog {
         if matches!(binding, Binding::Explicit(bound) if bound > database.get_incarnation()) {
             self.confirm_existence(database, timeout).await?;
         }
+        if let Some(request_id) = self.find_early_id(grant, name, database, binding)
+            && Box::pin(self.is_commit_from_predecessor(database, request_id, timeout)).await?
+        {
+            Binding::Implied.require_match(grant, name, database.get_incarnation())?;
+        }
         Ok(binding.require_match(grant, name, database.get_incarnation())?)
+    }
+
+    /// Returns whether [`Self::require_binding`] would succeed without asking the shard.
+    pub fn is_binding_satisfied(
+        &self,
+        grant: &Grant,
+        name: &str,
+        database: &AuthorizedDatabase,
+        binding: Binding,
+    ) -> bool {
+        binding.require_match(grant, name, database.get_incarnation()).is_ok()
+            && self.find_early_id(grant, name, database, binding).is_none()
+    }
+
+    /// Returns the UUIDv7 of `binding` if its commit may have been sent to a predecessor of `database`.
+    fn find_early_id(
+        &self,
+        grant: &Grant,
+        name: &str,
+        database: &AuthorizedDatabase,
+        binding: Binding,
+    ) -> Option<RequestId> {
+        let Binding::Timed(bytes) = binding else { return None };
+        if database.get_incarnation() == Incarnation::default() || grant.implies_incarnation(name) {
+            return None;
+        }
+        let successions = &self.cache.successions;
+        let succession = successions.find_succession(database.route.route.database)?;
+        let age_ms = (successions.read_monotonic_us)().saturating_sub(succession.learned_us) / 1000;
+        let learned_ms = self.estimate_time_ms().saturating_sub(age_ms);
+        let min_time_ms = learned_ms.min(succession.min_id_time_ms.unwrap_or(u64::MAX));
+        Some(RequestId::Timed(bytes)).filter(|request_id| request_id.get_time_ms() < Some(min_time_ms))
+    }
+
+    /// Returns whether the UUIDv7 `request_id` precedes the creation of `database`, and would nevertheless execute there.
+    async fn is_commit_from_predecessor(
+        &self,
+        database: &AuthorizedDatabase,
+        request_id: RequestId,
+        timeout: Duration,
+    ) -> Result<bool, RequestError> {
+        let creation_time_ms = match self
+            .call_fenced_operation(database, &Operation::Describe, timeout)
+            .await?
+        {
+            // A time in the future is from a wrong clock, and must not refuse the retries of later calls.
+            Response::Database(status) if status.creation_time_ms <= self.estimate_time_ms() + MARGIN_MS => {
+                status.creation_time_ms
+            }
+            _ => 0,
+        };
+        // A deletion takes the margin. So a later id overlaps or follows it, and a slightly slow client is not refused.
+        let min_time_ms = creation_time_ms.saturating_sub(MARGIN_MS);
+        self.cache.successions.record_min_id_time(database, min_time_ms);
+        if request_id.get_time_ms() >= Some(min_time_ms) {
+            return Ok(false);
+        }
+        // The shard answers an id that it knows, as from a restore, without executing it.
+        match self.call_fenced_operation(database, &Operation::Lookup(request_id), timeout).await {
+            Ok(_) => Ok(false),
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::NotSeen => Ok(true),
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::RequestIdExpired => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Fails unless `database` exists at a read barrier that its leader passes within `timeout`.
@@ -110,10 +197,18 @@ impl Catalog {
         database: &AuthorizedDatabase,
         timeout: Duration,
     ) -> Result<(), RequestError> {
+        self.call_fenced_operation(database, &Operation::Describe, timeout).await.map(drop)
+    }
+
+    async fn call_fenced_operation(
+        &self,
+        database: &AuthorizedDatabase,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> OperationResult {
         // Boxed, so that the futures of requests and idle streams stay small.
-        let call =
-            Box::pin(self.client.cluster.call_operation(database.route, &Operation::Describe, timeout));
-        self.resolve_fenced_result(call.await).map(drop)
+        let call = Box::pin(self.client.cluster.call_operation(database.route, operation, timeout));
+        self.resolve_fenced_result(call.await)
     }
 
     /// Refuses retryably if `definition` would undo the deletion in `record`, and may have waited in a socket of this node

@@ -3,10 +3,12 @@
 //! No call changes its binding, and an id keeps it until a call returns its recorded outcome. So neither a retry nor the
 //! application's own repetition or cancellation reaches a later database of the name. A cached incarnation expires after
 //! [`DELETION_MARGIN`], only so that no call which begins after a deletion is bound to the deleted database.
+//!
+//! A database whose bindings had to be dropped keeps their lowest incarnation, and binds every further id to that.
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use kuroshio_grpc::v1::{self, stream_request::Operation};
@@ -20,7 +22,7 @@ use crate::dispatcher::{Deadline, convert_to_ms};
 
 /// The cache of incarnations starts again at this size.
 const MAX_DATABASE_COUNT: usize = 100_000;
-/// The latest unresolved ids that keep their bindings. The table holds up to twice as many.
+/// The bindings that remain once the table has reached twice this size.
 const RETAINED_ID_COUNT: usize = 100_000;
 
 type IdKey = (Arc<str>, RequestId);
@@ -29,7 +31,8 @@ type IdKey = (Arc<str>, RequestId);
 pub(crate) struct BindingTable {
     incarnations: HashMap<Arc<str>, CachedIncarnation>,
     unresolved_ids: HashMap<IdKey, IdBinding>,
-    call_count: u64,
+    /// For each database with dropped bindings, the lowest of them.
+    dropped_incarnations: HashMap<Arc<str>, u64>,
 }
 
 struct CachedIncarnation {
@@ -42,29 +45,45 @@ struct IdBinding {
     incarnation: u64,
     /// The calls that are in progress, or that may take effect although they have ended.
     unsettled_call_count: u32,
-    /// The [`BindingTable::call_count`] at the latest call.
-    call_number: u64,
 }
 
 impl BindingTable {
     fn find_binding(&self, key: &IdKey) -> Option<u64> {
-        self.unresolved_ids.get(key).map(|binding| binding.incarnation)
+        let binding = self.unresolved_ids.get(key).map(|binding| binding.incarnation);
+        binding.or_else(|| self.dropped_incarnations.get(&key.0).copied())
     }
 
     /// Counts a call under `key`, and returns the binding of `key`, which is `incarnation` unless it has one.
     fn start_call(&mut self, key: IdKey, incarnation: u64) -> u64 {
         if self.unresolved_ids.len() >= 2 * RETAINED_ID_COUNT {
-            let mut numbers: Vec<_> =
-                self.unresolved_ids.values().map(|binding| binding.call_number).collect();
-            let median_number = *numbers.select_nth_unstable(RETAINED_ID_COUNT).1;
-            self.unresolved_ids.retain(|_, binding| binding.call_number >= median_number);
+            self.drop_largest_databases();
         }
-        self.call_count += 1;
-        let new_binding = IdBinding { incarnation, unsettled_call_count: 0, call_number: 0 };
-        let binding = self.unresolved_ids.entry(key).or_insert(new_binding);
-        binding.unsettled_call_count += 1;
-        binding.call_number = self.call_count;
-        binding.incarnation
+        let incarnation = self.find_binding(&key).unwrap_or(incarnation);
+        let new_binding = IdBinding { incarnation, unsettled_call_count: 0 };
+        self.unresolved_ids.entry(key).or_insert(new_binding).unsettled_call_count += 1;
+        incarnation
+    }
+
+    /// Drops the bindings of the databases that have the most, so that one database cannot displace those of another.
+    fn drop_largest_databases(&mut self) {
+        let mut id_counts = HashMap::<Arc<str>, usize>::default();
+        for (name, _) in self.unresolved_ids.keys() {
+            *id_counts.entry(name.clone()).or_default() += 1;
+        }
+        let mut databases = Vec::from_iter(id_counts);
+        databases.sort_unstable_by_key(|&(_, id_count)| id_count);
+        let mut total_count = 0;
+        databases.retain(|(_, id_count)| {
+            total_count += id_count;
+            total_count > RETAINED_ID_COUNT
+        });
+        let dropped_names = HashSet::from_iter(databases.into_iter().map(|(name, _)| name));
+        for ((name, _), binding) in
+            self.unresolved_ids.extract_if(|(name, _), _| dropped_names.contains(name))
+        {
+            let lowest = self.dropped_incarnations.entry(name).or_insert(binding.incarnation);
+            *lowest = binding.incarnation.min(*lowest);
+        }
     }
 
     /// Handles the `result` of a call under `key` that began at `start_ms`, and was bound to `incarnation`.
@@ -102,8 +121,8 @@ impl Database {
         }
     }
 
-    /// Returns a handle whose commits, cancellations and lookups reach only `incarnation`, and are a `Conflict` in any
-    /// other. Use it for a string id that another client has sent first.
+    /// Returns a handle whose commits, cancellations, lookups and reads reach only `incarnation`, and are a `Conflict` in
+    /// any other. Use it for a string id that another client has sent first.
     pub fn bind_incarnation(&self, incarnation: u64) -> Self {
         Self { incarnation: Some(incarnation), ..self.clone() }
     }
@@ -227,13 +246,15 @@ mod tests {
     }
 
     #[test]
-    fn full_table_drops_the_oldest_bindings() {
+    fn full_table_binds_no_unresolved_id_to_a_later_incarnation() {
         let mut table = BindingTable::default();
+        let build_other_key = |index| ("other".into(), build_key(index).1);
+        table.start_call(build_other_key(0), 1);
         for index in 0..=2 * RETAINED_ID_COUNT {
             table.start_call(build_key(index), 3);
         }
-        let bindings =
-            [RETAINED_ID_COUNT - 1, RETAINED_ID_COUNT].map(|index| table.find_binding(&build_key(index)));
-        assert_eq!(bindings, [None, Some(3)]);
+        assert!(table.unresolved_ids.len() <= RETAINED_ID_COUNT);
+        let keys = [build_key(0), build_other_key(0), build_other_key(1)];
+        assert_eq!(keys.map(|key| table.start_call(key, 4)), [3, 1, 4]);
     }
 }

@@ -31,8 +31,11 @@ pub struct Database {
 
 /// Returns a new UUIDv7.
 pub fn generate_request_id() -> RequestId {
-    let unix_time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    RequestId::from_time(unix_time.as_millis() as u64, &rand::random())
+    RequestId::from_time(read_unix_time_ms(), &rand::random())
+}
+
+pub(crate) fn read_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 impl Database {
@@ -103,9 +106,31 @@ impl Database {
         let result = match reply.read {
             Some(Ok(response)) => Ok(response),
             Some(Err(error)) if !error.reason.is_retryable() => Err(error.into()),
-            _ => self.read(read).await,
+            _ => self.read_after_outcome(&request_id, &reply.outcome, read).await,
         };
         (CommitOutcome::from_result(request_id, Ok(reply.outcome)), result)
+    }
+
+    /// Performs `read` in the database that has recorded `outcome`.
+    async fn read_after_outcome(
+        &self,
+        request_id: &RequestId,
+        outcome: &Outcome,
+        read: ReadRequest,
+    ) -> Result<ReadResponse, RequestError> {
+        let response = self.read(read).await?;
+        // A database that still has the outcome was not deleted before the read.
+        if self.incarnation.is_none() {
+            let sequence = match self.send_lookup(request_id).await {
+                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::NotSeen => None,
+                result => Some(extract_outcome(result?)?.get_sequence()),
+            };
+            if sequence != Some(outcome.get_sequence()) {
+                let message = format!("database {:?} was deleted between the commit and its read", self.name);
+                return Err(Unknown::new(UnknownReason::Conflict, message).into());
+            }
+        }
+        Ok(response)
     }
 
     fn start_commit(
@@ -170,11 +195,9 @@ impl Database {
         require_client_fields(&request)?;
         let expected_lengths = (request.keys.len(), request.ranges.len(), request.ranks.len());
         let cache_update = CacheUpdate::for_read(self, &request);
-        let call = self.client.start_call(
-            &self.name,
-            Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)),
-            Deadline::FromNow,
-        )?;
+        let request = v1::ReadRequest::new(self.name.to_string(), request);
+        let operation = Operation::Read(v1::ReadRequest { incarnation: self.incarnation, ..request });
+        let call = self.client.start_call(&self.name, operation, Deadline::FromNow)?;
         match call.await? {
             Response::Read(response)
                 if (response.entries.len(), response.ranges.len(), response.ranks.len())

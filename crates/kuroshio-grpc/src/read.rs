@@ -22,6 +22,7 @@ impl v1::ReadRequest {
             ranks: convert_list(request.ranks),
             consistency: consistency.into(),
             min_sequence: request.min_sequence,
+            incarnation: None,
         }
     }
 
@@ -74,8 +75,9 @@ impl TryFrom<v1::ReadRequest> for DatabaseOperation {
     type Error = InvalidRequest;
 
     fn try_from(request: v1::ReadRequest) -> Result<Self, InvalidRequest> {
+        let incarnation = request.incarnation;
         let (database, read) = request.parse_request()?;
-        Ok(Self { database, incarnation: None, operation: Operation::Read(read) })
+        Ok(Self { database, incarnation, operation: Operation::Read(read) })
     }
 }
 

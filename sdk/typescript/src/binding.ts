@@ -2,10 +2,13 @@
  * Binds each commit and cancellation under a string id to one incarnation, before its first attempt. No call changes
  * its binding, and an id keeps it until a call returns its recorded outcome. So neither a retry nor the application's
  * own repetition or cancellation reaches a later database of the name.
+ *
+ * A database whose bindings had to be dropped keeps their lowest incarnation, and binds every further id to that.
  */
 
 import { excludesEffect } from "./call.js";
 import { RequestError } from "./errors.js";
+import { getIdAgeMs } from "./request-id.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 
 /**
@@ -15,7 +18,7 @@ import { HAS_SHARED_IO } from "./runtime.js";
 const CACHE_LIFETIME_MS = 1000;
 /** The cache of incarnations starts again at this size. */
 const MAX_DATABASE_COUNT = 100_000;
-/** The latest unresolved ids that keep their bindings. The table holds up to twice as many. */
+/** The bindings that remain once the table has reached twice this size. */
 const RETAINED_ID_COUNT = 100_000;
 
 interface CachedIncarnation {
@@ -26,6 +29,7 @@ interface CachedIncarnation {
 }
 
 interface IdBinding {
+  readonly name: string;
   readonly incarnation: bigint;
   /** The calls that are in progress, or that may take effect although they have ended. */
   unsettledCallCount: number;
@@ -40,9 +44,27 @@ function hasNoEffect(error: unknown): boolean {
   return error.reason === "request_id_conflict" || excludesEffect(error);
 }
 
+/**
+ * Calls `send` for the UUIDv7 `requestId`, without a binding. A gateway requires one if the time of the id precedes the
+ * creation of the database. For an id that is too new to precede the deletion, the cause is a slow clock.
+ */
+export function sendTimedCall<T>(
+  requestId: string,
+  send: (incarnation: bigint | undefined, startMs: number) => Promise<T>,
+): Promise<T> {
+  const startMs = performance.now();
+  return send(undefined, startMs).catch((error: unknown) => {
+    if (!(error instanceof RequestError && error.reason === "incarnation_required")) throw error;
+    if (getIdAgeMs(requestId) >= CACHE_LIFETIME_MS) throw error;
+    return send(error.incarnation, startMs);
+  });
+}
+
 export class BindingTable {
   readonly #incarnations = new Map<string, CachedIncarnation>();
-  #unresolvedIds = new Map<string, IdBinding>();
+  readonly #unresolvedIds = new Map<string, IdBinding>();
+  /** For each database with dropped bindings, the lowest of them. */
+  readonly #droppedIncarnations = new Map<string, bigint>();
 
   /** `requestIncarnation` asks a gateway, for a call that began at `startMs`. */
   constructor(private readonly requestIncarnation: (name: string, startMs: number) => Promise<bigint>) {}
@@ -73,8 +95,8 @@ export class BindingTable {
     send: (incarnation: bigint | undefined, startMs: number) => Promise<T>,
   ): Promise<T> {
     const [key, startMs] = [formatKey(name, requestId), performance.now()];
-    const incarnation = this.#unresolvedIds.get(key)?.incarnation ?? (await this.resolveIncarnation(name, startMs));
-    const binding = this.#startCall(key, incarnation);
+    const incarnation = this.#findIncarnation(name, key) ?? (await this.resolveIncarnation(name, startMs));
+    const binding = this.#startCall(name, key, incarnation);
     try {
       // A request without an incarnation is bound to the first.
       const outcome = await send(binding.incarnation === 0n ? undefined : binding.incarnation, startMs);
@@ -94,22 +116,38 @@ export class BindingTable {
   async sendLookup<T>(name: string, requestId: string, send: (incarnation?: bigint) => Promise<T>): Promise<T> {
     const key = formatKey(name, requestId);
     const binding = this.#unresolvedIds.get(key);
-    const outcome = await send(binding?.incarnation);
+    const outcome = await send(this.#findIncarnation(name, key));
     if (binding) this.#releaseBinding(key, binding);
     return outcome;
   }
 
+  #findIncarnation(name: string, key: string): bigint | undefined {
+    return this.#unresolvedIds.get(key)?.incarnation ?? this.#droppedIncarnations.get(name);
+  }
+
   /** Counts a call under `key`, and returns the binding of `key`, which is `incarnation` unless it has one. */
-  #startCall(key: string, incarnation: bigint): IdBinding {
-    const binding = this.#unresolvedIds.get(key) ?? { incarnation, unsettledCallCount: 0 };
+  #startCall(name: string, key: string, incarnation: bigint): IdBinding {
+    if (this.#unresolvedIds.size >= 2 * RETAINED_ID_COUNT) this.#dropLargestDatabases();
+    incarnation = this.#findIncarnation(name, key) ?? incarnation;
+    const binding = this.#unresolvedIds.get(key) ?? { name, incarnation, unsettledCallCount: 0 };
     binding.unsettledCallCount++;
-    // The insertion order is that of the latest calls.
-    this.#unresolvedIds.delete(key);
-    if (this.#unresolvedIds.size >= 2 * RETAINED_ID_COUNT) {
-      this.#unresolvedIds = new Map([...this.#unresolvedIds].slice(RETAINED_ID_COUNT));
-    }
     this.#unresolvedIds.set(key, binding);
     return binding;
+  }
+
+  /** Drops the bindings of the databases that have the most, so that one database cannot displace those of another. */
+  #dropLargestDatabases(): void {
+    const idCounts = new Map<string, number>();
+    for (const { name } of this.#unresolvedIds.values()) idCounts.set(name, (idCounts.get(name) ?? 0) + 1);
+    let totalCount = 0;
+    const databases = [...idCounts].sort(([, first], [, second]) => first - second);
+    const dropped = new Map(databases.filter(([, idCount]) => (totalCount += idCount) > RETAINED_ID_COUNT));
+    for (const [key, { name, incarnation }] of this.#unresolvedIds) {
+      if (!dropped.has(name)) continue;
+      this.#unresolvedIds.delete(key);
+      const lowest = this.#droppedIncarnations.get(name);
+      if (lowest === undefined || incarnation < lowest) this.#droppedIncarnations.set(name, incarnation);
+    }
   }
 
   #releaseBinding(key: string, binding: IdBinding): void {

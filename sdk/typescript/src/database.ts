@@ -1,6 +1,6 @@
 /** The operations on one database. */
 
-import type { BindingTable } from "./binding.js";
+import { sendTimedCall, type BindingTable } from "./binding.js";
 import { BundleBuilder } from "./bundle.js";
 import type { CallRequest } from "./call.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
@@ -31,6 +31,7 @@ import {
   type WireCommitRead,
 } from "./read.js";
 import { generateRequestId, isStringId, recordExpiredId } from "./request-id.js";
+import type { DecodeReply } from "./response.js";
 import type { ValueCache } from "./transaction/cache.js";
 import type { TransactionQueues } from "./transaction/queue.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
@@ -153,8 +154,8 @@ export class Database {
   }
 
   /**
-   * Returns a handle whose commits, cancellations and lookups reach only `incarnation`, and are a `conflict` in any
-   * other. Use it for a string id that another client has sent first.
+   * Returns a handle whose commits, cancellations, lookups and reads reach only `incarnation`, and are a `conflict` in
+   * any other. Use it for a string id that another client has sent first.
    */
   bindIncarnation(incarnation: number | bigint): Database {
     checkArgumentCount("bindIncarnation", arguments.length, 1);
@@ -198,11 +199,23 @@ export class Database {
     if (outcome.read) cacheResult?.(outcome.read);
     if (!outcome.readError?.retryable) return outcome;
     try {
-      return { ...outcome, read: await this.#sendRead(read), readError: undefined };
+      const result = await this.#sendRead(read);
+      if (this.#incarnation === undefined) await this.#requireOutcome(requestId, outcome.sequence);
+      return { ...outcome, read: result, readError: undefined };
     } catch (readError) {
       if (!(readError instanceof RequestError)) throw readError;
       return { ...outcome, readError };
     }
+  }
+
+  /** Throws unless the database still has the outcome of `requestId` at `sequence`, and so has not been deleted since. */
+  async #requireOutcome(requestId: string, sequence: bigint): Promise<void> {
+    const outcome = await this.lookup(requestId);
+    if ("sequence" in outcome && outcome.sequence === sequence) return;
+    if (outcome.status === "unknown" && outcome.reason !== "not_seen") {
+      throw new RequestError(outcome.reason, outcome.message, outcome);
+    }
+    throw new RequestError("conflict", `database "${this.name}" was deleted between the commit and its read`);
   }
 
   /** Removes the values of `range` from the recorded outcomes. It changes no key. */
@@ -254,6 +267,13 @@ export class Database {
     return { method: "POST", path, body, batchLine, throttleKey, database: this.name, isReadOnly };
   }
 
+  /** Sends a commit, cancellation, lookup or read to the incarnation of this handle, or else to `incarnation`. */
+  #sendRequest<T>(request: CallRequest, decodeReply: DecodeReply<T>, incarnation?: bigint, startMs?: number) {
+    return this.#dispatcher.sendRequest(bindRequest(request, this.#incarnation ?? incarnation), decodeReply, {
+      startMs,
+    });
+  }
+
   #requestOutcome(
     requestId: string,
     request: CallRequest,
@@ -267,9 +287,10 @@ export class Database {
       return addCommitRead(outcome, reply);
     };
     const send = (incarnation?: bigint, startMs?: number) =>
-      this.#dispatcher.sendRequest(bindRequest(request, incarnation), decodeReply, { startMs });
+      this.#sendRequest(request, decodeReply, incarnation, startMs);
     let result;
-    if (this.#incarnation !== undefined || !isStringId(requestId)) result = send(this.#incarnation);
+    if (this.#incarnation !== undefined) result = send();
+    else if (!isStringId(requestId)) result = sendTimedCall(requestId, send);
     else if (operation === "lookup") result = this.#bindings.sendLookup(this.name, requestId, send);
     else result = this.#bindings.sendBoundCall(this.name, requestId, send);
     return result.catch((error: unknown): CommitOutcome => {
@@ -291,7 +312,7 @@ export class Database {
     const { body, maxEntryCount, consistency } = read;
     const callRequest = this.#buildRequest("read", consistency, body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
     const cacheResult = this.#transactions.cache.prepareRead(this.name, read);
-    const result = await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
+    const result = await this.#sendRequest(callRequest, decodeReadResult);
     this.#dispatcher.sequences.recordSequence(this.name, result.sequence, read.minSequence);
     cacheResult?.(result);
     return result;

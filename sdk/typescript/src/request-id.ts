@@ -19,10 +19,15 @@ export function recordDateHeader(text: string | null | undefined): void {
   gatewayDate = text ?? gatewayDate;
 }
 
+/** Returns the age of the UUIDv7 `requestId`, by the clock that generates ids. */
+export function getIdAgeMs(requestId: string): number {
+  return readTimeMs() - parseInt(requestId.slice(0, 8) + requestId.slice(9, 13), 16);
+}
+
 /** Handles the refusal of `requestId` as expired. If it is new, later ids take their time from the gateway. */
 export function recordExpiredId(requestId: string): void {
   if (isStringId(requestId)) return;
-  const ageMs = readTimeMs() - parseInt(requestId.slice(0, 8) + requestId.slice(9, 13), 16);
+  const ageMs = getIdAgeMs(requestId);
   const gatewayTimeMs = Date.parse(gatewayDate);
   if (ageMs <= MAX_NEW_ID_AGE_MS && gatewayTimeMs > readTimeMs()) correctedOriginMs = gatewayTimeMs - performance.now();
 }

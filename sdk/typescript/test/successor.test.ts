@@ -1,11 +1,20 @@
-/** No attempt, repetition or cancellation under a string id reaches a later database of the same name. */
+/** No attempt, repetition or cancellation, and no call of a bound handle, reaches a later database of the same name. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleepFor } from "node:timers/promises";
 
-import { BundleBuilder, requireCommitted, type CommitOutcome, type Database } from "@kuroshio/client";
+import {
+  BundleBuilder,
+  CommitError,
+  generateRequestId,
+  RequestError,
+  requireCommitted,
+  type CommitOutcome,
+  type Database,
+} from "@kuroshio/client";
 
-import { createRange, useCluster } from "./harness.js";
+import { collectItems, createRange, useCluster } from "./harness.js";
 
 const cluster = await useCluster(["--regions=1"]);
 const admin = cluster.connectClient();
@@ -59,6 +68,62 @@ for (const [path, callCount] of [
     assert.equal(requireCommitted(await commitIncrement(successor)).results[0].value, 1n);
   });
 }
+
+test("no commit, lookup or read of a bound handle reaches the successor", async () => {
+  const { database } = await cluster.createDatabase();
+  const bound = database.bindIncarnation(await database.getIncarnation());
+  await recreateDatabase(database.name);
+  requireCommitted(await commitIncrement(database));
+  const keys = [["counter"]];
+  const calls: (() => Promise<unknown>)[] = [
+    () => bound.commit(new BundleBuilder()),
+    () => commitIncrement(bound),
+    () => bound.commitAndRead(new BundleBuilder(), { keys }),
+    () => bound.eraseRange({ prefix: ["counter"] }),
+    () => bound.cancel("reward/0"),
+    () => bound.lookup("reward/0"),
+    () => bound.read({ keys }),
+    () => bound.read({ keys, consistency: "eventual" }),
+    () => bound.getEntry(["counter"]),
+    () => collectItems(bound.listEntries({ prefix: [] })),
+    () => bound.transact((transaction) => transaction.getValue(["counter"])),
+    () => bound.transact((transaction) => transaction.getValue(["uncached"])),
+    () => bound.transact((transaction) => void transaction.setValue(["counter"], 5n)),
+  ];
+  const getReason = async (call: () => Promise<unknown>) => {
+    const result = await call().catch((error: unknown) => (error instanceof CommitError ? error.outcome : error));
+    return (result as Partial<RequestError> | null)?.reason;
+  };
+  const reasons = [];
+  for (const call of calls) reasons.push(await getReason(call));
+  // Concurrent calls take the batch route.
+  reasons.push(...(await Promise.all(calls.map(getReason))));
+  assert.deepEqual(reasons, Array(2 * calls.length).fill("conflict"));
+});
+
+test("a commit under a UUIDv7 that is delayed beyond a recreation does not reach the successor", async () => {
+  const fetch = interceptCommits(async (index, send) => {
+    if (index === 0) await sleepFor(100).then(() => recreateDatabase(database.name));
+    return await send();
+  });
+  const { database } = await cluster.createDatabase({ fetch });
+  const [bundle, requestId] = [new BundleBuilder().addToCounter(["counter"], 1), generateRequestId()];
+  for (let callIndex = 0; callIndex < 2; callIndex++) {
+    const outcome = await database.commit(bundle, requestId);
+    assert.equal(outcome.status === "unknown" && outcome.reason, "incarnation_required");
+  }
+  assert.equal((await database.cancel(requestId)).status, "not_committed");
+  assert.equal(await database.getEntry(["counter"]), null);
+});
+
+test("a new commit reaches the successor in one round trip, and with a slow clock in two", async (context) => {
+  const { database, expectTrips } = await cluster.createDatabase();
+  await recreateDatabase(database.name);
+  requireCommitted(await expectTrips(1, () => database.commit(new BundleBuilder())));
+  const slowTimeMs = Date.now() - 600_000;
+  context.mock.method(Date, "now", () => slowTimeMs);
+  requireCommitted(await expectTrips(2, () => database.commit(new BundleBuilder())));
+});
 
 test("a resolved id is new in each later database", async () => {
   const { database } = await cluster.createDatabase();

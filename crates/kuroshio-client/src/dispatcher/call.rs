@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kuroshio_grpc::v1::{StreamReply, stream_reply};
-use kuroshio_proto::{RequestError, Unknown};
+use kuroshio_grpc::v1::{StreamReply, StreamRequest, stream_reply, stream_request};
+use kuroshio_proto::{DELETION_MARGIN, RequestError, RequestId, Unknown, UnknownReason};
+use prost::Message;
 
 use super::{CallSender, convert_to_ms};
+use crate::database::read_unix_time_ms;
 use crate::feed_affinity::PollGuard;
 use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 use crate::throttle::ThrottleKey;
@@ -72,6 +74,24 @@ impl Call {
         if let Some(bulk) = &mut self.bulk_state {
             bulk.open_attempts.retain(|&(open_index, _)| open_index != index);
         }
+    }
+
+    /// Binds a commit under a new UUIDv7 to the incarnation that `reply` requires, and then returns the refusal. The id is
+    /// less than [`DELETION_MARGIN`] old, so it does not precede the deletion: this machine's clock is slow.
+    pub fn adopt_incarnation(&mut self, reply: &StreamReply) -> Option<Unknown> {
+        let Some(stream_reply::Result::Error(error)) = &reply.result else { return None };
+        let refusal = RequestError::from(error.clone()).into_unknown();
+        let incarnation =
+            refusal.incarnation.filter(|_| refusal.reason == UnknownReason::IncarnationRequired)?;
+        let mut request = StreamRequest::decode(self.request.clone()).ok()?;
+        let Some(stream_request::Operation::Commit(commit)) = &mut request.operation else { return None };
+        let id_time_ms = commit.request_id.parse::<RequestId>().ok()?.get_time_ms()?;
+        if read_unix_time_ms().saturating_sub(id_time_ms) >= convert_to_ms(DELETION_MARGIN) {
+            return None;
+        }
+        commit.incarnation.get_or_insert(incarnation);
+        self.request = request.encode_to_vec().into();
+        Some(refusal)
     }
 
     /// Replaces the final error `invalid` in `reply` if another attempt may take effect. That attempt may have reached a

@@ -29,7 +29,9 @@ impl Dispatcher {
         gateway.unanswered_count = gateway.unanswered_count.saturating_sub(replies.len());
         let mut completions = Vec::with_capacity(replies.len());
         for reply in replies {
-            if let Some(refusal) = get_refusal(&reply) {
+            let refusal =
+                get_refusal(&reply).or_else(|| self.calls.get_mut(&reply.tag)?.adopt_incarnation(&reply));
+            if let Some(refusal) = refusal {
                 self.handle_refusal(now_ms, index, &reply, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
                 let reply = call.convert_invalid_retry(reply);

@@ -130,6 +130,48 @@ async fn invalid_retry_is_final_only_if_no_other_attempt_can_take_effect() {
 }
 
 #[tokio::test]
+async fn only_a_new_uuid_adopts_the_incarnation_of_a_refusal() {
+    let mut cluster = MockCluster::start(1, None);
+    let database = cluster.connect_client(|_| {}).await.get_database("game");
+    cluster.answer_attempts(|attempt| match attempt.incarnation {
+        Some(incarnation) => attempt.send_commit(incarnation),
+        None => {
+            let refusal = Unknown::new(UnknownReason::IncarnationRequired, "from the mock");
+            attempt.send_result(Err(Unknown { incarnation: Some(3), ..refusal }.into()));
+        }
+    });
+    let now_ms = generate_request_id().get_time_ms().unwrap();
+    let commit_at =
+        |time_ms| database.commit_with_id(RequestId::from_time(time_ms, &[0; 10]), Bundle::default());
+    assert_eq!(get_unknown_reason(commit_at(now_ms - 1000).await), UnknownReason::IncarnationRequired);
+    // This id stays new on a slow machine.
+    assert_eq!(commit_at(now_ms + 600_000).await, CommitOutcome::Committed(build_commit(3)));
+}
+
+#[tokio::test]
+async fn repeated_read_of_a_commit_is_discarded_if_the_database_no_longer_has_the_outcome() {
+    for (lookup_sequence, expected_reason) in [(1, None), (7, Some(UnknownReason::Conflict))] {
+        let mut cluster = MockCluster::start(1, None);
+        let database = cluster.connect_client(|_| {}).await.get_database("game");
+        cluster.answer_attempts(move |attempt| match attempt.operation {
+            Operation::Read(_) => attempt.send_result(Ok(Response::Read(ReadResponse {
+                sequence: 9,
+                time_ms: 0,
+                position: 9.into(),
+                ranks: Vec::new(),
+                entries: Vec::new(),
+                ranges: Vec::new(),
+            }))),
+            Operation::Lookup(_) => attempt.send_commit(lookup_sequence),
+            _ => attempt.send_commit(1),
+        });
+        let (outcome, read) = database.commit_and_read(Bundle::default(), ReadRequest::default()).await;
+        assert_eq!(outcome, CommitOutcome::Committed(build_commit(1)));
+        assert_eq!(read.err().map(|error| error.into_unknown().reason), expected_reason);
+    }
+}
+
+#[tokio::test]
 async fn deadline_yields_unknown_with_the_request_id() {
     let cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.total_timeout = Duration::from_millis(50)).await;

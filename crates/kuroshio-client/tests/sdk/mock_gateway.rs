@@ -26,6 +26,7 @@ pub const NEVER: Duration = Duration::from_secs(3600);
 pub struct Attempt {
     pub gateway_index: usize,
     pub operation: Operation,
+    pub incarnation: Option<u64>,
     tag: u64,
     batches: UnboundedSender<Result<ReplyBatch, Status>>,
 }
@@ -241,11 +242,18 @@ fn open_exchange(
         while let Ok(Some(batch)) = requests.try_next().await {
             for encoded_request in batch.requests {
                 let (tag, request) = decode_stream_request(encoded_request).unwrap();
+                let incarnation = request.as_ref().ok().and_then(|request| request.incarnation);
                 let result = match request.map(|request| request.operation) {
                     Ok(Operation::Describe) => Ok(Response::Incarnation(0)),
                     Ok(operation) => {
                         let batches = batches.clone();
-                        let _ = attempts.unbounded_send(Attempt { gateway_index, operation, tag, batches });
+                        let _ = attempts.unbounded_send(Attempt {
+                            gateway_index,
+                            operation,
+                            incarnation,
+                            tag,
+                            batches,
+                        });
                         continue;
                     }
                     Err(error) => Err(error.into()),

@@ -195,9 +195,10 @@ impl Kuroshio for GrpcApi {
     async fn read(&self, request: Request<v1::ReadRequest>) -> CallResult<v1::ReadResponse> {
         let response = self.handle_call(request, |session, message| async move {
             let body_bytes = prost::Message::encoded_len(&message);
+            let binding = Binding::for_query(message.incarnation);
             let (name, mut read) = message.parse_request()?;
             read.paging = Paging::UnaryGrpc;
-            let database = self.0.resolve_database(&session, &name, Access::Read).await?;
+            let database = self.0.resolve_bound_database(&session, &name, Access::Read, binding).await?;
             let mut reservation = self.0.create_reservation(&session);
             let _charge = self.0.charge_database(&session, database.route, body_bytes)?;
             let mut response = self.0.read_entries(&session, &database, read, &mut reservation).await?;

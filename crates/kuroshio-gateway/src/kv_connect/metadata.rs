@@ -1,8 +1,10 @@
 //! The metadata exchange, with which a client learns the endpoints and the token of the data path.
 //!
 //! The data path uses the client's own token, so any gateway accepts it and a revocation applies to it. The
-//! endpoint URLs are relative, so a client stays with the address and the path prefix that it was given. The
-//! endpoint of the writes names the current incarnation, unless that is the first.
+//! endpoint URLs are relative, so a client stays with the address and the path prefix that it was given.
+//!
+//! The endpoint of the writes names an incarnation only if that address does. A client repeats the exchange on its own, and
+//! re-sends a write to the new endpoint, so the current incarnation would let a write follow a recreation.
 
 use std::sync::Arc;
 
@@ -14,7 +16,7 @@ use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
 use kuroshio_proto::InvalidRequest;
 
-use super::KvError;
+use super::{EndpointPath, KvError};
 use crate::service::Service;
 
 /// The protocol versions, in order of preference.
@@ -26,7 +28,7 @@ const METADATA_LIFETIME_S: u64 = 24 * 3600;
 
 pub(super) async fn exchange_metadata(
     State(service): State<Arc<Service>>,
-    Path(name): Path<String>,
+    Path(EndpointPath { name, incarnation }): Path<EndpointPath>,
     uri: Uri,
     headers: HeaderMap,
     extensions: Extensions,
@@ -47,10 +49,10 @@ pub(super) async fn exchange_metadata(
             ))
         })?;
     let expires_at_s = service.catalog.estimate_time_ms() / 1000 + METADATA_LIFETIME_S;
-    let root = if uri.path().ends_with('/') { "../.." } else { ".." };
-    let strong_url = match database.get_incarnation().0 {
-        0 => format!("{root}/kv/{name}"),
-        incarnation => format!("{root}/kv/{name}/incarnations/{incarnation}"),
+    let root = vec![".."; uri.path().matches('/').count() - 1].join("/");
+    let strong_url = match incarnation {
+        None => format!("{root}/kv/{name}"),
+        Some(incarnation) => format!("{root}/kv/{name}/incarnations/{incarnation}"),
     };
     Ok(Json(DatabaseMetadata {
         version,

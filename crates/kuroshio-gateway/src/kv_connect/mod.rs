@@ -59,7 +59,9 @@ pub fn build_router(
         .route("/watch", watch.clone());
     Router::new()
         .route("/kv/{name}", post(metadata::exchange_metadata))
+        .route("/kv/{name}/incarnations/{incarnation}", post(metadata::exchange_metadata))
         .route("/kv/{name}/", post(metadata::exchange_metadata))
+        .route("/kv/{name}/incarnations/{incarnation}/", post(metadata::exchange_metadata))
         .nest("/kv/{name}", strong_endpoint.clone())
         .nest("/kv/{name}/incarnations/{incarnation}", strong_endpoint)
         .route("/kv/{name}/eventual/snapshot_read", read_with(Consistency::Eventual))
@@ -71,7 +73,7 @@ pub fn build_router(
 #[derive(serde::Deserialize)]
 struct EndpointPath {
     name: String,
-    /// Binds the writes that have a string id.
+    /// Binds the writes that have a request id.
     incarnation: Option<u64>,
 }
 

@@ -29,7 +29,7 @@ use http_body::Frame;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
-    Shortage,
+    Shortage, Unknown,
 };
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
@@ -91,10 +91,11 @@ pub(super) async fn write_atomically(
     if !is_idempotent {
         resend_check.map_err(InvalidRequest::from)?;
     }
-    if matches!(write.request_id, Some(RequestId::Permanent(_))) {
-        let result =
-            service.require_binding(&session, &name, &database, Binding::for_change(incarnation)).await;
-        result.map_err(describe_binding_error)?;
+    if let Some(request_id) = &write.request_id {
+        let result = service
+            .require_binding(&session, &name, &database, Binding::for_commit(request_id, incarnation))
+            .await;
+        result.map_err(|error| describe_binding_error(&name, error))?;
     }
     // Each attempt has a copy of the bundle. V8 sums add their operands and the evaluated bundle.
     let copy_count = if write.v8_sums.keys.is_empty() { 2 } else { 5 };
@@ -128,16 +129,16 @@ pub(super) async fn write_atomically(
     }
 }
 
-/// A stock client has no parameter `incarnation`. Only another metadata exchange binds it to the current one.
-fn describe_binding_error(error: RequestError) -> KvError {
-    let mut error = KvError::from(error);
-    if error.status == StatusCode::CONFLICT {
-        error.message =
-            "the database was deleted and created again after this client opened it, so the outcome of \
-                             the write is unknown; open it again for new writes under a string id"
-                .into();
-    }
-    error
+/// A stock client has no parameter `incarnation`, so it names one in its URL.
+fn describe_binding_error(name: &str, error: RequestError) -> KvError {
+    let RequestError::Unknown(Unknown { incarnation: Some(incarnation), .. }) = error else {
+        return error.into();
+    };
+    let message = format!(
+        "database {name:?} was deleted and created again, so the outcome of the write is unknown; open \
+         /kv/{name}/incarnations/{incarnation} for new writes under a request id"
+    );
+    KvError { status: StatusCode::CONFLICT, message }
 }
 
 fn describe_rejection(cause: &str) -> KvError {

@@ -360,7 +360,7 @@ impl<C: EncodedCall> Exchange<C> {
         let binding = Binding::for_operation(&operation, incarnation);
         // A call that is bound to another incarnation is unresolved too, because this node's may be the outdated one.
         let record = previous_database.as_ref().map(|(_, authorized)| *authorized).filter(|authorized| {
-            binding.require_match(&self.session.grant, &database, authorized.get_incarnation()).is_ok()
+            catalog.is_binding_satisfied(&self.session.grant, &database, authorized, binding)
         });
         let mut needs_token_lease = false;
         let mut build_read_request = |route: FencedRoute, operation: Operation| {

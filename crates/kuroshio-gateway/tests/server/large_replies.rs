@@ -128,6 +128,7 @@ async fn large_read_is_encoded_in_parts_for_grpc_and_kv_connect() {
         count_only: true,
     };
     let read = v1::ReadRequest {
+        incarnation: None,
         min_sequence: None,
         database: "game".into(),
         keys: keys.clone(),

@@ -1,9 +1,10 @@
 //! The binding of the SDK's calls, and the retries that it sends after their database was deleted and created again.
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use kuroshio_catalog::Grant;
-use kuroshio_client::{BundleBuilder, Client, ClientConfig, CommitOutcome, Database, key};
-use kuroshio_proto::{Operation, UnknownReason};
+use kuroshio_client::{BundleBuilder, Client, ClientConfig, CommitOutcome, Database, TransactionError, key};
+use kuroshio_proto::{Consistency, KeyRange, Operation, ReadRequest, RequestError, UnknownReason};
 
 use crate::harness::*;
 use crate::successors::recreate_through_other_node;
@@ -72,4 +73,46 @@ async fn node_that_missed_a_deletion_binds_calls_to_the_successor_without_the_ca
     wait_until("the lease has expired", async || !has_lease(&gateway)).await;
     let outcome = commit_increment(&client.get_database("game"), 1).await;
     assert!(matches!(outcome, CommitOutcome::Committed(_)), "outcome is {outcome:?}");
+}
+
+#[tokio::test]
+async fn no_commit_lookup_or_read_of_a_bound_handle_reaches_the_successor() {
+    let (gateway, client) = start_with_lease().await;
+    let database = client.get_database("game");
+    let bound = database.bind_incarnation(0);
+    gateway.recreate_database().await;
+    assert!(matches!(commit_increment(&database, 1).await, CommitOutcome::Committed(_)));
+
+    let (read, range) =
+        (ReadRequest { keys: vec![key!["gold"]], ..Default::default() }, KeyRange::from_prefix(&key![]));
+    let (outcome, commit_read) = bound.commit_and_read(BundleBuilder::new(), read.clone()).await;
+    let outcomes = [
+        outcome,
+        bound.commit(BundleBuilder::new()).await,
+        commit_increment(&bound, 1).await,
+        bound.erase_range(range.clone()).await,
+        bound.cancel("reward/1".parse().unwrap()).await,
+        bound.lookup("reward/1".parse().unwrap()).await,
+    ];
+    let mut results = vec![
+        commit_read.map(drop),
+        bound.read(read.clone()).await.map(drop),
+        bound.read(ReadRequest { consistency: Consistency::Eventual, ..read }).await.map(drop),
+        bound.get_entry(key!["gold"]).await.map(drop),
+        bound.list_entries(range, false).try_next().await.map(drop),
+    ];
+    results.extend(outcomes.map(|outcome| match outcome {
+        CommitOutcome::Unknown { cause, .. } => Err(RequestError::from(cause)),
+        _ => Ok(()),
+    }));
+    for key in [key!["gold"], key!["uncached"]] {
+        results.push(
+            match bound.transact(async |transaction| transaction.get_value(key.clone()).await).await {
+                Err(TransactionError::Read(error)) => Err(error),
+                _ => Ok(()),
+            },
+        );
+    }
+    let reasons = Vec::from_iter(results.iter().map(crate::grpc::get_reason));
+    assert_eq!(reasons, [Some(UnknownReason::Conflict); 13]);
 }

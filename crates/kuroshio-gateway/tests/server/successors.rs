@@ -5,13 +5,14 @@ use std::sync::Arc;
 use kuroshio_catalog::{Catalog, DatabaseDefinition, MemoryControlStorage};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1::{self, stream_request};
-use kuroshio_proto::{Bundle, Response, UnknownReason, codec};
+use kuroshio_proto::{Bundle, Operation, RequestId, Response, UnknownReason, codec};
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
 use crate::grpc::{Fixture, authorize_request, get_reason};
 use crate::harness::*;
 use crate::incarnations::{GAME, describe_game, fetch_status, read_game, send_request};
+use crate::kv_connect::encode_sum;
 use crate::local_cluster::NODE;
 
 pub fn create_other_node(gateway: &TestGateway) -> Arc<Catalog> {
@@ -163,6 +164,64 @@ async fn request_that_cannot_take_effect_twice_needs_no_incarnation() {
         (ADMIN_TOKEN, Method::GET, "/requests/order", Json::Null),
     ] {
         assert_eq!(fetch_status(&gateway, token, method, suffix, body).await, 200, "{suffix}");
+    }
+}
+
+#[tokio::test]
+async fn every_interface_refuses_a_uuid_from_before_the_deletion() {
+    let mut fixture = Fixture::start(GatewayLimits::default()).await;
+    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
+    let gateway = &fixture.gateway;
+    let old_id = RequestId::from_time(gateway.catalog.estimate_time_ms() - 2000, &[0; 10]).to_string();
+    gateway.recreate_database().await;
+
+    gateway.cluster.state.lock().operations.clear();
+    let new_commit = build_json_commit(&kuroshio_client::generate_request_id().to_string());
+    assert_eq!(fetch_status(gateway, ADMIN_TOKEN, Method::POST, "/commit", new_commit).await, 200);
+    let is_query = |operation: &Operation| matches!(operation, Operation::Describe | Operation::Lookup(_));
+    assert_eq!(gateway.cluster.count_operations(is_query), 0);
+
+    stream.send_batch([stream_request::Operation::Commit(build_grpc_commit(&old_id))]);
+    let unary = fixture.stub.commit(authorize_request(ADMIN_TOKEN, build_grpc_commit(&old_id))).await;
+    let reasons = [
+        get_reason(&stream.receive_results(1).await[0]),
+        get_reason(&unary.map_err(|status| kuroshio_grpc::parse_status(&status))),
+    ];
+    assert_eq!(reasons, [Some(UnknownReason::IncarnationRequired); 2]);
+    let commit = build_json_commit(&old_id);
+    let (_, line) = gateway.post_json("/v1/batch", json!({"database": "game", "commit": commit})).await;
+    assert_eq!(line["body"]["reason"], "incarnation_required");
+    let kv_write =
+        gateway.build_request(Method::POST, "/kv/game/atomic_write").body(encode_sum(Some(&old_id)));
+    assert_eq!(kv_write.send().await.unwrap().status(), 409);
+    // An id with a record cannot execute, so the last request gets its outcome.
+    for (suffix, expected_status) in [("/commit", 409), ("/commit?incarnation=1", 200), ("/commit", 200)] {
+        let status = fetch_status(gateway, ADMIN_TOKEN, Method::POST, suffix, commit.clone()).await;
+        assert_eq!(status, expected_status, "{suffix}");
+    }
+}
+
+#[tokio::test]
+async fn metadata_exchange_never_binds_a_kv_client_to_another_incarnation() {
+    let gateway = TestGateway::start().await;
+    gateway.recreate_database().await;
+    let bound_token = gateway.create_token("game", "write").await;
+    for (token, path, expected_status) in [
+        (ADMIN_TOKEN, "/kv/game", 409),
+        (ADMIN_TOKEN, "/kv/game/incarnations/0", 409),
+        (ADMIN_TOKEN, "/kv/game/incarnations/1", 200),
+        (ADMIN_TOKEN, "/kv/game/incarnations/1/", 200),
+        (&bound_token, "/kv/game", 200),
+    ] {
+        let response =
+            send_request(&gateway, token, Method::POST, path, json!({"supportedVersions": [3]})).await;
+        let base_url = response.url().clone();
+        let metadata: Json = response.json().await.unwrap();
+        let endpoint = base_url.join(metadata["endpoints"][0]["url"].as_str().unwrap()).unwrap();
+        let write = gateway.client.post(format!("{endpoint}/atomic_write")).bearer_auth(token);
+        let response = write.body(encode_sum(Some("order/7"))).send().await.unwrap();
+        assert_eq!(response.status(), expected_status, "{path}");
+        assert!(expected_status == 200 || response.text().await.unwrap().contains("/kv/game/incarnations/1"));
     }
 }
 
