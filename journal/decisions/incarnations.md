@@ -14,12 +14,12 @@ A request without an incarnation reaches only the first database of its name. So
 
 | Case | Decision |
 |---|---|
-| A token of one name | The first plan let every such token imply the incarnation. That was wrong: an `admin` token follows its own recreation, and its delayed requests would follow too. Its scope now becomes `ReboundName`, which implies nothing. A token that did so before the upgrade cannot be recognized |
+| A token of one name | The first plan let every such token imply the incarnation. That was wrong: an `admin` token follows its own recreation, and its delayed requests would follow too. Its scope now becomes `ReboundName`, which implies nothing. A token that did so before the upgrade cannot be recognized, so [all that could have are rebound](../bugs/fixed/kn10-upgraded-admin-token-repeats-string-id.md) |
 | A `PUT` that changes nothing | Accepted, so that the retry of a creation still succeeds |
 | A `PUT` on a deleted name | Accepted without an incarnation, because every script that recreates a name sends one. Its delayed copy has the same bytes, so no exact fix exists. The refusal for 1 s after a node learns of the deletion stays for this case alone. The SDKs bind their creations |
 | An incarnation above the gateway's | The gateway asks the shard, so a node that is cut off from the catalog learns of it, and a wrong number gets a final answer |
 | A rotation | The same rule: only a token's first may omit `issued_at_ms` |
-| KV Connect | The endpoint's path has the incarnation. Only string ids use it, so an open client keeps its reads and plain writes. The daily metadata exchange can fall between two re-sends of one write, which the server cannot see |
+| KV Connect | The endpoint's path has the incarnation. Only string ids use it, so an open client keeps its reads and plain writes. The metadata exchange could fall between two re-sends of one write, so [the opened URL now names it](../bugs/fixed/kn9-deno-rebinds-to-recreated-database.md) |
 
 ## How an SDK binds
 

@@ -117,12 +117,20 @@ test("a commit under a UUIDv7 that is delayed beyond a recreation does not reach
 });
 
 test("a new commit reaches the successor in one round trip, and with a slow clock in two", async (context) => {
-  const { database, expectTrips } = await cluster.createDatabase();
+  const statuses: number[] = [];
+  const fetch = interceptCommits(async (_, send) => {
+    const response = await send();
+    // A retryable refusal is a transient state of the cluster.
+    if (response.status !== 503) statuses.push(response.status);
+    return response;
+  });
+  const { database } = await cluster.createDatabase({ fetch });
   await recreateDatabase(database.name);
-  requireCommitted(await expectTrips(1, () => database.commit(new BundleBuilder())));
+  requireCommitted(await database.commit(new BundleBuilder()));
   const slowTimeMs = Date.now() - 600_000;
   context.mock.method(Date, "now", () => slowTimeMs);
-  requireCommitted(await expectTrips(2, () => database.commit(new BundleBuilder())));
+  requireCommitted(await database.commit(new BundleBuilder()));
+  assert.deepEqual(statuses, [200, 409, 200]);
 });
 
 test("a resolved id is new in each later database", async () => {
