@@ -18,7 +18,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A deleted database with large values keeps over half of its space](open/deleted-database-keeps-blob-space.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
 - [After a disk replacement, a region-survivable shard's commits take a third round trip until the next restart](open/early-replica-gets-local-timeouts.md)
-- [In workerd, calls beyond 10,000 in one request never end](open/edge-calls-exceed-timer-limit.md)
 - [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
 - [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
 - [Answered feed polls leave polls behind that fill the router and refuse every tenant](open/ended-polls-fill-router.md)

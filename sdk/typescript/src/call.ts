@@ -1,8 +1,7 @@
 /**
  * The attempts of one call. Each sends the same body, and so the same request id. An attempt that times out stays
  * open, so a slow reply still completes the call. One whose transfer makes progress is copied only to a gateway that is
- * known to be faster, because the copy may share its link. A call has its own timer, because in an edge runtime a
- * shared one would end with the incoming request that started it.
+ * known to be faster, because the copy may share its link.
  */
 
 import { addAbortHandler } from "./abort-listeners.js";
@@ -12,6 +11,7 @@ import type { Gateway } from "./gateways.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { drawBackoffMs, type RetryBudget } from "./retry.js";
+import { Timer } from "./timer.js";
 
 /** A single URL can be a load balancer, behind which a new connection reaches another node. */
 const MIN_OPEN_ATTEMPT_LIMIT = 3;
@@ -100,7 +100,7 @@ export class Call {
   next: Call | undefined;
   readonly #context: CallContext;
   readonly #removeAbortHandler: (() => void) | undefined;
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  readonly #timer = new Timer((error) => this.state !== "finished" && this.#failCall(error));
   #failureCount = 0;
   #hasTakenToken = false;
   /** The attempts whose refusal excludes an effect. */
@@ -195,7 +195,7 @@ export class Call {
   queueAttempt(creditGateway?: Gateway): void {
     this.state = "queued";
     this.creditGateway = creditGateway;
-    clearTimeout(this.#timer);
+    this.#timer.clearTimeout();
     this.#context.sendAttempt(this);
   }
 
@@ -254,9 +254,8 @@ export class Call {
 
   /** Schedules a retry after `delayMs`, or the call's failure if its deadline comes first. */
   #setTimer(delayMs: number): void {
-    clearTimeout(this.#timer);
     const remainingMs = Math.max(Math.ceil(this.deadlineMs - performance.now()), 0);
-    this.#timer = setTimeout(() => this.#handleTimer(delayMs >= remainingMs), Math.min(delayMs, remainingMs));
+    this.#timer.setTimeout(() => this.#handleTimer(delayMs >= remainingMs), Math.min(delayMs, remainingMs));
   }
 
   #handleTimer(isDeadline: boolean): void {
@@ -299,7 +298,7 @@ export class Call {
 
   #finishCall(): void {
     this.state = "finished";
-    clearTimeout(this.#timer);
+    this.#timer.clearTimeout();
     this.#removeAbortHandler?.();
     for (const carrier of this.carriers) carrier.releaseCall();
     this.#context.removeCall(this);

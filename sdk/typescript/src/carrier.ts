@@ -9,6 +9,7 @@ import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 import type { ReplyKind } from "./throttle.js";
+import { Timer } from "./timer.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
 const SILENCE_TICK_COUNT = 3;
@@ -48,7 +49,7 @@ export class HttpCarrier implements Carrier {
   #unansweredCount: number;
   #waitingCount: number;
   #incompleteLine = "";
-  #silenceTimer: ReturnType<typeof setInterval> | undefined;
+  readonly #silenceTimer = new Timer();
   readonly #initialReceiptCount: number;
   /** The part of `gateway.inputLength` that precedes the request. */
   readonly #initialInputLength: number;
@@ -58,7 +59,7 @@ export class HttpCarrier implements Carrier {
   #downloadTimeMs = -Infinity;
   #firstInputMs: number | undefined;
   /** Set from the start of a large request until its response begins. */
-  #upload: { length: number; endTimeMs: number; probeTimer: ReturnType<typeof setInterval> } | undefined;
+  #upload: { length: number; endTimeMs: number; probeTimer: Timer } | undefined;
 
   /** Sends `calls`. If there are several, each must have a `batchLine`. */
   constructor(
@@ -119,7 +120,7 @@ export class HttpCarrier implements Carrier {
   releaseCall(): void {
     if (--this.#waitingCount > 0) return;
     this.#finishUpload();
-    clearInterval(this.#silenceTimer);
+    this.#silenceTimer.clearTimeout();
     // A response that has all its replies ends by itself, which keeps the connection.
     if (this.#unansweredCount > 0) this.#exchange.abort();
   }
@@ -132,7 +133,8 @@ export class HttpCarrier implements Carrier {
     const [{ pool, attemptTimeoutMs }, { startMs }] = [this.#context, this];
     // An edge runtime can abandon a request, whose length would then never be subtracted.
     if (HAS_SHARED_IO) pool.uploadLength += length;
-    const probeTimer = setInterval(() => {
+    const probeTimer = new Timer();
+    probeTimer.setInterval(() => {
       const durationMs = Math.max(pool.uploadLength, length) / MIN_UPLOAD_LENGTH_PER_MS;
       upload.endTimeMs = Math.max(upload.endTimeMs, startMs + durationMs);
       if (performance.now() < upload.endTimeMs) pool.probeGateway(this.gateway);
@@ -142,7 +144,7 @@ export class HttpCarrier implements Carrier {
 
   #finishUpload(): void {
     if (!this.#upload) return;
-    clearInterval(this.#upload.probeTimer);
+    this.#upload.probeTimer.clearTimeout();
     if (HAS_SHARED_IO) this.#context.pool.uploadLength -= this.#upload.length;
     this.#upload = undefined;
   }
@@ -163,7 +165,7 @@ export class HttpCarrier implements Carrier {
   #prepareBatch(calls: Call[]): HttpRequest {
     const { gateway } = this;
     let [receiptCount, tickCount] = [gateway.receiptCount, 0];
-    this.#silenceTimer = setInterval(() => {
+    this.#silenceTimer.setInterval(() => {
       if (gateway.receiptCount !== receiptCount) [receiptCount, tickCount] = [gateway.receiptCount, 0];
       else if (++tickCount === SILENCE_TICK_COUNT) this.#context.handleSilence(gateway, calls);
     }, this.#context.silenceTimeoutMs / SILENCE_TICK_COUNT);
@@ -173,7 +175,7 @@ export class HttpCarrier implements Carrier {
 
   #handleChunk(text: string): void {
     this.#recordInput(text.length, !text.endsWith("\n"));
-    clearInterval(this.#silenceTimer);
+    this.#silenceTimer.clearTimeout();
     const lines = text.split("\n");
     lines[0] = this.#incompleteLine + lines[0];
     this.#incompleteLine = lines.pop()!;

@@ -13,6 +13,7 @@ import { RetryBudget } from "./retry.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 import { SequenceTable } from "./sequence-table.js";
 import { Throttle } from "./throttle.js";
+import { Timer } from "./timer.js";
 
 /** A gateway begins its response to a batch within 100 ms. */
 const MIN_SILENCE_TIMEOUT_MS = 300;
@@ -83,7 +84,7 @@ export class Dispatcher implements CallContext {
       if (this.#calls.size >= maxPendingCallCount) {
         const message = `the client has reached maxPendingCallCount ${maxPendingCallCount}`;
         // Without the timer, a caller that retries at once would keep the pending calls from completing.
-        setTimeout(reject, 0, new RequestError("overloaded", message, { retryable: true }));
+        new Timer(reject).setTimeout(() => reject(new RequestError("overloaded", message, { retryable: true })), 0);
         return;
       }
       const call = new Call(this, request, decodeReply, options, resolve, reject);

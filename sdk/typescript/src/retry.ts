@@ -1,5 +1,7 @@
 /** The delay and the rate of retries. */
 
+import { Timer } from "./timer.js";
+
 const FIRST_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
 const BUDGET_CAPACITY = 10_000;
@@ -16,7 +18,7 @@ export function drawBackoffMs(failureCount: number): number {
 }
 
 export function sleepFor(delayMs: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, delayMs));
+  return new Promise((resolve, reject) => new Timer(reject).setTimeout(resolve, delayMs));
 }
 
 /**

@@ -3,6 +3,16 @@ import { BundleBuilder, Client, requireCommitted } from "./sdk/index.js";
 
 let client;
 
+/** Runs `callCount` calls together while the application holds `timerCount` timers, and counts each result. */
+async function countResults(timerCount, callCount, runCall) {
+  for (let index = 0; index < timerCount; index++) setTimeout(() => {}, 3_600_000);
+  const counts = {};
+  for (const result of await Promise.all(Array.from({ length: callCount }, (_, index) => runCall(index)))) {
+    counts[result] = (counts[result] ?? 0) + 1;
+  }
+  return counts;
+}
+
 export default {
   async fetch(request) {
     const { config, name, action } = await request.json();
@@ -17,6 +27,7 @@ export default {
       return Number(value);
     };
     const startTransactions = () => Array.from({ length: 3 }, () => database.transact(incrementKey));
+    const commitKey = async (index) => (await database.commit(new BundleBuilder().addToCounter([index], 1))).status;
     switch (action) {
       case "transact":
         return Response.json((await Promise.all(startTransactions())).map(({ value }) => value));
@@ -27,6 +38,14 @@ export default {
         await Promise.race(calls);
         return Response.json(runCount >= calls.length);
       }
+      case "many transactions": {
+        const writeKey = (index) => database.transact(async (transaction) => transaction.setValue([index], (await transaction.getValue([index])) ?? 1n));
+        return Response.json(await countResults(9900, 3000, async (index) => (await writeKey(index)).commit.status));
+      }
+      case "many commits":
+        return Response.json(await countResults(9900, 3000, commitKey));
+      case "commits without timers":
+        return Response.json(await countResults(10_000, 10, commitKey));
       case "abandon transactions":
         // The request ends while the second call holds its claim, and the third waits.
         return Response.json([(await startTransactions()[0]).value]);

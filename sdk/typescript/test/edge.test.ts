@@ -75,9 +75,21 @@ test("the transactions of concurrent requests do not fail each other", async (co
   );
 });
 
-test("a waiting transaction takes one of the 10,000 timers of its request", async (context) => {
+test("waiting transactions stay within the 10,000 timers of their request", async (context) => {
   const runAction = await startWorker(context);
   assert.equal(await runAction("queue transactions"), true);
+});
+
+for (const action of ["many commits", "many transactions"]) {
+  test(`${action} share the last 100 timers of their request`, async (context) => {
+    const runAction = await startWorker(context);
+    assert.deepEqual(await runAction(action), { committed: 3000 });
+  });
+}
+
+test("a call ends if its request has no timer left", async (context) => {
+  const runAction = await startWorker(context);
+  assert.deepEqual(await runAction("commits without timers"), { unknown: 10 });
 });
 
 test("no transaction waits for the claim of a finished request", async (context) => {

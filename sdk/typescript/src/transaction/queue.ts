@@ -15,6 +15,7 @@ import type { Database } from "../database.js";
 import type { ErrorReason } from "../errors.js";
 import type { CommitOutcome, MutationResult, Rejected } from "../outcome.js";
 import { HAS_SHARED_IO } from "../runtime.js";
+import { Timer } from "../timer.js";
 import { Batch, MAX_CHECK_COUNT, type BatchView, type Run, type RunIndexes } from "./batch.js";
 import { createExclusiveFootprint, Footprint, KeySet } from "./footprint.js";
 import { parseKey } from "./text.js";
@@ -112,14 +113,15 @@ function requestRepetition(
 
 function awaitTurn({ ticket, grantTurn, ...properties }: Waiter, view: BatchView): Promise<TurnResult> {
   return new Promise((resolve) => {
+    const timer = new Timer();
     let hasEnded = false;
     const endTurn: Turn["endTurn"] = (result) => {
       if (hasEnded) return false;
-      clearTimeout(timer);
+      timer.clearTimeout();
       resolve(result);
       return (hasEnded = true);
     };
-    const timer = setTimeout(() => {
+    timer.setTimeout(() => {
       ticket.turnTimeoutMs *= 2;
       endTurn({ reads: [] });
     }, ticket.turnTimeoutMs);

@@ -3,11 +3,12 @@
  *
  * In an edge runtime, a timer or a connection belongs to the incoming request that created it, and ends with it. So no
  * call runs code of another there. A waiting call polls for its task on a timer of its own, and a heartbeat tells the
- * others that its request has not ended. One timer does both, because `workerd` permits 10,000 per request.
+ * others that its request has not ended.
  */
 
 import type { Database } from "../database.js";
 import { HAS_SHARED_IO } from "../runtime.js";
+import { Timer } from "../timer.js";
 
 /** The time after which a group starts no further turn, and the initial limit of one turn. */
 export const TURN_TIMEOUT_MS = 1000;
@@ -21,7 +22,7 @@ export class Ticket {
   /** The runs since the last counted conflict that were repeated because of the client's other calls. */
   deferralCount = 0;
   #heartbeatTimeMs = performance.now();
-  #timer?: ReturnType<typeof setTimeout>;
+  readonly #timer = new Timer((error) => this.#probe?.handleError(error));
   /** Exists while the call waits for a turn. */
   #probe?: { dueTimeMs: number; intervalMs: number; handleError: (error: unknown) => void };
   #task?: () => void;
@@ -62,7 +63,7 @@ export class Ticket {
       return await Promise.race([turn, failure]);
     } finally {
       this.#probe = undefined;
-      if (HAS_SHARED_IO) clearTimeout(this.#timer);
+      if (HAS_SHARED_IO) this.#timer.clearTimeout();
     }
   }
 
@@ -77,8 +78,7 @@ export class Ticket {
     if (probe && !isLate) this.#handlePoll?.();
     const task = probe && this.#task;
     const pollDelayMs = HAS_SHARED_IO && probe ? probe.dueTimeMs - nowMs : this.#pollDelayMs;
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(this.#handleTimer, probe && !task ? pollDelayMs : HEARTBEAT_INTERVAL_MS);
+    this.#timer.setTimeout(this.#handleTimer, probe && !task ? pollDelayMs : HEARTBEAT_INTERVAL_MS);
     if (!task) return;
     this.#task = undefined;
     task();
@@ -90,7 +90,7 @@ export class Ticket {
   }
 
   stopHeartbeat(): void {
-    clearTimeout(this.#timer);
+    this.#timer.clearTimeout();
     this.#heartbeatTimeMs = -Infinity;
   }
 }
