@@ -159,7 +159,10 @@ function planLastClaim<T>(
   return shouldExtendTurn ? turn.footprint : undefined;
 }
 
-/** Every repetition increments `conflictCount` or `deferralCount`, and both are bounded. */
+/**
+ * Every repetition increments `conflictCount` or `deferralCount`, and both are bounded.
+ * @internal
+ */
 export async function runTransaction<T>(
   database: Database,
   { cache, queues }: TransactionState,
