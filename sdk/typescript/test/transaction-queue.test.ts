@@ -59,8 +59,11 @@ function assertConsecutive(results: PromiseSettledResult<TransactionOutput<numbe
   );
 }
 
-test("200 calls on one key take 2 bundles, and get their own results", async () => {
+test("200 calls on one key take 2 bundles, and get their own results", async (context) => {
   const { runCalls, countBundles, readCounter } = await createRemoteDatabase();
+  // A group starts no turn after 1 s, which these large writes take on a busy machine.
+  const nowMs = performance.now();
+  context.mock.method(performance, "now", () => nowMs);
   const results = await runCalls((transaction, index) => {
     // Without the removal of overwritten sets, these would fill 12 bundles.
     transaction.setValue(["document"], "x".repeat(60_000));
