@@ -42,6 +42,8 @@ pub struct MoveConfig {
     pub stall_timeout: Duration,
     /// The size of the move log at which an unsealed move is aborted, because writes are faster than the transfer.
     pub max_log_bytes: u64,
+    /// The size that an unsealed move may add to a shard near its disk reserve. Beyond it, the move is aborted.
+    pub max_full_disk_bytes: u64,
 }
 
 impl Default for MoveConfig {
@@ -52,6 +54,7 @@ impl Default for MoveConfig {
             chunk_bytes: 512 << 10,
             stall_timeout: Duration::from_secs(60),
             max_log_bytes: 16 << 30,
+            max_full_disk_bytes: 16 << 20,
         }
     }
 }
@@ -297,6 +300,12 @@ impl MoveDriver {
             let mut transfer = Transfer::new(self, assignment, target, *cursor, latency_us, progress_us);
             let result = transfer.run_to_end().await;
             *known_cursor = Some(transfer.acknowledged_cursor);
+            if let Err(RequestError::Unknown(cause)) = &result
+                && cause.reason == UnknownReason::DiskFull
+            {
+                tracing::warn!(?route, generation, %cause, "aborting a move that would fill a disk");
+                self.abort_move(assignment).await?;
+            }
             result?;
         }
         match self.advance_source(assignment, target).await? {

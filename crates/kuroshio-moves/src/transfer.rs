@@ -60,6 +60,8 @@ pub(crate) struct Transfer<'a> {
     pub(crate) acknowledged_cursor: MoveCursor,
     unacknowledged_chunks: FuturesUnordered<BoxFuture<'a, Acknowledgment>>,
     unacknowledged_bytes: usize,
+    acknowledged_bytes: u64,
+    is_sealed: bool,
     window_bytes: usize,
     min_latency_us: u64,
     /// The time of the latest acknowledgment.
@@ -91,6 +93,8 @@ impl<'a> Transfer<'a> {
             acknowledged_cursor: cursor,
             unacknowledged_chunks: FuturesUnordered::new(),
             unacknowledged_bytes: 0,
+            acknowledged_bytes: 0,
+            is_sealed: false,
             window_bytes: MIN_WINDOW_CHUNK_COUNT * driver.config.chunk_bytes as usize,
             min_latency_us: latency_us,
             progress_us,
@@ -102,13 +106,13 @@ impl<'a> Transfer<'a> {
 
     /// Succeeds once the target is active.
     pub(crate) async fn run_to_end(&mut self) -> Result<(), RequestError> {
-        let (mut cursor, mut is_sealed) = (self.acknowledged_cursor.clone(), false);
+        let mut cursor = self.acknowledged_cursor.clone();
         while cursor != MoveCursor::End {
             // While commits pause, the remaining batches should not wait for acknowledgments.
-            while self.unacknowledged_bytes >= self.window_bytes << u32::from(is_sealed) {
+            while self.unacknowledged_bytes >= self.window_bytes << u32::from(self.is_sealed) {
                 self.wait_for_acknowledgment().await?;
             }
-            let (chunk, reservation) = self.read_reserved_chunk(cursor, is_sealed).await?;
+            let (chunk, reservation) = self.read_reserved_chunk(cursor).await?;
             let is_current = chunk.is_current;
             cursor = chunk.end.clone();
             if chunk.start < chunk.end {
@@ -117,7 +121,7 @@ impl<'a> Transfer<'a> {
             if is_current && cursor != MoveCursor::End {
                 if self.is_target_close(&cursor) {
                     self.perform_source_step(MoveStep::Seal).await?;
-                    is_sealed = true;
+                    self.is_sealed = true;
                 } else {
                     self.sleep_for(TAIL_POLL_INTERVAL).await?;
                 }
@@ -133,12 +137,11 @@ impl<'a> Transfer<'a> {
     async fn read_reserved_chunk(
         &mut self,
         start: MoveCursor,
-        is_sealed: bool,
     ) -> Result<(MoveChunk, Reservation), RequestError> {
         let (budget, chunk_bytes) = (&self.driver.chunk_budget, self.select_chunk_bytes(&start) as usize);
         let mut reservation = budget.create_reservation(Some(self.assignment.route.database.0));
         while reservation.add_bytes(chunk_bytes).is_err()
-            && !is_sealed
+            && !self.is_sealed
             && !self.unacknowledged_chunks.is_empty()
         {
             self.wait_for_acknowledgment().await?;
@@ -186,7 +189,19 @@ impl<'a> Transfer<'a> {
                 status.log_bytes, config.max_log_bytes
             )));
         }
+        self.is_sealed |= matches!(status.residence, Residence::Sealed { .. });
+        self.require_disk_space("source", &status, status.log_bytes)?;
         status.chunk.ok_or_else(|| build_interruption(format!("the source is {:?}", status.residence)))
+    }
+
+    /// Fails if the move has added `added_bytes` to the shard with `status`, which needs its remaining space.
+    fn require_disk_space(&self, side: &str, status: &MoveStatus, added_bytes: u64) -> Result<(), Unknown> {
+        if status.is_disk_full && !self.is_sealed && added_bytes > self.driver.config.max_full_disk_bytes {
+            let message =
+                format!("the {side} is near its disk reserve after {added_bytes} bytes of the move");
+            return Err(Unknown::new(UnknownReason::DiskFull, message));
+        }
+        Ok(())
     }
 
     async fn send_chunk(&mut self, chunk: MoveChunk, reservation: Reservation) -> Result<(), RequestError> {
@@ -272,6 +287,8 @@ impl<'a> Transfer<'a> {
         }
         self.unacknowledged_bytes -= size_bytes;
         self.driver.metrics.lock().transferred_bytes += size_bytes as u64;
+        self.acknowledged_bytes += size_bytes as u64;
+        self.require_disk_space("target", &status, self.acknowledged_bytes)?;
         *self.progress_us = self.driver.read_time_us();
 
         let latency_us = *self.progress_us - sent_us;

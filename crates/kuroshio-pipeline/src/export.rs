@@ -41,6 +41,8 @@ pub(crate) struct ChunkRead {
     pub unapplied_batches: Vec<LoggedBatch>,
     pub committed: Descriptor,
     pub fences: FenceSet,
+    /// See [`MoveStatus::is_disk_full`](kuroshio_proto::MoveStatus::is_disk_full).
+    pub is_disk_full: bool,
 }
 
 impl ChunkRead {

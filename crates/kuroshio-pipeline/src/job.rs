@@ -155,6 +155,7 @@ impl Task {
             Self::ReadChunk { read, term, reply, .. } => {
                 let status = MoveStatus {
                     chunk: Some(read.read_chunk(view)?),
+                    is_disk_full: read.is_disk_full,
                     ..read.committed.get_move_status(*term)
                 };
                 *reply = encode_result(&Ok(Response::Move(Box::new(status))));

@@ -148,7 +148,7 @@ pub struct MoveStatus {
     pub conflicting_shard: Option<ShardId>,
     /// The size of the move log.
     pub log_bytes: u64,
-    /// Whether a replica of the shard is at its disk reserve. It is false in an answer with a chunk.
+    /// Whether a replica of the shard is near its disk reserve, so that a large move must not take the remaining space.
     pub is_disk_full: bool,
     /// The answer to `ReadChunk`, unless the export has ended.
     pub chunk: Option<MoveChunk>,

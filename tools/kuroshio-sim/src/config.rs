@@ -189,6 +189,7 @@ impl SimulationConfig {
                 chunk_bytes: random.choose_value(&[256, 2 << 10, 512 << 10]),
                 stall_timeout: Duration::from_secs(random.choose_value(&[2, 60])),
                 max_log_bytes: random.choose_value(&[2 << 10, 16 << 30, 16 << 30]),
+                ..MoveConfig::default()
             },
             log: LogOptions {
                 segment_bytes: random.choose_value(&[1 << 10, 4 << 10, 16 << 10]),

@@ -38,6 +38,9 @@ use crate::sequencer::{FinalEffect, Input};
 const MAX_WAITING_STEP_BYTES: usize = 64 << 20;
 /// The bound on the `max_bytes` of `ReadChunk`.
 const MAX_CHUNK_BYTES: usize = 4 << 20;
+/// The space above the disk reserve that large moves leave to the commits of other databases. It covers the unacknowledged
+/// chunks of a transfer.
+const MOVE_DISK_MARGIN_BYTES: u64 = 128 << 20;
 
 /// The state of a database that takes part in a move, or has requests that wait for one.
 #[derive(Default)]
@@ -69,6 +72,10 @@ struct HeldRequest {
 
 fn encode_invalid_request(message: String) -> Bytes {
     encode_result(&Err(InvalidRequest::new(message).into()))
+}
+
+fn is_near_disk_reserve(context: &Context) -> bool {
+    context.disk.get_credit().get_bytes(DiskPriority::Growth) < MOVE_DISK_MARGIN_BYTES
 }
 
 impl Header {
@@ -382,7 +389,7 @@ impl Database {
             MoveStep::Discard => applied.get_import_cursor(generation).is_some(),
         };
         if !is_unfinished {
-            let is_disk_full = context.disk.refuses_growth();
+            let is_disk_full = is_near_disk_reserve(context);
             let status = MoveStatus { is_disk_full, ..self.committed.get_move_status(context.term) };
             let reply = encode_result(&Ok(Response::Move(Box::new(status))));
             // The source of a complete copy is sealed on this reply alone, so it must prove a quorum.
@@ -502,7 +509,16 @@ impl Database {
         let read_count = (start > MoveCursor::Log(applied.batch_count)).then_some(0);
         let (max_bytes, committed) = ((max_bytes as usize).clamp(1, MAX_CHUNK_BYTES), self.committed.clone());
         let fences = context.gate.token_fences.get_fences().clone();
-        let read = Box::new(ChunkRead { start, max_bytes, applied, unapplied_batches, committed, fences });
+        let is_disk_full = is_near_disk_reserve(context);
+        let read = Box::new(ChunkRead {
+            start,
+            max_bytes,
+            applied,
+            unapplied_batches,
+            committed,
+            fences,
+            is_disk_full,
+        });
         let task = Task::ReadChunk { query, read, term: context.term, reply: Bytes::new() };
         self.dispatch_task(task, read_count, context)
     }

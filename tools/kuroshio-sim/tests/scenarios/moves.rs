@@ -368,3 +368,43 @@ fn target_at_its_disk_reserve_takes_only_the_chunks_of_a_sealed_source() {
         }
     }
 }
+
+#[test]
+fn large_move_is_aborted_before_either_shard_reaches_its_disk_reserve() {
+    for (full_node, max_full_disk_bytes, expected) in [
+        (REMOTE_NODES[1], 8 << 10, false),
+        (B, 8 << 10, false),
+        (REMOTE_NODES[1], 16 << 20, true),
+        (B, 16 << 20, true),
+    ] {
+        let mut target = None;
+        let mut scenario = Scenario::start(|setup| {
+            setup.config = SimulationConfig::new(&[5, 3], RTT_MS.into());
+            (setup.config.moves.chunk_bytes, setup.config.moves.max_full_disk_bytes) =
+                (2048, max_full_disk_bytes);
+            target = Some(setup.config.add_shard(REMOTE_NODES.to_vec()));
+        });
+        let write_rows = |scenario: &mut Scenario| {
+            for index in 0..10u32 {
+                let value = Value::Bytes(vec![0; 2048].into());
+                scenario.commit_mutations(vec![Mutation::Set {
+                    key: key!["item", index],
+                    value,
+                    expiry: None,
+                }]);
+            }
+        };
+        write_rows(&mut scenario);
+        // The reserve is 256 MiB.
+        scenario.simulation.write_foreign_file(full_node, (256 + 64) << 20);
+        scenario.simulation.run_for(SECOND);
+        let task =
+            scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target.unwrap()));
+        scenario
+            .simulation
+            .wait_until("the export begins", |simulation| !simulation.list_move_steps().is_empty());
+        write_rows(&mut scenario);
+        assert_eq!(scenario.simulation.wait_for_task(task), expected, "node {full_node} is nearly full");
+        scenario.finish();
+    }
+}
