@@ -17,7 +17,7 @@ use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 use tokio::sync::mpsc;
 
 use crate::chain::validate_succession;
-use crate::load::Load;
+use crate::load::{Load, fetch_skipped_count};
 use crate::object::ObjectName;
 use crate::{Chain, Point, Restorer};
 
@@ -81,12 +81,18 @@ pub(crate) async fn restore_chain(
     );
     let connection =
         restorer.connection.with_name(definition.name.as_str()).route_through(&definition.home_region).await;
+    // Under the name of the source, the shard continues above the source's numbers.
+    let skipped_count = match definition.name == chain.database {
+        true => 0,
+        false => fetch_skipped_count(&restorer.connection.with_name(chain.database.as_str())).await,
+    };
     let load = Load::begin_load(
         &connection,
         &definition,
         rand::random(),
         chain.get_first_state(),
         chain.last_point.sequence,
+        skipped_count,
     )
     .await?;
     let mut restore = Restore { load };

@@ -197,7 +197,7 @@ pub async fn import_database(
                 let (max_sequence, total_bytes) = source.survey_entries().await?;
                 let point = Point { sequence: max_sequence, time_ms: REFERENCE_TIME_MS };
                 (
-                    Load::begin_load(connection, &definition, load_id, point, max_sequence).await?,
+                    Load::begin_load(connection, &definition, load_id, point, max_sequence, 0).await?,
                     Some(total_bytes),
                 )
             }

@@ -503,6 +503,11 @@ async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
     scenario.write_value("game", "new").await;
 
     copy_database(&scenario, "game", "later");
+    let mut sequences = Vec::new();
+    for name in ["earlier", "game", "later"] {
+        sequences.push(scenario.fetch_feed_starts(name).await[0].parse::<u64>().unwrap());
+    }
+    assert!(sequences.is_sorted(), "the sequence numbers are {sequences:?}");
     for after in scenario.fetch_feed_starts("game").await {
         for name in ["later", "earlier"] {
             assert_eq!(scenario.fetch_feed_status(name, &after).await, 410, "{name} after {after}");
