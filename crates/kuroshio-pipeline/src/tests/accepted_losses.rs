@@ -167,3 +167,23 @@ fn source_of_a_lost_move_yields_only_without_a_later_event() {
         assert_eq!(perform_step(&mut host, MoveStep::Yield { target, last_event }).residence, expected);
     }
 }
+
+/// An open bug: see `journal/bugs/open/lost-versionstamp-passes-check.md`. The two hosts draw the same epoch id.
+#[test]
+#[should_panic(expected = "the lost versionstamp has passed")]
+fn versionstamp_of_an_unnoticed_loss_fails_its_check_in_an_epoch_with_the_same_id() {
+    let [mut lost, mut resumed] = [(); 2].map(|()| start_host(PipelineConfig::default(), Default::default()));
+    let commit_bundle = |host: &mut Host, checks, number| {
+        let mutations = vec![Mutation::Set { key: key!["gold"], value: Value::Int(number), expiry: None }];
+        let operation = Operation::new_commit(host.generate_id(), Bundle { checks, mutations });
+        match call_database(host, DATABASE, operation) {
+            Response::Outcome(Outcome::Committed(commit)) => Some(commit.versionstamp),
+            _ => None,
+        }
+    };
+    let expected = commit_bundle(&mut lost, Vec::new(), 1);
+    resumed.advance_time(1000);
+    commit_bundle(&mut resumed, Vec::new(), 2).unwrap();
+    let checks = vec![Check::Versionstamp { key: key!["gold"], expected }];
+    assert_eq!(commit_bundle(&mut resumed, checks, 3), None, "the lost versionstamp has passed");
+}

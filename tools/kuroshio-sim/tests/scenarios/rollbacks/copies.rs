@@ -1,8 +1,10 @@
 //! Single rollbacks whose result is fixed: which copy serves, or that the operator must select one.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use kuroshio_catalog::{DatabaseDefinition, SettingsUpdate};
+use kuroshio_catalog::{DatabaseDefinition, MembershipChange, NodeDefinition, SettingsUpdate};
 use kuroshio_proto::*;
 use kuroshio_sim::RollbackScope;
 
@@ -10,13 +12,12 @@ use super::disaster::*;
 use crate::scenario::*;
 
 const SOURCE_LOSS: Loss = Loss { has_catalog: false, has_source: true, has_target: false };
+const TOTAL_LOSS: Loss = Loss { has_catalog: true, has_source: true, has_target: true };
 
 /// Returns a cluster whose images will precede all lost operations.
 fn start_disaster(loss: Loss, scope: RollbackScope, isolated_node: Option<NodeId>) -> Disaster {
     let case = Case { loss, image_step_count: 0, lost_step_count: usize::MAX, scope, isolated_node, seed: 0 };
-    let mut disaster = Disaster::start(case);
-    disaster.create_filled_database();
-    disaster
+    Disaster::start(case)
 }
 
 /// Resumes from before a move to the target, which has the commit 1.
@@ -40,6 +41,7 @@ fn reconcile_and_read_copies(disaster: &mut Disaster) -> Vec<Vec<usize>> {
 fn commit_to_the_resumed_source_of_a_finished_move_is_reported() {
     for scope in [RollbackScope::DataDisk, RollbackScope::Directory] {
         let mut disaster = start_disaster(SOURCE_LOSS, scope, Some(TARGET));
+        disaster.create_filled_database();
         lose_move(&mut disaster);
         assert_eq!(disaster.commit_at_stale_route(SOURCE), Some(2));
         assert_eq!(reconcile_and_read_copies(&mut disaster), [[0, 1], [0, 2]]);
@@ -51,6 +53,7 @@ fn commit_to_the_resumed_source_of_a_finished_move_is_reported() {
 fn diverged_copy_is_reported_after_the_other_has_moved_twice() {
     let loss = Loss { has_catalog: true, ..SOURCE_LOSS };
     let mut disaster = start_disaster(loss, RollbackScope::DataDisk, Some(TARGET));
+    disaster.create_filled_database();
     lose_move(&mut disaster);
     disaster.run_operator(10 * SECOND);
     disaster.call_gateway(CATALOG[0], async |gateway| {
@@ -65,6 +68,7 @@ fn diverged_copy_is_reported_after_the_other_has_moved_twice() {
 fn copy_on_the_resumed_source_serves_if_the_target_has_lost_the_database() {
     let loss = Loss { has_target: true, ..SOURCE_LOSS };
     let mut disaster = start_disaster(loss, RollbackScope::DataDisk, None);
+    disaster.create_filled_database();
     lose_move(&mut disaster);
     assert_eq!(reconcile_and_read_copies(&mut disaster), [[0]]);
     disaster.require_usable_name();
@@ -74,6 +78,7 @@ fn copy_on_the_resumed_source_serves_if_the_target_has_lost_the_database() {
 #[test]
 fn resumed_source_without_a_commit_is_freed_although_it_has_expired_a_key() {
     let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, Some(TARGET));
+    disaster.create_filled_database();
     disaster.call_gateway(CATALOG[0], async |gateway| {
         let settings = SettingsUpdate { feed_retention_ms: Some(1), ..SettingsUpdate::default() };
         let definition = DatabaseDefinition { settings, ..build_definition(SOURCE) };
@@ -95,6 +100,7 @@ fn resumed_source_without_a_commit_is_freed_although_it_has_expired_a_key() {
 #[test]
 fn database_is_missing_if_its_shards_forward_it_to_each_other() {
     let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, None);
+    disaster.create_filled_database();
     disaster.call_gateway(CATALOG[0], async |gateway| gateway.move_database(TARGET).await);
     disaster.lose_operations(async |gateway| {
         gateway.move_database(SOURCE).await;
@@ -107,16 +113,7 @@ fn database_is_missing_if_its_shards_forward_it_to_each_other() {
 
 #[test]
 fn deletion_of_a_lost_database_does_not_reach_its_successor() {
-    let loss = Loss { has_catalog: true, has_source: true, has_target: true };
-    let case = Case {
-        loss,
-        image_step_count: 0,
-        lost_step_count: usize::MAX,
-        scope: RollbackScope::DataDisk,
-        isolated_node: None,
-        seed: 0,
-    };
-    let mut disaster = Disaster::start(case);
+    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
     disaster.lose_operations(async |gateway| {
         gateway.catalog.create_databases(vec![build_definition(SOURCE)]).await.unwrap();
         assert_eq!(gateway.catalog.fetch_database(NAME).await.unwrap().unwrap().revision, 1);
@@ -135,4 +132,44 @@ fn deletion_of_a_lost_database_does_not_reach_its_successor() {
             matches!(deletion, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict)
         );
     });
+}
+
+/// An open bug: see `journal/bugs/open/both-sides-of-lost-move-commit.md`.
+#[test]
+#[should_panic(expected = "no history has all commits")]
+fn one_history_has_the_commits_to_both_sides_of_a_lost_move() {
+    let mut disaster =
+        start_disaster(Loss { has_catalog: true, ..SOURCE_LOSS }, RollbackScope::DataDisk, Some(TARGET));
+    disaster.create_filled_database();
+    lose_move(&mut disaster);
+    disaster.commit_at_stale_route(SOURCE);
+    assert_eq!(reconcile_and_read_copies(&mut disaster).len(), 1, "no history has all commits");
+}
+
+/// An open bug: see `journal/bugs/open/resumed-catalog-repeats-ids.md`.
+#[test]
+#[should_panic(expected = "two nodes have one id")]
+fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
+    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    let register_node = async |gateway: Gateway, name: &str, disk| {
+        let definition = NodeDefinition {
+            name: name.into(),
+            region: "region-0".into(),
+            zone: "zone-1".into(),
+            peer_address: format!("{name}:1"),
+            client_url: format!("http://{name}"),
+            disk: DiskId(disk),
+            core_count: 1,
+            lost_node_ids: [].into(),
+        };
+        let topology =
+            gateway.catalog.change_membership(&MembershipChange::AddNode(definition)).await.unwrap();
+        topology.find_node(name).unwrap().spec.id
+    };
+    let lost_id = Rc::new(Cell::new(None));
+    let task_id = lost_id.clone();
+    disaster.lose_operations(async move |gateway| task_id.set(Some(register_node(gateway, "lost", 1).await)));
+    disaster.resume_from_images();
+    let id = disaster.call_gateway(CATALOG[0], async move |gateway| register_node(gateway, "new", 2).await);
+    assert_ne!(id, lost_id.get().unwrap(), "two nodes have one id");
 }
