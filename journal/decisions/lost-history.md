@@ -30,6 +30,8 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 
 ## What remains
 
+[Lineages](lineages.md) have since ended the rows on moves and unused copies.
+
 | Holder or identifier | State |
 |---|---|
 | Token ids and secrets | Random. A lost revocation is lost, and must be repeated |
