@@ -28,6 +28,8 @@ seal whose target is lost, and removes a pointer of a cycle. Each decision uses 
 
 - A tombstone whose target had lost it could not move again, so the name could not be created in another region. The deletion is now sent again first.
 - The leader of a stray copy marked the routed one again just after `select-copy`. It now reads its own copy a second time.
+- A batch that is written in parts had its whole lineage in each. After a crash between two parts, that named a commit that never existed, and a later move was not released. One of the first
+  1,000 random seeds showed it. An assertion now makes the pipeline's model test fail without the fix.
 - The first scenarios lacked the gateways' lease renewal, without which a copy of the catalog at the same sequence number is never compared.
 
 ## Costs

@@ -35,6 +35,13 @@ impl Lineage {
         record_epoch(&mut self.commits, position, |last| last.history_id.epoch_id == epoch_id);
     }
 
+    /// Ends the lineage of a batch at `sequence`, for the part of that batch that is written on its own.
+    pub fn limit_sequence(&mut self, sequence: u64) {
+        if let Some(last) = self.commits.last_mut() {
+            last.sequence = last.sequence.min(sequence);
+        }
+    }
+
     /// Returns whether the history has the commit at `position`, or `None` if that precedes the remembered epochs.
     pub fn contains_commit(&self, position: FeedPosition) -> Option<bool> {
         let index = self.commits.partition_point(|commit| commit.sequence < position.sequence);

@@ -344,6 +344,7 @@ impl Database {
             resolved.shrink_buffers();
             self.evaluated.header =
                 Header { sequence: predecessor.sequence + bundle_count, ..batch.header.clone() };
+            self.evaluated.header.lineage.limit_sequence(self.evaluated.header.sequence);
             self.write_batch(predecessor, resolved, floors, FinalEffect::None, Vec::new(), context);
             if batch.pinned_sequence <= self.evaluated.header.sequence {
                 self.transfer_fetched_bytes(std::mem::take(&mut batch.fetched_bytes));
@@ -594,6 +595,11 @@ impl Database {
         if bundle_count > 0 {
             let last_sequence = predecessor.sequence + bundle_count;
             assert_eq!(last_sequence, header.sequence, "the batch must directly follow {predecessor:?}");
+            let last_commit = header.lineage.commits.last();
+            debug_assert!(
+                last_commit.is_none_or(|commit| commit.sequence <= last_sequence),
+                "the lineage ends at {last_commit:?}, expected at most the sequence {last_sequence}"
+            );
             contents.feed_bytes += resolved.measure_feed_record() as u64;
             contents.oldest_feed_time_ms = select_earliest(contents.oldest_feed_time_ms, floors.time_ms);
         }
