@@ -320,7 +320,8 @@ impl ExportedOutcome {
             Self::Original { outcome, .. } => is_valid_outcome(outcome),
             Self::OriginalWithKeys { outcome, result_keys, .. } => {
                 result_keys.len() <= MAX_MUTATION_COUNT
-                    && result_keys.iter().all(|key| key.len() <= MAX_KEY_BYTES)
+                    // The destination of a pop ends with a length.
+                    && result_keys.iter().all(|key| key.len() <= MAX_KEY_BYTES + size_of::<u16>())
                     && is_valid_outcome(outcome)
             }
         })

@@ -13,9 +13,25 @@ use crate::report::require;
 use crate::requests::{Request, RequestIndex};
 use crate::timeline::{Timeline, describe_call};
 
-/// Returns whether an erasure of `range` removes the values of `key`.
-pub(crate) fn covers_key(range: &KeyRange, key: &Key) -> bool {
-    range.contains_key(key) || find_queue_key(key).is_some_and(|key| range.contains_key(&key))
+/// The key of a value in an outcome.
+pub(crate) struct ValueKey<'a> {
+    key: &'a Key,
+    /// The key to which a pop has moved the value.
+    moved_key: Option<Key>,
+}
+
+impl<'a> From<&'a Key> for ValueKey<'a> {
+    fn from(key: &'a Key) -> Self {
+        Self { key, moved_key: None }
+    }
+}
+
+/// Returns whether an erasure of `range` removes the value with these keys.
+pub(crate) fn covers_key(range: &KeyRange, ValueKey { key, moved_key }: &ValueKey) -> bool {
+    let is_covered = |key: &Key| {
+        range.contains_key(key) || find_queue_key(key).is_some_and(|key| range.contains_key(&key))
+    };
+    is_covered(key) || moved_key.as_ref().is_some_and(is_covered)
 }
 
 /// Iterates over the erased ranges of `bundle`.
@@ -30,13 +46,13 @@ pub(crate) fn iter_erased_ranges(bundle: &Bundle) -> impl Iterator<Item = &KeyRa
 pub(crate) fn erase_values(
     outcome: &Outcome,
     bundle: &Bundle,
-    is_erased: impl Fn(usize, &Key) -> bool,
+    is_erased: impl Fn(usize, &ValueKey) -> bool,
 ) -> Outcome {
     let mut outcome = outcome.clone();
     match &mut outcome {
         Outcome::NotCommitted(rejection) => {
             for (index, check) in rejection.failed_checks.iter_mut().enumerate() {
-                if check.entry.as_ref().is_some_and(|entry| is_erased(index, &entry.key)) {
+                if check.entry.as_ref().is_some_and(|entry| is_erased(index, &(&entry.key).into())) {
                     (check.entry, check.is_erased) = (None, true);
                 }
             }
@@ -50,9 +66,18 @@ pub(crate) fn erase_values(
                     }
                     _ => None,
                 };
+                let is_entry_erased = |Entry { key, .. }: &Entry| {
+                    let moved_key = match mutation {
+                        Mutation::Pop { prefix, into: Some(into), .. } => {
+                            key.strip_prefix(&prefix[..]).map(|suffix| into.append_bytes(suffix))
+                        }
+                        _ => None,
+                    };
+                    is_erased(index, &ValueKey { key, moved_key })
+                };
                 let (erased_entries, entries): (Vec<_>, _) =
-                    get_entries(result).iter().cloned().partition(|entry| is_erased(index, &entry.key));
-                if key.is_some_and(|key| is_erased(index, &key)) {
+                    get_entries(result).iter().cloned().partition(is_entry_erased);
+                if key.is_some_and(|key| is_erased(index, &(&key).into())) {
                     *result = MutationResult::Erased;
                 } else if !erased_entries.is_empty() {
                     *result = MutationResult::RemainingEntries(entries);
@@ -71,13 +96,13 @@ fn get_entries(result: &MutationResult) -> &[Entry] {
 }
 
 /// Returns whether `answer` marks the value of `key` in its element `index` as erased.
-pub(crate) fn lacks_value(answer: &Outcome, index: usize, key: &Key) -> bool {
+pub(crate) fn lacks_value(answer: &Outcome, index: usize, ValueKey { key, .. }: &ValueKey) -> bool {
     match answer {
         Outcome::NotCommitted(rejection) => {
             rejection.failed_checks.get(index).is_some_and(|check| check.is_erased)
         }
         Outcome::Committed(commit) => commit.results.get(index).is_some_and(|result| {
-            result.is_erased() && get_entries(result).iter().all(|entry| entry.key != *key)
+            result.is_erased() && get_entries(result).iter().all(|entry| entry.key != **key)
         }),
     }
 }
@@ -100,7 +125,8 @@ pub fn are_equal_except_for_erasures<'a>(
 
 /// Returns whether `answer` to `bundle` has a value that an erasure in `erasing_bundle` covers.
 pub fn has_covered_value(answer: &Outcome, bundle: &Bundle, erasing_bundle: &Bundle) -> bool {
-    let is_covered = |_, key: &Key| iter_erased_ranges(erasing_bundle).any(|range| covers_key(range, key));
+    let is_covered =
+        |_, key: &ValueKey| iter_erased_ranges(erasing_bundle).any(|range| covers_key(range, key));
     erase_values(answer, bundle, is_covered) != *answer
 }
 

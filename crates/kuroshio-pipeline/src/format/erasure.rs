@@ -8,7 +8,7 @@ use kuroshio_proto::{Entry, Erasure, Key, KeyRange, MutationResult, Outcome};
 use kuroshio_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
-use super::recorded_reply::RecordedReply;
+use super::recorded_reply::{RecordedReply, build_moved_key};
 use crate::evaluator::matches_queue_key;
 
 /// The key suffix of the next record that a sweep visits.
@@ -89,7 +89,7 @@ impl ErasureFilter {
         if self.erasures.is_empty() { 0 } else { reply.len() as u64 * (16 + self.erasures.len() as u64 / 4) }
     }
 
-    /// Returns the `reply` of a record without its erased values, or `None` if it has none. The result is shorter.
+    /// Returns the `reply` of a record without its erased values, or `None` if it has none. The result is not longer.
     pub fn erase_reply(&self, reply: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         if self.erasures.is_empty() || reply.is_empty() {
             return Ok(None);
@@ -100,7 +100,7 @@ impl ErasureFilter {
     }
 
     /// Returns whether the outcome `sequence` must not show a value of `key`.
-    fn covers_key(&self, key: &Key, sequence: u64) -> bool {
+    fn covers_key(&self, key: &[u8], sequence: u64) -> bool {
         let is_erased = |key: &[u8]| {
             self.erasures
                 .iter()
@@ -112,31 +112,55 @@ impl ErasureFilter {
     /// Returns whether it changed `outcome`.
     fn erase_values(&self, outcome: &mut Outcome, result_keys: &mut Vec<Key>) -> bool {
         let (sequence, mut has_changed) = (outcome.get_sequence(), false);
-        let mut is_erased = |key: &Key| {
-            let is_covered = self.covers_key(key, sequence);
-            has_changed |= is_covered;
-            is_covered
-        };
+        let is_erased = |key: &[u8]| self.covers_key(key, sequence);
         match outcome {
             Outcome::NotCommitted(rejection) => {
                 for check in &mut rejection.failed_checks {
-                    check.is_erased |= check.entry.take_if(|entry| is_erased(&entry.key)).is_some();
+                    if check.entry.take_if(|entry| is_erased(&entry.key)).is_some() {
+                        (check.is_erased, has_changed) = (true, true);
+                    }
                 }
             }
             Outcome::Committed(commit) => {
                 let mut keys = std::mem::take(result_keys).into_iter();
                 for result in &mut commit.results {
-                    match result {
-                        MutationResult::Value(_) | MutationResult::Score(_) => match keys.next() {
-                            Some(key) if is_erased(&key) => *result = MutationResult::Erased,
-                            key => result_keys.extend(key),
+                    let is_counter = matches!(result, MutationResult::Value(_));
+                    if !is_counter && !matches!(result, MutationResult::Score(_)) {
+                        continue;
+                    }
+                    let key = keys.next();
+                    // A counter of release `08ba9a9b` has no key, so it may be in any range.
+                    let is_covered = key.as_deref().map_or_else(
+                        || {
+                            is_counter
+                                && self.erasures.iter().any(|erasure| sequence < erasure.before_sequence)
                         },
-                        MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
-                            if entries.extract_if(.., |Entry { key, .. }| is_erased(key)).count() > 0 {
-                                *result = MutationResult::RemainingEntries(std::mem::take(entries));
-                            }
-                        }
-                        MutationResult::Empty | MutationResult::Key(_) | MutationResult::Erased => {}
+                        is_erased,
+                    );
+                    if is_covered {
+                        (*result, has_changed) = (MutationResult::Erased, true);
+                    } else {
+                        result_keys.extend(key);
+                    }
+                }
+                for result in &mut commit.results {
+                    let (MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries)) =
+                        result
+                    else {
+                        continue;
+                    };
+                    let destination = keys.next();
+                    let is_covered = |Entry { key, .. }: &mut Entry| {
+                        let moved_key =
+                            destination.as_ref().and_then(|destination| build_moved_key(destination, key));
+                        is_erased(key) || moved_key.is_some_and(|key| is_erased(&key))
+                    };
+                    let erased_count = entries.extract_if(.., is_covered).count();
+                    result_keys
+                        .extend(destination.map(|key| if entries.is_empty() { Key::default() } else { key }));
+                    if erased_count > 0 {
+                        (*result, has_changed) =
+                            (MutationResult::RemainingEntries(std::mem::take(entries)), true);
                     }
                 }
             }

@@ -3,13 +3,14 @@
 //! 1. A restored record has a [`RestoredPrefix`], because its outcome has a sequence number of another database.
 //! 2. An outcome does not name the keys of its counters and scores, by which an erasure finds them. So a tag and those
 //!    *result keys* precede it. The records of release `08ba9a9b` and earlier lack them. An outcome that
-//!    [resembles a substitute's](super::legacy_restore) has the tag without keys.
+//!    [resembles a substitute's](super::legacy_restore) has the tag without keys. If a pop has moved entries, the
+//!    keys end with one *destination* for each pop and claim; see [`build_destination`]. Release `3fea47d4` ignores those.
 
 use std::borrow::Cow;
 
 use kuroshio_proto::rank_tree::build_member_key;
 use kuroshio_proto::transfer::RequestStatus;
-use kuroshio_proto::{Bundle, Key, Mutation, OperationResult, Outcome, Response, codec};
+use kuroshio_proto::{Bundle, Key, Mutation, MutationResult, OperationResult, Outcome, Response, codec};
 use kuroshio_storage::StorageError;
 
 use super::legacy_restore::find_substitute_status;
@@ -114,16 +115,36 @@ pub(crate) fn decode_record_sequence(reply: &[u8]) -> Result<u64, StorageError> 
 }
 
 /// Iterates over the result keys of `bundle`, whose outcome is `outcome`.
-fn iter_result_keys<'a>(
-    bundle: &'a Bundle,
-    outcome: &Outcome,
-) -> impl Iterator<Item = Cow<'a, Key>> + use<'a> {
+fn iter_result_keys<'a>(bundle: &'a Bundle, outcome: &'a Outcome) -> impl Iterator<Item = Cow<'a, Key>> {
+    let results = if let Outcome::Committed(commit) = outcome { &commit.results[..] } else { &[] };
     let mutations = if let Outcome::Committed(_) = outcome { &bundle.mutations[..] } else { &[] };
-    mutations.iter().filter_map(|mutation| match mutation {
+    let destinations = mutations.iter().zip(results).filter_map(|pair| match pair {
+        (Mutation::Pop { prefix, into: Some(into), .. }, MutationResult::Entries(entries))
+            if !entries.is_empty() =>
+        {
+            Some(build_destination(prefix, into))
+        }
+        (_, MutationResult::Entries(_)) => Some(Key::default()),
+        _ => None,
+    });
+    let has_destination = destinations.clone().any(|destination| !destination.is_empty());
+    let value_keys = mutations.iter().filter_map(|mutation| match mutation {
         Mutation::Counter { key, .. } => Some(Cow::Borrowed(key)),
         Mutation::SetScore { prefix, member, .. } => Some(Cow::Owned(build_member_key(prefix, member))),
         _ => None,
-    })
+    });
+    value_keys.chain(destinations.take_while(move |_| has_destination).map(Cow::Owned))
+}
+
+/// Returns `into`, followed by the length of the `prefix` that it replaces. A pop that moves nothing has an empty destination.
+fn build_destination(prefix: &Key, into: &Key) -> Key {
+    into.append_bytes(&(prefix.len() as u16).to_be_bytes())
+}
+
+/// Returns the key to which a pop with `destination` has moved the entry of `key`.
+pub(crate) fn build_moved_key(destination: &Key, key: &Key) -> Option<Vec<u8>> {
+    let (into, prefix_bytes) = destination.split_last_chunk()?;
+    Some([into, key.get(u16::from_be_bytes(*prefix_bytes).into()..)?].concat())
 }
 
 /// Appends the prefix that `outcome` of `bundle` needs, if any.

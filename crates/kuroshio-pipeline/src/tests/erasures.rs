@@ -7,6 +7,8 @@ use super::full_disk::{NO_POP_BYTES, NO_REQUEST_BYTES};
 use super::host::{Host, SHARD};
 use super::purges::fetch_status;
 use super::scenarios::{DATABASE, start_host};
+use crate::format::erasure::{ErasureFilter, ErasureQueue};
+use crate::format::recorded_reply::find_result;
 use crate::{PipelineConfig, list_request_sizes};
 
 const SECRET: &str = "private document";
@@ -198,4 +200,55 @@ fn retry_between_a_deletion_and_a_creation_returns_no_erased_value() {
             "{result:?}"
         );
     }
+}
+
+#[test]
+fn erasure_removes_the_entries_that_a_pop_has_moved_into_its_range() {
+    let mut host = start_host_with_player(PipelineConfig::default());
+    let build_set = |index: u32| Mutation::Set { key: key!["jobs", index], value: 1.into(), expiry: None };
+    let build_pop = |count, into| Mutation::Pop { prefix: key!["jobs"], count, min_count: count, into };
+    let mut mutations = Vec::from_iter((1..=4).map(build_set));
+    mutations.extend([
+        build_pop(1, None),
+        build_pop(3, Some(key!["player", "inbox"])),
+        Mutation::Counter { key: key!["bank"], operation: CounterOperation::UnsignedMax(5), expiry: None },
+    ]);
+    let commit = Operation::new_commit("move".parse().unwrap(), Bundle { checks: Vec::new(), mutations });
+    let Ok(Response::Outcome(Outcome::Committed(mut expected))) = host.execute_operation(commit.clone())
+    else {
+        panic!("expected a commit")
+    };
+    let MutationResult::Entries(entries) = expected.results[5].clone() else { panic!("{expected:?}") };
+    // The later erasures apply to a record that a sweep has rewritten.
+    for (erased_count, index) in (1..).zip(2..=4u32) {
+        let range =
+            KeyRange { start: key!["player", "inbox", index], end: key!["player", "inbox", index + 1] };
+        host.execute_mutations(Bundle::from_erased_range(range).mutations).unwrap();
+        host.advance_time(2000);
+        assert_eq!(fetch_status(&mut host).erasure_count, 0);
+        expected.results[5] = MutationResult::RemainingEntries(entries[erased_count..].to_vec());
+        let outcome = Outcome::Committed(expected.clone());
+        assert_eq!(host.execute_operation(commit.clone()), Ok(Response::Outcome(outcome)));
+    }
+}
+
+#[test]
+fn every_later_erasure_removes_a_counter_result_without_a_key() {
+    let mut host = start_host_with_player(PipelineConfig::default());
+    let operation = CounterOperation::UnsignedMax(0);
+    let mutations = vec![Mutation::Counter { key: key!["player", "gold"], operation, expiry: None }];
+    let commit = Operation::new_commit(host.generate_id(), Bundle { checks: Vec::new(), mutations });
+    let result = host.execute_operation(commit);
+    // Release `08ba9a9b` recorded only the result.
+    let (reply, sequence) = (codec::encode(&result), result.unwrap().get_outcome().unwrap().get_sequence());
+    let erase_reply = |before_sequence| {
+        let erasures = vec![Erasure { range: KeyRange::from_prefix(&key!["player"]), before_sequence }];
+        ErasureFilter::from(&ErasureQueue { erasures, ..ErasureQueue::default() })
+            .erase_reply(&reply)
+            .unwrap()
+    };
+    assert_eq!(erase_reply(sequence), None);
+    let erased_reply = erase_reply(sequence + 1).unwrap();
+    assert!(erased_reply.len() <= reply.len(), "{erased_reply:?} is longer than {reply:?}");
+    assert!(is_erased(&codec::decode(find_result(&erased_reply).unwrap()).unwrap()));
 }
