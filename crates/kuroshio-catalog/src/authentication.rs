@@ -28,7 +28,9 @@ const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The admin tokens of the specification that the node has loaded last.
 pub(crate) struct AdminTokens {
-    valid_hashes: [Option<TokenHash>; 2],
+    pub(crate) valid_hashes: [Option<TokenHash>; 2],
+    /// Whether a release up to `08ba9a9b` wrote the specification. Its tokens may have been retired without a tombstone.
+    is_legacy: bool,
     pub(crate) retired_secrets: Vec<SecretId>,
 }
 
@@ -36,7 +38,13 @@ impl AdminTokens {
     pub(crate) fn from_spec(spec: &ClusterSpec) -> Self {
         Self {
             valid_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash],
-            retired_secrets: spec.retired_admin_token_hashes.iter().map(TokenHash::get_secret_id).collect(),
+            is_legacy: spec.retired_admin_token_hashes.is_none(),
+            retired_secrets: spec
+                .retired_admin_token_hashes
+                .iter()
+                .flatten()
+                .map(TokenHash::get_secret_id)
+                .collect(),
         }
     }
 }
@@ -65,8 +73,11 @@ impl Catalog {
         if self.cache.is_secret_fenced(secret) {
             return Err(build_invalid_token_error());
         }
-        if self.admin_tokens.read().valid_hashes.contains(&Some(credential.hash)) {
-            let is_retired = self.cache.is_admin_token_retired(secret);
+        let AdminTokens { valid_hashes, is_legacy, .. } = *self.admin_tokens.read();
+        if valid_hashes.contains(&Some(credential.hash)) {
+            let is_unlisted =
+                || self.cache.get_legacy_admin_secrets().is_some_and(|secrets| !secrets.contains(&secret));
+            let is_retired = self.cache.is_admin_token_retired(secret) || is_legacy && is_unlisted();
             return if is_retired { Err(build_invalid_token_error()) } else { Ok(Grant::ClusterAdmin) };
         }
         self.require_membership()?;
@@ -91,7 +102,7 @@ impl Catalog {
 
     /// Refuses if this node's time has reached the `expires_at_ms` of `grant`. The error is retryable if the time may
     /// have reached it. Without `expires_at_ms`, it reads no clock.
-    pub fn require_unexpired_grant(&self, grant: &Grant) -> Result<(), Unknown> {
+    fn require_unexpired_grant(&self, grant: &Grant) -> Result<(), Unknown> {
         let Grant::Scoped(record) = grant else { return Ok(()) };
         let Some(expires_at_ms) = record.definition.expires_at_ms else { return Ok(()) };
         let now = self.client.cluster.read_clock();
@@ -221,10 +232,15 @@ impl Catalog {
         self.cache.advance_token_revision();
     }
 
-    /// Returns a number that changes whenever a token does. Read it before authenticating, and authenticate an
-    /// open stream again when it differs.
+    /// Returns a number that changes whenever a token does. Read it before authenticating, for [`Self::is_grant_current`].
     pub fn get_token_revision(&self) -> u64 {
         self.cache.get_token_revision()
+    }
+
+    /// Returns whether [`Self::authenticate_credential`] would still return the `grant` that it did at `token_revision`.
+    /// Whatever keeps a grant, such as a stream or a connection, must authenticate again once this is false.
+    pub fn is_grant_current(&self, grant: &Grant, token_revision: u64) -> bool {
+        self.get_token_revision() == token_revision && self.require_unexpired_grant(grant).is_ok()
     }
 
     /// Issues a token, which is then valid on every node. With `requested_id`, a second copy of the request is a `Conflict`.

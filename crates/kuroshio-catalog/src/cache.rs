@@ -269,6 +269,14 @@ impl CatalogCache {
         self.state.read().records.contains_key(&Record::RetiredAdminToken(secret).build_key())
     }
 
+    /// See [`Record::from_legacy_admin_secrets`].
+    pub(crate) fn get_legacy_admin_secrets(&self) -> Option<[SecretId; 2]> {
+        match self.state.read().records.get(&Record::build_legacy_admin_key())? {
+            &Record::Deletion(_, active, standby) => Some([active.0, standby].map(SecretId)),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_secret_fenced(&self, secret: SecretId) -> bool {
         self.inspect_fences(|fences| fences.contains_subject(FenceSubject::InvalidSecret(secret)))
     }
@@ -367,8 +375,9 @@ impl CatalogCache {
                 }
             };
             // The removal of a node is a fence too, so it can raise the floor above the authentication of a stream.
-            has_token_change |=
-                [Table::Token, Table::Node].iter().any(|table| table.get_range().contains_key(&key));
+            has_token_change |= [Table::Token, Table::Node, Table::Deletion]
+                .iter()
+                .any(|table| table.get_range().contains_key(&key));
             has_topology_change |= is_topology_key(&key);
         }
         has_token_change |= state.sequence.unwrap_or(0) < state.fences.get_floor();

@@ -89,7 +89,7 @@ impl ClusterSpec {
             shards,
             admin_token_hash,
             standby_admin_token_hash: None,
-            retired_admin_token_hashes: Vec::new(),
+            retired_admin_token_hashes: Some(Vec::new()),
             shards_per_node,
             cluster_version: ProtocolVersion::LATEST,
             later_topology: None,

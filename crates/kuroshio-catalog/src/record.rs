@@ -96,7 +96,8 @@ pub enum Record {
     /// A counter with the latest time in milliseconds at which a node allocated ids or requested a confirmation. Unlike
     /// the other counters, it does not repeat its values after the catalog has resumed from old disks.
     MaxTime(u64),
-    /// Ignored. Release `08ba9a9b` stored the time of the latest deletion of each name.
+    /// Release `08ba9a9b` stored the time of the latest deletion of each name. Those records are ignored, but see
+    /// [`Self::from_legacy_admin_secrets`].
     Deletion(DatabaseId, Incarnation, u64),
     /// A counter to which each bundle adds the database names that it inserts. It omits those of earlier releases.
     InsertedNameCount(u64),
@@ -111,6 +112,16 @@ pub enum Record {
 }
 
 impl Record {
+    /// Returns the list of the admin tokens that a specification of a release up to `08ba9a9b` may still accept. It uses the
+    /// id of no tenant database in a variant that every release copies and ignores, so it needs no cluster version.
+    pub(crate) fn from_legacy_admin_secrets([active, standby]: [SecretId; 2]) -> Self {
+        Self::Deletion(DatabaseId::TOKEN_FENCES, Incarnation(active.0), standby.0)
+    }
+
+    pub(crate) fn build_legacy_admin_key() -> Key {
+        Self::from_legacy_admin_secrets([SecretId(0); 2]).build_key()
+    }
+
     /// Returns the key under which the catalog stores the record.
     pub fn build_key(&self) -> Key {
         match self {

@@ -90,8 +90,9 @@ pub struct ClusterSpec {
     /// The hash of the next or the previous admin token, which is also valid during a rotation.
     pub standby_admin_token_hash: Option<TokenHash>,
     /// The hashes of the earlier admin tokens. A confirmation fences them, so that no earlier specification revives one.
-    #[serde(default)]
-    pub retired_admin_token_hashes: Vec<TokenHash>,
+    /// It is `None` in the files of releases up to `08ba9a9b`, which listed none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired_admin_token_hashes: Option<Vec<TokenHash>>,
     /// The number of zone-survivable shards that a region has for each of its nodes.
     pub shards_per_node: usize,
     /// The cluster version at the founding.

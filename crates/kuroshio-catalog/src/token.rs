@@ -261,6 +261,12 @@ pub enum Grant {
 }
 
 impl Grant {
+    /// Returns the `expires_at_ms` of the token, or `u64::MAX` if it has none.
+    pub fn get_expiry_ms(&self) -> u64 {
+        let Self::Scoped(record) = self else { return u64::MAX };
+        record.definition.expires_at_ms.unwrap_or(u64::MAX)
+    }
+
     /// Returns whether the caller has `access` to the named database.
     pub fn permits_access(&self, database_name: &str, access: Access) -> bool {
         match self {

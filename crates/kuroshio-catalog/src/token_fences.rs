@@ -38,6 +38,10 @@ fn build_version_key() -> Key {
     Table::TokenFence.build_key("version")
 }
 
+fn build_version_mutation() -> Mutation {
+    Mutation::Set { key: build_version_key(), value: Value::Int(0), expiry: None }
+}
+
 /// Returns the key of the sequence number from which the log is complete. Releases up to `08ba9a9b` kept no log.
 fn build_start_key() -> Key {
     Table::TokenFence.build_key("start")
@@ -62,7 +66,7 @@ pub(crate) fn build_fence_mutations(subjects: impl IntoIterator<Item = FenceSubj
     };
     let mut mutations: Vec<_> = subjects.into_iter().map(build_push).collect();
     if !mutations.is_empty() {
-        mutations.push(Mutation::Set { key: build_version_key(), value: Value::Int(0), expiry: None });
+        mutations.push(build_version_mutation());
     }
     mutations
 }
@@ -78,6 +82,8 @@ struct RecordedFences {
     sequence: u64,
     /// Fails after the next append.
     version_check: Check,
+    /// Whether the log lacks the fences of an earlier release, and the catalog has no list of its valid admin tokens.
+    needs_admin_list: bool,
 }
 
 /// The result of sending fences to every shard.
@@ -99,11 +105,11 @@ impl CatalogClient {
         let range = KeyRange::from_prefix(&build_log_prefix());
         let ranges =
             vec![RangeRead { range, limit: MAX_FENCE_COUNT as u32 + 1, reverse: true, count_only: false }];
-        let keys = vec![build_start_key(), build_version_key()];
+        let keys = vec![build_start_key(), build_version_key(), Record::build_legacy_admin_key()];
         let request = ReadRequest { keys, ranges, ..ReadRequest::default() };
         loop {
             let response = self.read_catalog(request.clone()).await?;
-            let ([start, version], [log]) = (&response.entries[..], &response.ranges[..]) else {
+            let ([start, version, admin_list], [log]) = (&response.entries[..], &response.ranges[..]) else {
                 return Err(build_response_type_error());
             };
             let &Some(Entry { value: Value::Int(start_sequence), .. }) = start else {
@@ -114,11 +120,14 @@ impl CatalogClient {
             };
             let fences: Vec<_> = log.entries.iter().map(decode_fence).collect::<Result<_, _>>()?;
             let floor = fences.get(MAX_FENCE_COUNT).map_or(0, |fence| fence.1).max(start_sequence as u64);
+            // A copy without the list accepts the admin tokens that it excludes.
+            let floor = floor.max(admin_list.as_ref().map_or(0, |entry| entry.versionstamp.sequence));
             let expected = version.as_ref().map(|entry| entry.versionstamp);
             return Ok(RecordedFences {
                 fences: FenceSet::new(floor, fences),
                 sequence: response.sequence,
                 version_check: Check::Versionstamp { key: build_version_key(), expected },
+                needs_admin_list: start_sequence > 0 && admin_list.is_none(),
             });
         }
     }
@@ -258,6 +267,25 @@ impl Catalog {
             let mut mutations = build_fence_mutations([FenceSubject::InvalidSecret(secret)]);
             mutations.push(tombstone.build_mutation());
             self.client.commit_bundle(Bundle { checks, mutations }).await?;
+        }
+        Ok(())
+    }
+
+    /// Retires every admin token of the releases up to `08ba9a9b` that this node does not accept, once for each cluster.
+    /// This node's specification may be outdated, so only an operator's confirmation calls it.
+    pub async fn record_admin_tokens(&self) -> Result<(), RequestError> {
+        if self.client.read_fences().await?.needs_admin_list {
+            let [active, standby] = self.admin_tokens.read().valid_hashes;
+            let secrets = [active, standby.or(active)]
+                .map(|hash| hash.map_or(SecretId(0), |hash| hash.get_secret_id()));
+            let list = Record::from_legacy_admin_secrets(secrets);
+            let checks = vec![Check::Versionstamp { key: list.build_key(), expected: None }];
+            self.client
+                .commit_bundle(Bundle {
+                    checks,
+                    mutations: vec![list.build_mutation(), build_version_mutation()],
+                })
+                .await?;
         }
         Ok(())
     }

@@ -75,8 +75,10 @@ async fn follow_sources(
                 .boxed()
                 .fuse();
         }
+        // The timer of a busy feed is its renewal, so that it does not wake for each event.
+        let wakeup_us = renewal_us.or_else(|| feed.window.lock().get_expiry_us());
         let deadline_us =
-            renewal_us.into_iter().chain(poll.is_terminated().then(|| upstream.get_poll_time_us())).min();
+            wakeup_us.into_iter().chain(poll.is_terminated().then(|| upstream.get_poll_time_us())).min();
         let mut timer = deadline_us.map_or_else(Fuse::terminated, |deadline_us| {
             hub.cluster.sleep_for(Duration::from_micros(deadline_us - now_us)).fuse()
         });

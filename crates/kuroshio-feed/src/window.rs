@@ -140,6 +140,11 @@ impl EventWindow {
         self.reservation.release_bytes(self.reservation.get_size_bytes().saturating_sub(self.size_bytes));
     }
 
+    /// Returns the time by which [`Self::drop_expired_events`] drops the oldest event.
+    pub fn get_expiry_us(&self) -> Option<u64> {
+        self.events.front().map(|(arrival_us, _)| arrival_us + MAX_RETENTION_US)
+    }
+
     fn drop_oldest_event(&mut self) {
         let (_, oldest) = self.events.pop_front().expect("events is not empty");
         self.size_bytes -= oldest.get_memory_bytes();

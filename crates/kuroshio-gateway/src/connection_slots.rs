@@ -40,6 +40,8 @@ struct SlotState {
     protected_count: usize,
     /// A token revision at which all keys of `protected_connections` were valid.
     token_revision: u64,
+    /// Expires no later than any key of `protected_connections`, which is empty if this is `None`.
+    first_expiring_grant: Option<Grant>,
 }
 
 /// One connection's entry in the table, which is removed on drop.
@@ -48,8 +50,8 @@ pub struct ConnectionSlot {
     id: u64,
     /// Whether the connection has replaced one with an [`OpenCall`].
     has_evicted_call: bool,
-    /// The secret that has last protected the connection, and a token revision at which it was valid.
-    protection: Mutex<Option<(Credential, u64)>>,
+    /// The secret that has last protected the connection, with its grant and a token revision at which it had that.
+    protection: Mutex<Option<(Credential, Grant, u64)>>,
 }
 
 /// An unanswered HTTP/1.1 request, other than a feed request.
@@ -64,14 +66,20 @@ impl Drop for OpenCall {
 impl SlotState {
     /// Makes the connections of invalid secrets evictable.
     fn release_invalid_credentials(&mut self, catalog: &Catalog) {
-        let token_revision = catalog.get_token_revision();
-        if std::mem::replace(&mut self.token_revision, token_revision) != token_revision {
-            let is_invalid = |credential: &_, _: &mut _| catalog.authenticate_credential(credential).is_err();
-            for (_, connections) in self.protected_connections.extract_if(is_invalid) {
-                self.protected_count -= connections.len();
-                self.evictable_connections.extend(connections);
-            }
+        let Some(grant) = &self.first_expiring_grant else { return };
+        if catalog.is_grant_current(grant, self.token_revision) {
+            return;
         }
+        self.token_revision = catalog.get_token_revision();
+        let mut grants = Vec::new();
+        let is_invalid = |credential: &_, _: &mut _| {
+            catalog.authenticate_credential(credential).map(|grant| grants.push(grant)).is_err()
+        };
+        for (_, connections) in self.protected_connections.extract_if(is_invalid) {
+            self.protected_count -= connections.len();
+            self.evictable_connections.extend(connections);
+        }
+        self.first_expiring_grant = grants.into_iter().min_by_key(Grant::get_expiry_ms);
     }
 
     /// Makes the connection `slot_id` evictable if `credential` protects it.
@@ -122,13 +130,11 @@ impl SlotTable {
 
 impl ConnectionSlot {
     /// Adds the slot to the `extensions` of a request for its authentication, unless the connection is protected and
-    /// no token has changed since.
+    /// that grant is still current.
     pub fn attach_to_request(self: &Arc<Self>, extensions: &mut Extensions) {
-        if self
-            .protection
-            .lock()
-            .is_none_or(|(_, revision)| revision != self.table.catalog.get_token_revision())
-        {
+        let is_current =
+            |(_, grant, revision): &(_, Grant, u64)| self.table.catalog.is_grant_current(grant, *revision);
+        if !self.protection.lock().as_ref().is_some_and(is_current) {
             extensions.insert(self.clone());
         }
     }
@@ -154,7 +160,7 @@ impl ConnectionSlot {
     pub fn protect_connection(&self, credential: &Credential, grant: &Grant, token_revision: u64) {
         let SlotTable { catalog, max_protected_count, state, .. } = &*self.table;
         let (mut protection, mut state) = (self.protection.lock(), state.lock());
-        if let Some((current, revision)) = &mut *protection {
+        if let Some((current, _, revision)) = &mut *protection {
             if state
                 .protected_connections
                 .get(current)
@@ -182,7 +188,9 @@ impl ConnectionSlot {
             state.protected_count += 1;
             state.protected_connections.entry(*credential).or_default().insert(self.id, handle);
             state.token_revision = state.token_revision.min(token_revision);
-            *protection = Some((*credential, token_revision));
+            let grants = state.first_expiring_grant.take().into_iter().chain([grant.clone()]);
+            state.first_expiring_grant = grants.min_by_key(Grant::get_expiry_ms);
+            *protection = Some((*credential, grant.clone(), token_revision));
         }
     }
 }
@@ -190,7 +198,7 @@ impl ConnectionSlot {
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         let mut state = self.table.state.lock();
-        if let Some((credential, _)) = self.protection.get_mut() {
+        if let Some((credential, ..)) = self.protection.get_mut() {
             state.release_connection(credential, self.id);
         }
         state.evictable_connections.remove(&self.id);

@@ -62,7 +62,7 @@ pub struct GatewayContext {
 }
 
 /// Serves clients on `listener` until `shutdown` completes. It then stops accepting, ends open streams cleanly,
-/// and returns once the requests in flight are answered or `shutdown_timeout` has passed.
+/// and returns once the requests in flight are answered or [`GatewayLimits::shutdown_timeout`] has passed.
 pub async fn serve_clients(
     listener: TcpListener,
     context: GatewayContext,

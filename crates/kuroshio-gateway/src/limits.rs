@@ -82,7 +82,7 @@ pub struct GatewayLimits {
     pub max_database_count: usize,
     /// The time after which a request that no shard has answered is `unknown`.
     pub request_timeout: Duration,
-    /// The time for which a shutdown waits for requests in flight.
+    /// The time for which a shutdown waits for requests in flight. It waits longer for administrative changes.
     pub shutdown_timeout: Duration,
 }
 

@@ -33,10 +33,16 @@ pub struct ForcedRecovery {
     #[serde(default)]
     pub accept_data_loss: bool,
     /// The shards to which the override applies, or all.
+    #[serde(default, deserialize_with = "deserialize_shards", skip_serializing_if = "Option::is_none")]
     pub shards: Option<Vec<String>>,
     /// Whether replicas that are no voters continue their shards instead, if those have no voter left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub replace_voters: bool,
+}
+
+/// Refuses `null`, which would select all shards.
+fn deserialize_shards<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option<Vec<String>>, D::Error> {
+    Vec::deserialize(input).map(Some)
 }
 
 /// The private key of a node's `[peer_tls]`, as the key of an HMAC.
@@ -130,5 +136,17 @@ impl Node {
         let name = self.get_catalog().get_topology().get_node_name(node);
         let message = format!("absent_nodes contains {name:?}, which answers; expected a node that is down");
         Err(Unknown::new(UnknownReason::Conflict, message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn null_does_not_select_all_shards() {
+        let parse_request = serde_json::from_str::<ForcedRecovery>;
+        assert!(parse_request(r#"{"absent_nodes": []}"#).unwrap().shards.is_none());
+        assert!(parse_request(r#"{"absent_nodes": [], "shards": null}"#).is_err());
     }
 }

@@ -305,6 +305,9 @@ impl Founding {
         ClusterSpec {
             admin_token_hash: TokenHash::from_token(&self.admin_token.active),
             standby_admin_token_hash: self.admin_token.get_standby_secret().map(TokenHash::from_token),
+            retired_admin_token_hashes: Some(
+                self.spec.retired_admin_token_hashes.clone().unwrap_or_default(),
+            ),
             ..self.spec.clone()
         }
     }

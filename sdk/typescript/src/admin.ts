@@ -172,7 +172,7 @@ export function generateTokenId(): string {
 export function formatTokenDefinition(id: string, definition: TokenDefinition): string {
   const { expiresAtMs, ...fields } = parseFields("definition", definition, TOKEN_FIELDS, {
     description: allowUndefined(parseString),
-    expiresAtMs: allowUndefined(parseUnsigned),
+    expiresAtMs: parseUnsigned,
   });
   return JSON.stringify({ id, ...fields, expires_at_ms: expiresAtMs === undefined ? undefined : Number(expiresAtMs) });
 }

@@ -359,6 +359,9 @@ test("a token keeps its expiry in a rotation, and a time in seconds is refused",
   const { id } = await client.createToken(definition);
   assert.equal((await client.rotateToken(id)).expiresAtMs, expiresAtMs);
   await assert.rejects(client.createToken({ ...definition, expiresAtMs: Math.floor(expiresAtMs / 1000) }), /future/);
+  for (const absentValue of [undefined, null]) {
+    await assert.rejects(client.createToken({ ...definition, expiresAtMs: absentValue as never }), TypeError);
+  }
   await client.revokeToken(id);
 });
 

@@ -108,7 +108,7 @@ impl SimulationConfig {
                 shards: Vec::new(),
                 admin_token_hash: TokenHash::from_token("simulation"),
                 standby_admin_token_hash: None,
-                retired_admin_token_hashes: Vec::new(),
+                retired_admin_token_hashes: Some(Vec::new()),
             },
             runs_catalog: false,
             placement: None,

@@ -36,6 +36,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 pub use self::admission::{
     MAX_UNRESERVED_REPLY_BYTES, Protocol, RequestHandler, ReservedReply, is_feed_route,
@@ -66,10 +67,14 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The time for which a connection without a request stays open after the shutdown has begun. HTTP/1.1 can
 /// announce a close only in a response, so closing at once would fail the requests that are already on their way.
 const IDLE_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// The time for which a shutdown waits for administrative changes. A confirmation takes 6 to 13 s.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time in which the reply to the last of those changes is sent.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// The start of the HTTP/2 connection preface. No HTTP/1.1 method starts with it.
 const HTTP2_PREFACE_START: [u8; 3] = *b"PRI";
 
-/// Serves `handler` until `shutdown` is cancelled, and then for at most `shutdown_timeout` on open connections.
+/// Serves `handler` until `shutdown` is cancelled, and then on open connections until [`wait_for_shutdown_deadline`] completes.
 pub async fn serve_connections(
     listener: TcpListener,
     handler: Arc<RequestHandler>,
@@ -127,12 +132,22 @@ pub async fn serve_connections(
     for (stream, address) in close_listener(listener) {
         connections.spawn(serve_connection(stream, address, false));
     }
-    if timeout(shutdown_timeout, async { while connections.join_next().await.is_some() {} }).await.is_err() {
-        tracing::debug!(
+    tokio::select! {
+        () = async { while connections.join_next().await.is_some() {} } => {}
+        () = wait_for_shutdown_deadline(&handler.service.changes, shutdown_timeout) => tracing::debug!(
             connection_count = connections.len(),
             "closing client connections after shutdown_timeout"
-        );
+        ),
     }
+}
+
+/// Completes after `shutdown_timeout`, or later while administrative `changes` run. The reply to a rotation has the only
+/// copy of the new secret.
+async fn wait_for_shutdown_deadline(changes: &TaskTracker, shutdown_timeout: Duration) {
+    sleep(shutdown_timeout.saturating_sub(REPLY_GRACE_PERIOD)).await;
+    changes.close();
+    _ = timeout(CHANGE_TIMEOUT, changes.wait()).await;
+    sleep(REPLY_GRACE_PERIOD).await;
 }
 
 /// Closes `listener`, and returns the connections in its backlog, which the close would otherwise reset.

@@ -395,8 +395,7 @@ impl Kuroshio for GrpcApi {
 
     async fn confirm_tokens(&self, request: Request<v1::Empty>) -> CallResult<v1::Confirmation> {
         self.handle_call(request, |session, _| async move {
-            session.authorize_cluster_admin()?;
-            Ok(v1::Confirmation { unconfirmed_nodes: self.0.catalog.confirm_fences().await? })
+            Ok(v1::Confirmation { unconfirmed_nodes: self.0.confirm_tokens(&session).await? })
         })
         .await
     }

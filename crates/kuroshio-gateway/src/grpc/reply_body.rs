@@ -74,6 +74,13 @@ pub async fn install_reply_body(
     Ok(())
 }
 
+/// Returns the frame that ends a call with `status`.
+pub fn build_trailers(status: &Status) -> Frame<Bytes> {
+    let mut trailers = HeaderMap::new();
+    status.add_header(&mut trailers).expect("the message and the details are percent-encoded and in base64");
+    Frame::trailers(trailers)
+}
+
 fn build_response<T>(
     placeholder: T,
     buffers: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
@@ -85,11 +92,7 @@ fn build_response<T>(
             Some(Err(status)) => status,
             None => Status::ok(""),
         };
-        let mut trailers = HeaderMap::new();
-        status
-            .add_header(&mut trailers)
-            .expect("the message and the details are percent-encoded and in base64");
-        Some((Frame::trailers(trailers), None))
+        Some((build_trailers(&status), None))
     });
     let body = Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)));
     let mut response = Response::new(placeholder);

@@ -8,21 +8,24 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::middleware::{Next, from_fn_with_state};
 use futures::stream::{self, BoxStream, StreamExt};
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, StreamBody};
 use kuroshio_grpc::{FILE_DESCRIPTOR_SET, KuroshioServer, convert_to_status};
-use kuroshio_proto::Unknown;
+use kuroshio_proto::{RequestError, Unknown};
+use tokio::time::timeout;
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::{Health, HealthServer};
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
+use super::reply_body::build_trailers;
 use super::{CallResult, GrpcApi};
-use crate::service::Service;
+use crate::service::{Service, Session};
 
 /// Each request is a name.
 const MAX_REQUEST_BYTES: usize = 1024;
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The unsent replies that a reflection stream holds in its task, channel and buffers.
 const REFLECTION_REPLY_COUNT: usize = 6;
 
@@ -65,9 +68,31 @@ async fn admit_reflection(
             let _reservation = &reservation;
             frame
         };
-        Ok::<_, Unknown>(response.map(|body| Body::new(body.map_frame(hold_reservation))))
+        let authorize_body =
+            |body| authorize_frames(service.clone(), session, body).map_frame(hold_reservation);
+        Ok::<_, Unknown>(response.map(|body| Body::new(authorize_body(body))))
     };
     run_call.await.unwrap_or_else(|error| convert_to_status(error).into_http())
+}
+
+/// Ends `body` with the refusal of its token, which it checks before each frame and after each `SESSION_CHECK_INTERVAL`.
+fn authorize_frames(service: Arc<Service>, session: Session, body: Body) -> Body {
+    let frames = stream::unfold(Some((service, session, body)), async |state| {
+        let (service, mut session, mut body) = state?;
+        loop {
+            let frame = match timeout(SESSION_CHECK_INTERVAL, body.frame()).await {
+                Ok(frame) => Some(frame?),
+                Err(_) => None,
+            };
+            let result = service.refresh_session(&mut session).map(|()| frame).map_err(RequestError::from);
+            match service.authorize_result(&session, result).await {
+                Ok(Some(frame)) => return Some((frame, Some((service, session, body)))),
+                Ok(None) => {}
+                Err(error) => return Some((Ok(build_trailers(&convert_to_status(error))), None)),
+            }
+        }
+    });
+    Body::new(StreamBody::new(frames))
 }
 
 impl GrpcApi {

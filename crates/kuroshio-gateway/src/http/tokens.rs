@@ -34,7 +34,7 @@ impl FromJson for TokenRequest {
                 "admin" => Access::Admin,
                 _ => return Err(access.describe_mismatch("monitor, read, write or admin")),
             },
-            expires_at_ms: object.parse_nullable("expires_at_ms")?,
+            expires_at_ms: object.parse_optional("expires_at_ms")?,
         };
         Ok(Self { id: object.parse_optional("id")?, definition })
     }
@@ -138,6 +138,5 @@ pub async fn revoke_token(
 }
 
 pub async fn confirm_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
-    session.authorize_cluster_admin()?;
-    Ok(reply_with_confirmation(service.catalog.confirm_fences().await?, |_| ()))
+    Ok(reply_with_confirmation(service.confirm_tokens(&session).await?, |_| ()))
 }

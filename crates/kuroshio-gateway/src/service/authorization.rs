@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_catalog::{AuthorizedDatabase, DatabaseRecord, run_authenticated_change};
-use kuroshio_proto::{OperationResult, RequestError, Unknown, codec};
+use kuroshio_proto::{OperationResult, RequestError, Unknown, UnknownReason, codec};
 use kuroshio_routing::{CallerMemory, Delivery, ResultSink, Submission};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::reply_queue::MIN_REPLY_BYTES;
 use super::{Service, Session};
@@ -81,12 +82,31 @@ impl Service {
         }
     }
 
+    /// Delays the end of a shutdown until the result is dropped, unless it is too late for that.
+    fn track_change(&self) -> Result<TaskTrackerToken, Unknown> {
+        let token = self.changes.token();
+        if self.changes.is_closed() {
+            return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"));
+        }
+        Ok(token)
+    }
+
+    /// Performs [`kuroshio_catalog::Catalog::confirm_fences`] for the admin token.
+    pub async fn confirm_tokens(&self, session: &Session) -> Result<Vec<String>, RequestError> {
+        session.authorize_cluster_admin()?;
+        let _change = self.track_change()?;
+        // This can raise the floor above the authentication of `session`, so the confirmation runs as the node.
+        self.perform_change(session, self.catalog.record_admin_tokens()).await?;
+        self.catalog.confirm_fences().await
+    }
+
     /// Runs an administrative `change`, unless the token has become invalid.
     pub async fn perform_change<T>(
         &self,
         session: &Session,
         change: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
+        let _change = self.track_change()?;
         self.verify_leased_session(session).await?;
         match run_authenticated_change(session.authentication, change).await {
             Err(RequestError::Unknown(error)) => Err(error

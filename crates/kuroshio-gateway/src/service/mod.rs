@@ -39,6 +39,7 @@ use kuroshio_feed::FeedHub;
 use kuroshio_proto::{Operation, RequestError, Unknown, UnknownReason};
 use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
 pub use self::conversion::{MAX_INLINE_RESULT_BYTES, convert_result};
@@ -64,6 +65,8 @@ pub struct Service {
     pub request_timeout: Duration,
     /// Cancelled when the node begins to shut down. Open streams then end cleanly.
     pub shutdown: CancellationToken,
+    /// The administrative changes in flight. A shutdown closes it, and waits for them.
+    pub(crate) changes: TaskTracker,
     memory: GatewayMemory,
     max_database_count: usize,
     name_scan_lock: tokio::sync::Mutex<()>,
@@ -85,6 +88,7 @@ impl Service {
             catalog,
             request_timeout: limits.request_timeout,
             shutdown: CancellationToken::new(),
+            changes: TaskTracker::new(),
             memory: limits.memory.clone(),
             max_database_count: limits.max_database_count,
             name_scan_lock: Default::default(),

@@ -65,21 +65,21 @@ impl Service {
         })
     }
 
-    /// Authenticates the token of an open stream again if any token has changed. It is cheap otherwise.
+    /// Authenticates the token of an open stream again if any token has changed, or it has expired. It is cheap otherwise.
     pub fn refresh_session(&self, session: &mut Session) -> Result<(), Unknown> {
-        if self.catalog.get_token_revision() != session.token_revision {
+        if !self.catalog.is_grant_current(&session.grant, session.token_revision) {
             *session =
                 Session { received_us: session.received_us, ..self.authenticate_token(&session.token)? };
         }
-        self.catalog.require_unexpired_grant(&session.grant)
+        Ok(())
     }
 
     /// Refuses if the token of a request has become invalid while the request waited.
     pub fn verify_session(&self, session: &Session) -> Result<(), Unknown> {
-        if self.catalog.get_token_revision() != session.token_revision {
+        if !self.catalog.is_grant_current(&session.grant, session.token_revision) {
             self.catalog.authenticate_credential(&session.credential)?;
         }
-        self.catalog.require_unexpired_grant(&session.grant)
+        Ok(())
     }
 
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {

@@ -94,8 +94,9 @@ impl Service {
         let Some(after) = request.get_position().filter(|_| request.wait_ms >= min_wait_ms) else {
             let database = self.resolve_feed(&session, name).await?;
             let page = self.fetch_page(&session, &database, request).await;
+            let result = self.release_page(&session, name, page).await;
             self.verify_session(&session)?;
-            return self.release_page(&session, name, page).await;
+            return result;
         };
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
         let mut subscription =
@@ -106,7 +107,7 @@ impl Service {
         let result = timeout(SHUTDOWN_POLL_TIMEOUT, subscription.fetch_page(0)).await;
         let result =
             result.map_err(|_| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
-        subscription.deliver_page(result.map(|(page, _)| page))
+        subscription.deliver_page(result.map(|(page, _)| page)).await
     }
 
     fn reserve_filter(&self, session: &Session, filter: &FeedFilter) -> Result<Option<Reservation>, Unknown> {
@@ -183,7 +184,7 @@ impl Service {
         };
         let mut subscription = start_stream(session, after);
         let result = subscription.fetch_page(0).await;
-        let page = subscription.deliver_page(result.map(|(page, _)| page))?;
+        let page = subscription.deliver_page(result.map(|(page, _)| page)).await?;
         Ok((page, subscription.into()))
     }
 }
@@ -227,8 +228,7 @@ impl Subscription {
     pub(super) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         loop {
             let (after, result) = (self.after, self.read_page(deadline).await);
-            let result = self.service.release_page(&self.session, &self.name, result).await;
-            let page = self.deliver_page(result)?;
+            let page = self.deliver_page(result).await?;
             if !page.events.is_empty()
                 || page.position.sequence == after.sequence
                 || deadline <= Instant::now()
@@ -239,7 +239,11 @@ impl Subscription {
     }
 
     /// Authorizes the delivery of a page, and advances the position.
-    fn deliver_page(&mut self, result: Result<FeedPage, RequestError>) -> Result<FeedPage, RequestError> {
+    async fn deliver_page(
+        &mut self,
+        result: Result<FeedPage, RequestError>,
+    ) -> Result<FeedPage, RequestError> {
+        let result = self.service.release_page(&self.session, &self.name, result).await;
         self.service.refresh_session(&mut self.session)?;
         self.session.authorize_access(&self.name, Access::Read)?;
         result.inspect(|page| self.after = page.position)
@@ -255,13 +259,17 @@ impl Subscription {
     }
 
     /// Returns whether the database still has the revision of `feed`, and the session reaches it. After that, the events of
-    /// `feed` may be those of a deleted database of the same name.
-    fn is_feed_usable(&self, feed: FeedId) -> bool {
+    /// `feed` may be those of a deleted database of the same name. Only the shard serves an event after its retention.
+    fn is_shared_page_usable(&self, feed: FeedId, page: &EventPage) -> bool {
         let catalog = &self.service.catalog;
-        let database = catalog
-            .get_cached_database(&self.name)
-            .map(|record| catalog.authorize_database(&self.session.grant, &record));
-        matches!(database, Some(Ok(database)) if feed.revision == database.min_revision)
+        let Some(record) = catalog.get_cached_database(&self.name) else { return false };
+        let is_retained = |shared: &Arc<SharedEvent>| {
+            catalog.estimate_time_ms().saturating_sub(shared.event.time_ms)
+                < record.settings.feed_retention_ms
+        };
+        page.events.first().is_none_or(is_retained)
+            && (catalog.authorize_database(&self.session.grant, &record))
+                .is_ok_and(|database| feed.revision == database.min_revision)
     }
 
     /// Returns a position that was the latest of `database` at some time after `min_time_us`.
@@ -341,7 +349,7 @@ impl Subscription {
                 .filter(|_| end.matches_position(self.after))
                 .map(|page| EventPage { position: end, ..page });
         }
-        match page.filter(|_| self.is_feed_usable(tail.get_id())) {
+        match page.filter(|page| self.is_shared_page_usable(tail.get_id(), page)) {
             Some(page) => self.reserve_page(page).await,
             // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
             None => {
@@ -399,7 +407,7 @@ impl Subscription {
         }
         match feeds.read_backlog(feed, self.after, &self.filter, self.limit, self.compute_page_bytes()).await
         {
-            Ok((page, is_last)) if self.is_feed_usable(feed) => {
+            Ok((page, is_last)) if self.is_shared_page_usable(feed, &page) => {
                 Ok(Some((self.reserve_page(page).await?, is_last)))
             }
             _ => Ok(None),

@@ -431,3 +431,24 @@ async fn malformed_or_oversized_filter_is_refused_with_its_name() {
         );
     }
 }
+
+#[tokio::test]
+async fn shared_tail_delivers_no_event_after_its_retention() {
+    let gateway = TestGateway::start().await;
+    let settings = json!({"home_region": "home", "feed_retention_ms": 1000});
+    assert_eq!(
+        fetch_json(gateway.build_request(Method::PUT, "/v1/databases/game").json(&settings)).await.0,
+        200
+    );
+    let position = fetch_position(&gateway).await;
+    let _stream = EventStream::open(request_changes(&gateway, &format!("after={position}"))).await;
+    wait_for_tail(&gateway).await;
+    gateway.set_key(json!(["secret"]), "x").await;
+    let poll_event = async |wait_ms: u32| {
+        fetch_json(request_changes(&gateway, &format!("after={position}&wait_ms={wait_ms}"))).await.1
+    };
+    wait_until("the shard has trimmed the event", async || poll_event(0).await["reason"] == "feed_trimmed")
+        .await;
+    let reply = poll_event(1000).await;
+    assert_eq!(reply["reason"], "feed_trimmed", "reply {reply}");
+}

@@ -146,7 +146,7 @@ impl TestGateway {
     /// Makes `ADMIN_TOKEN` invalid.
     pub fn replace_admin_token(&self) {
         let admin_token_hash = TokenHash::from_token("replacement");
-        let retired_admin_token_hashes = vec![self.spec.admin_token_hash];
+        let retired_admin_token_hashes = Some(vec![self.spec.admin_token_hash]);
         self.catalog.set_admin_tokens(&ClusterSpec {
             admin_token_hash,
             retired_admin_token_hashes,

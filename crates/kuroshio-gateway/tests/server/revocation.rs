@@ -278,3 +278,21 @@ async fn node_that_the_catalog_lacks_refuses_scoped_tokens() {
         }
     }
 }
+
+#[tokio::test]
+async fn first_page_of_a_stream_that_arrives_after_the_token_lease_has_expired_is_withheld() {
+    let gateway = TestGateway::start().await;
+    gateway.set_key(json!(["gold"]), "secret").await;
+    let authentication = gateway.catalog.build_authentication(&Credential::from_token(ADMIN_TOKEN));
+    let has_token_lease = || gateway.catalog.has_token_lease(Some(authentication));
+    wait_until("the node has both leases", async || has_lease(&gateway) && has_token_lease()).await;
+    gateway.cluster.set_paused(true);
+    let request = gateway.build_request(Method::GET, "/v1/databases/game/changes?after=0");
+    let response = tokio::spawn(request.header("accept", "text/event-stream").send());
+    wait_until("the fetch is routed", async || gateway.cluster.count_held_results() > 0).await;
+    gateway.cluster.state.lock().is_catalog_unavailable = true;
+    gateway.cluster.state.lock().are_tenants_unavailable = true;
+    wait_until("the token lease has expired", async || !has_token_lease()).await;
+    gateway.cluster.set_paused(false);
+    assert_eq!(response.await.unwrap().unwrap().status(), 503);
+}

@@ -29,6 +29,15 @@ async fn fetch_record(gateway: &TestGateway, token: &str) -> Arc<TokenRecord> {
     gateway.catalog.describe_token(get_token_id(token)).await.unwrap().unwrap()
 }
 
+/// The catalog of an earlier release has no table of fences.
+async fn delete_fence_table(gateway: &TestGateway) {
+    let range = KeyRange::from_prefix(&Key::from_parts(&[KeyPart::Bytes(b"u".into())]));
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![Mutation::DeleteRange { range }] };
+    let (client, route) =
+        (gateway.catalog.get_client(), Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG });
+    client.get_cluster().call_operation(route, &client.build_commit(bundle), WAIT_TIMEOUT).await.unwrap();
+}
+
 /// Issues a token for `name` in the form that precedes incarnations.
 async fn create_unbound_token(gateway: &TestGateway, name: &str) -> String {
     let token = gateway.create_token(name, "read").await;
@@ -79,12 +88,7 @@ async fn first_start_after_an_upgrade_makes_shards_refuse_earlier_copies() {
         cluster.call_operation(route, &Operation::Describe, WAIT_TIMEOUT).await.is_ok()
     };
     let earlier_authentication = gateway.catalog.build_authentication(&credential);
-    // The catalog of an earlier release has no table of fences.
-    let range = KeyRange::from_prefix(&Key::from_parts(&[KeyPart::Bytes(b"u".into())]));
-    let bundle = Bundle { checks: Vec::new(), mutations: vec![Mutation::DeleteRange { range }] };
-    let catalog_route = Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG };
-    let removal = gateway.catalog.get_client().build_commit(bundle);
-    cluster.call_operation(catalog_route, &removal, WAIT_TIMEOUT).await.unwrap();
+    delete_fence_table(&gateway).await;
     assert!(is_served(earlier_authentication).await);
 
     let catalog = open_catalog(&gateway, Arc::default());
@@ -152,4 +156,34 @@ async fn interrupted_deletion_permits_a_recreation_only_if_it_has_deleted_the_da
             break;
         }
     }
+}
+
+#[tokio::test]
+async fn confirmation_retires_the_admin_tokens_of_an_earlier_release() {
+    let gateway = TestGateway::start().await;
+    delete_fence_table(&gateway).await;
+    // Returns a node that accepts `ADMIN_TOKEN` and `token`. An earlier release has written its files if `is_legacy`.
+    let open_node = |token: &str, is_legacy: bool| {
+        let standby_admin_token_hash = Some(TokenHash::from_token(token));
+        let mut spec = serde_json::json!(ClusterSpec { standby_admin_token_hash, ..(*gateway.spec).clone() });
+        spec.as_object_mut().unwrap().retain(|name, _| !is_legacy || name != "retired_admin_token_hashes");
+        let (spec, storage) = (serde_json::from_value(spec).unwrap(), MemoryControlStorage::default());
+        Catalog::new(NODE, Arc::new(spec), gateway.cluster.clone(), Arc::new(storage))
+    };
+    // A confirmation of the fences alone, as in a revocation, records no list.
+    gateway.catalog.confirm_fences().await.unwrap();
+    let (old_node, new_node) = (open_node("retired", true), open_node("next", false));
+    let synchronize_copy =
+        async |node: &Catalog| run_with_replication(node, node.fetch_topology()).await.unwrap();
+    synchronize_copy(&old_node).await;
+    let authentication = Some(old_node.build_authentication(&Credential::from_token("retired")));
+    assert!(old_node.authenticate_token("retired").is_ok());
+
+    assert_eq!(gateway.post_json("/v1/tokens/confirm", serde_json::json!({})).await.0, 200);
+    let refusal = old_node.acquire_token_lease(authentication, None).await.unwrap_err();
+    assert_eq!(refusal.reason, UnknownReason::Unavailable);
+    let old_node = open_node("retired", true);
+    tokio::join!(synchronize_copy(&old_node), synchronize_copy(&new_node));
+    assert_eq!(old_node.authenticate_token("retired").unwrap_err().reason, UnknownReason::Unauthenticated);
+    assert!(old_node.authenticate_token(ADMIN_TOKEN).is_ok() && new_node.authenticate_token("next").is_ok());
 }

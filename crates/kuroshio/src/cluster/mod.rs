@@ -159,9 +159,10 @@ async fn finalize_upgrade(session: &Session) -> Result<()> {
 
 async fn run_command(arguments: ClusterArguments) -> Result<()> {
     let mut session = Session::open(&arguments.directory)?;
+    let mut is_verified = false;
     if !matches!(arguments.command, ClusterCommand::Show) {
         session = session.acquire_lock()?;
-        session.require_current_secrets().await?;
+        is_verified = session.require_current_secrets().await?;
     }
     match arguments.command {
         ClusterCommand::Show => print_topology(&session.fetch_topology().await?)?,
@@ -184,7 +185,9 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
         ClusterCommand::RetireRegion(arguments) => {
             retirement::retire_region(&mut session, &arguments).await?
         }
-        ClusterCommand::Rotate(arguments) => rotation::rotate_secrets(&mut session, &arguments).await?,
+        ClusterCommand::Rotate(arguments) => {
+            rotation::rotate_secrets(&mut session, &arguments, is_verified).await?
+        }
         ClusterCommand::Drain { name, no_wait } => {
             let topology = session.change_membership(&MembershipChange::DrainNode(name.clone())).await?;
             session.release_lock();

@@ -20,6 +20,9 @@ pub struct RotationArguments {
     /// Continue although these nodes are down. Give them the new files before they start.
     #[arg(long, value_name = "NODE,...", value_delimiter = ',', global = true)]
     absent: Vec<String>,
+    /// Continue although no node answers. An earlier copy of the directory would make its retired secrets valid again.
+    #[arg(long, global = true)]
+    offline: bool,
     #[command(subcommand)]
     subject: Subject,
 }
@@ -66,7 +69,11 @@ impl Subject {
             Self::AdminToken { step } => {
                 let retired_secret =
                     founding.admin_token.get_standby_secret().filter(|_| step == RotationStep::Finish);
-                founding.spec.retired_admin_token_hashes.extend(retired_secret.map(TokenHash::from_token));
+                founding
+                    .spec
+                    .retired_admin_token_hashes
+                    .get_or_insert_default()
+                    .extend(retired_secret.map(TokenHash::from_token));
                 (step, founding.admin_token.apply_step(step, generate_admin_token)?)
             }
         };
@@ -131,7 +138,18 @@ pub fn warn_of_unfinished_rotations(founding: &Founding) {
     }
 }
 
-pub async fn rotate_secrets(session: &mut Session, arguments: &RotationArguments) -> Result<()> {
+/// `is_verified` states whether a node has shown that the directory has the current secrets.
+pub async fn rotate_secrets(
+    session: &mut Session,
+    arguments: &RotationArguments,
+    is_verified: bool,
+) -> Result<()> {
+    ensure!(
+        is_verified || arguments.offline,
+        "no node answers, so --directory {} may be a copy from before a rotation, whose files would make retired \
+         secrets valid again; start a node, or pass --offline if it is the latest copy",
+        session.directory.display()
+    );
     let refresh_result = session.refresh_topology().await;
     let mut founding = session.founding.clone();
     if arguments.subject.change_secrets(&mut founding)? {

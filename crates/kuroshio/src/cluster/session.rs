@@ -70,8 +70,8 @@ impl Session {
     }
 
     /// Fails if the nodes show that another copy of the directory has rotated a secret. Files from this copy would
-    /// make the old secret valid again.
-    pub async fn require_current_secrets(&self) -> Result<()> {
+    /// make the old secret valid again. Returns whether any node has answered, and so shown the opposite.
+    pub async fn require_current_secrets(&self) -> Result<bool> {
         let known_hashes = self.founding.list_known_secret_hashes()?;
         let answers = AdminClient::new(&self.cluster)?.fetch_cluster_status().await.nodes;
         let mut refusals = vec![format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED)];
@@ -91,7 +91,7 @@ impl Session {
              distribute the files in its nodes/ first",
             self.directory.display()
         );
-        Ok(())
+        Ok(!known.is_empty())
     }
 
     /// Adopts the current regions and nodes, which another copy of the directory may have changed.

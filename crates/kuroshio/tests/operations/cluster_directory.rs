@@ -134,6 +134,19 @@ async fn copy_of_the_directory_with_a_retired_authority_is_refused() {
     );
 }
 
+#[test]
+fn rotation_without_an_answering_node_needs_the_flag() {
+    let deployment = Deployment::found_cluster(&["east"], "");
+    let read_certificate = || fs::read(deployment.resolve_path("cluster/nodes/n0/node.crt")).unwrap();
+    let certificate = read_certificate();
+    for arguments in ["rotate certificates", "rotate authority prepare", "rotate admin-token prepare"] {
+        assert_failure(&deployment.run_in_directory("cluster", arguments), "no node answers");
+    }
+    assert_eq!(read_certificate(), certificate);
+    assert_success(&deployment.run_in_directory("cluster", "rotate certificates --offline"));
+    assert_ne!(read_certificate(), certificate);
+}
+
 #[tokio::test]
 async fn earlier_copy_of_the_directory_is_refused_if_half_of_the_nodes_missed_the_rotation() {
     let mut deployment = Deployment::found_cluster(&["east", "west"], "");
