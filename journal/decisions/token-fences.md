@@ -60,5 +60,5 @@ A revocation took about 0.1 s on an idle cluster, and now takes 6 s. A request b
 - **A node that reaches no quorum** has equal inputs whether or not its admin token was retired after its image was taken, and an operator must be able to recover it.
   So that token still gets its status and metrics. An override [needs the node's key](../bugs/fixed/kn21-retired-admin-token-takes-over-node.md).
 - **Admin tokens that earlier releases retired** left no hash to fence. [A list of the valid ones](../bugs/fixed/kn22-earlier-release-retired-admin-token-returns.md) now excludes them.
-- **An administrative change** whose first write precedes the fence is finished by the cluster, also after the 200.
+- **A creation or deletion** whose first write precedes the fence is finished by the cluster, also after the 200.
 - **Between the first start after an upgrade and the arrival of the floor,** a disk from before an earlier release's revocation accepts that token.

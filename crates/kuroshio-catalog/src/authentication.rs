@@ -5,6 +5,7 @@
 //! the request waits for the copy. The copy may also lack a revocation, so a request then passes either the fences of a
 //! leader ([`crate::token_fences`]) or this node's lease ([`crate::token_lease`]).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -90,6 +91,14 @@ impl Catalog {
         }
         let grant = Grant::Scoped(self.rebind_admin_names(&record).unwrap_or(record));
         self.require_unexpired_grant(&grant).map(|()| grant)
+    }
+
+    /// Returns the secrets of the tokens in this node's copy, expired or not, and of its admin tokens.
+    pub(crate) fn list_valid_secrets(&self) -> BTreeSet<SecretId> {
+        let admin_hashes = self.admin_tokens.read().valid_hashes.into_iter().flatten();
+        let hashes = self.cache.list_tokens().into_iter().map(|token| token.hash).chain(admin_hashes);
+        let secrets = hashes.map(|hash| hash.get_secret_id());
+        secrets.filter(|&secret| !self.cache.is_admin_token_retired(secret)).collect()
     }
 
     /// Returns what the requests of `credential` carry. It is valid if [`Self::authenticate_credential`] succeeds afterwards.
@@ -364,6 +373,25 @@ impl Catalog {
             }
         }
         Err(build_contention_error().into())
+    }
+
+    /// Replaces the secret of `token` by one that nobody knows, if the catalog still has it. A fence does not show whether
+    /// the token was revoked or rotated, and this way the operator can repeat either.
+    pub(crate) async fn discard_secret(&self, token: &TokenRecord) -> Result<(), RequestError> {
+        let Some(current) =
+            self.read_token(&token.id).await?.filter(|current| current.record.hash == token.hash)
+        else {
+            return Ok(());
+        };
+        let hash = TokenHash::from_token(&hex::encode(self.client.generate_random_bytes::<32>()));
+        let record = Record::Token(Arc::new(TokenRecord { hash, ..TokenRecord::clone(&current.record) }));
+        if self.swap_token(&token.id, Some(&current), record).await? {
+            tracing::warn!(
+                token.id,
+                "the catalog has lost the revocation or rotation of a token; its secret stays invalid"
+            );
+        }
+        Ok(())
     }
 
     /// In a rotation, `previous_time_ms` is the `issued_at_ms` of the replaced secret.

@@ -38,6 +38,7 @@ mod read_lease;
 mod record;
 mod regional;
 mod replication;
+mod requested_moves;
 mod retirement;
 mod second_voter;
 mod shard_comparison;

@@ -325,7 +325,7 @@ impl Catalog {
             build_step_request(Route { shard: target.shard, ..record.route }, 0, MoveStep::Describe);
         let move_count = record.move_count.max(self.client.call_step(request).await?.move_generation) + 1;
         let moving = DatabaseRecord { move_count, move_target: Some(target), ..record.clone() };
-        Ok(self.lifecycle.swap_database(stored, moving).await?)
+        Ok(self.swap_moving_database(stored, moving).await?)
     }
 }
 

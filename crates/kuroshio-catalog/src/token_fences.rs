@@ -25,7 +25,7 @@ use crate::token_lease::LEASE_EXPIRY_DELAY;
 use crate::{Catalog, Topology};
 
 /// Covers a failover, a new link between regions, and the latency of a commit to an overloaded database.
-const FENCE_TIMEOUT: Duration = Duration::from_secs(7);
+pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(7);
 /// The interval between the attempts to pass on fences that a shard or the catalog lacks.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -178,10 +178,13 @@ impl Catalog {
         loop {
             let RecordedFences { fences, sequence, .. } = self.client.read_fences().await?;
             let topology = self.wait_for_sequence(sequence).await?;
-            let round = self.fence_shards(&topology, &fences).await;
+            let mut round = self.fence_shards(&topology, &fences).await;
             if round.unrecorded_secrets.is_subset(&recorded_secrets) {
                 if round.unfenced_shards.is_empty() && removal_count > 0 {
                     self.record_confirmed_removals(removal_count).await;
+                }
+                if !round.unfenced_shards.contains(&ShardId::CATALOG) {
+                    round.unfenced_shards.extend(self.end_revoked_moves().await?);
                 }
                 return Ok(list_member_names(&topology, &round.unfenced_shards));
             }
@@ -314,20 +317,32 @@ impl Catalog {
 
     /// Gives the catalog what only the fences from this node's leases show. It never returns.
     pub(crate) async fn run_fence_reconciliation(&self) {
+        let mut compared_revision = None;
         loop {
             self.client.cluster.sleep_for(REPAIR_INTERVAL).await;
-            if let Err(error) = self.reconcile_fences().await {
+            if let Err(error) = self.reconcile_fences(&mut compared_revision).await {
                 tracing::debug!(%error, "cannot compare the token fences with the catalog");
             }
         }
     }
 
-    async fn reconcile_fences(&self) -> Result<(), RequestError> {
+    /// `compared_revision` is a token revision at which no token of the copy had a fenced secret.
+    async fn reconcile_fences(&self, compared_revision: &mut Option<u64>) -> Result<(), RequestError> {
         let (floor, secrets) = self
             .cache
             .inspect_fences(|fences| (fences.get_floor(), Vec::from_iter(fences.iter_unrecorded_secrets())));
         for secret in secrets {
             self.revoke_secret(secret).await?;
+        }
+        // The catalog has lost the revocation or rotation of such a token, unless the copy only lags.
+        let token_revision = Some(self.get_token_revision());
+        if *compared_revision != token_revision {
+            for token in self.cache.list_tokens() {
+                if self.cache.is_secret_fenced(token.hash.get_secret_id()) {
+                    self.discard_secret(&token).await?;
+                }
+            }
+            *compared_revision = token_revision;
         }
         // Shards would refuse every token of a catalog that has resumed below their floor.
         if self.get_replicated_sequence().is_some_and(|sequence| sequence < floor)

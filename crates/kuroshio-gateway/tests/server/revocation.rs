@@ -296,3 +296,30 @@ async fn first_page_of_a_stream_that_arrives_after_the_token_lease_has_expired_i
     gateway.cluster.set_paused(false);
     assert_eq!(response.await.unwrap().unwrap().status(), 503);
 }
+
+#[tokio::test]
+async fn revocation_aborts_only_the_moves_of_its_token() {
+    // No driver runs, so a move ends only by an abort.
+    let gateway = TestGateway::start_in_regions(&["home", "away"], GatewayLimits::default(), None).await;
+    let names = ["game", "other", "third"];
+    let definitions = names.map(|name| DatabaseDefinition::new(name, "home"));
+    gateway.catalog.create_databases(definitions.into()).await.unwrap();
+    let tokens = [
+        gateway.create_token("game", "admin").await,
+        gateway.create_token("other", "admin").await,
+        ADMIN_TOKEN.into(),
+    ];
+    for (name, token) in names.iter().zip(&tokens) {
+        let request = build_post(&gateway, token, &format!("/v1/databases/{name}/move"));
+        assert_eq!(fetch_json(request.json(&json!({"home_region": "away"}))).await.0, 202);
+    }
+    assert_eq!(gateway.revoke_token(&tokens[0]).await, 200);
+    for name in names {
+        let record = gateway.catalog.fetch_database(name).await.unwrap().unwrap();
+        assert_eq!(
+            (record.home_region, record.move_target.is_some()),
+            (RegionId(0), name != "game"),
+            "{name}"
+        );
+    }
+}

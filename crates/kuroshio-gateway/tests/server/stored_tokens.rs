@@ -187,3 +187,24 @@ async fn confirmation_retires_the_admin_tokens_of_an_earlier_release() {
     assert_eq!(old_node.authenticate_token("retired").unwrap_err().reason, UnknownReason::Unauthenticated);
     assert!(old_node.authenticate_token(ADMIN_TOKEN).is_ok() && new_node.authenticate_token("next").is_ok());
 }
+
+#[tokio::test]
+async fn fence_invalidates_a_secret_whose_revocation_the_catalog_has_lost() {
+    let gateway = TestGateway::start().await;
+    let (token, other_token) =
+        (gateway.create_token("game", "read").await, gateway.create_token("game", "read").await);
+    let records = [Record::Token(fetch_record(&gateway, &token).await)];
+    assert_eq!(gateway.revoke_token(&token).await, 200);
+    let topology = gateway.catalog.fetch_topology().await.unwrap();
+    commit_fenced_records(gateway.catalog.get_client(), &topology, Author::Operator, &records)
+        .await
+        .unwrap()
+        .unwrap();
+    let is_discarded = async || Record::Token(fetch_record(&gateway, &token).await) != records[0];
+    wait_until("the catalog has another secret", is_discarded).await;
+
+    // A node without the fence stands for a shard whose floor has passed it.
+    let catalog = open_catalog(&gateway, Arc::default());
+    run_with_replication(&catalog, catalog.fetch_topology()).await.unwrap();
+    assert!(catalog.authenticate_token(&token).is_err() && catalog.authenticate_token(&other_token).is_ok());
+}
