@@ -70,3 +70,15 @@ fn backlog_of_the_store_leaves_only_the_floor() {
     let mut node = Node { has_backlog: true, ..Node::with_baseline(10_000) };
     assert_eq!(node.measure_rates(|_| 10_000), [4]);
 }
+
+/// Shows journal/bugs/open/repair-displaces-requests.md.
+#[test]
+#[should_panic(expected = "the transfer ignores the earlier backlog")]
+fn transfer_starts_at_the_floor_during_a_backlog_and_accelerates_after_it() {
+    let mut node = Node { has_backlog: true, ..Node::with_baseline(10_000) };
+    node.measure_rates::<0>(|_| 10_000);
+    assert_eq!(node.rate.get_bytes_per_s(), 4 << 20, "the transfer ignores the earlier backlog");
+    node.has_backlog = false;
+    node.measure_rates::<0>(|_| 10_000);
+    assert_eq!(node.rate.get_bytes_per_s(), 32 << 20);
+}

@@ -426,6 +426,20 @@ fn deallocation_frees_the_blocks_of_a_real_file() {
     assert!(allocated_bytes < 300_000, "allocated_bytes is {allocated_bytes}");
 }
 
+/// Shows journal/bugs/open/snapshot-retains-deleted-records.md.
+#[test]
+#[should_panic(expected = "the snapshot of another shard retains")]
+fn deleted_database_leaves_the_disk_during_the_snapshot_of_another_shard() {
+    let mut disk = Disk::new(1, 256 << 10);
+    let store = open_store_with_deletion(&mut disk);
+    let (initial_bytes, _snapshot) = (disk.measure_files(), store.take_shard_snapshot(ShardId(2)));
+    while store.reclaim_segments(120_000).unwrap() {}
+    assert!(
+        disk.measure_files() < initial_bytes,
+        "the snapshot of another shard retains the deleted records"
+    );
+}
+
 #[test]
 fn deleted_database_is_reported_as_pinned_until_the_snapshot_of_another_shard_ends() {
     let mut disk = Disk::new(1, 256 << 10);

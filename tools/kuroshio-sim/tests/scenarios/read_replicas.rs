@@ -266,3 +266,39 @@ fn database_that_outgrows_the_memory_is_left_to_its_voters() {
     assert_eq!((metrics.replica_count, metrics.discarded_copy_count), (0, 1));
     scenario.finish();
 }
+
+/// Shows journal/bugs/open/sudden-reads-are-refused.md.
+#[test]
+#[should_panic(expected = "reads were refused while the read replicas loaded")]
+fn sudden_reads_within_the_capacity_of_the_read_replicas_are_not_refused() {
+    let mut scenario = start_scenario(|setup| {
+        setup.config = SimulationConfig::new(&[12], 0.0);
+        (setup.config.core_count, setup.config.cpu_slowdown) = (1, 10);
+        setup.config.not_cached_probability = 0.0;
+    });
+    for start in (0..20_000_u32).step_by(500) {
+        let value = Value::Bytes(vec![7; 100].into());
+        let set_row = |index| Mutation::Set { key: key!["row", index], value: value.clone(), expiry: None };
+        scenario.commit_mutations((start..start + 500).map(set_row).collect());
+    }
+    let gateways = scenario.simulation.list_nodes().split_off(3);
+    // The commits create the keys that the scans count.
+    start_fixed_rate(&mut scenario, OperationKind::Commit, &gateways, SECOND)
+        .wait_until_finished(&mut scenario.simulation);
+    let options = FixedRateOptions {
+        kind: OperationKind::Scan,
+        operations_per_s: 3_000,
+        duration: 6 * SECOND,
+        gateways,
+        timeout: 5 * SECOND,
+        max_attempt_count: 1,
+    };
+    let start_us = scenario.simulation.get_time_us();
+    let load =
+        FixedRateLoad::start(&mut scenario.simulation, scenario.client.clone(), Duration::ZERO, options);
+    load.wait_until_finished(&mut scenario.simulation);
+    let [total, last] =
+        [0, 5_000_000].map(|offset_us| load.compute_statistics(start_us + offset_us..start_us + 6_000_000));
+    assert!(last.success_count > 2_900 && last.refusal_count == 0, "the load exceeds the capacity: {last:?}");
+    assert_eq!(total.refusal_count, 0, "reads were refused while the read replicas loaded");
+}

@@ -1,7 +1,7 @@
 //! Crashes during a snapshot install, an apply and a compaction, and the rate of a snapshot.
 
 use kuroshio_proto::{Mutation, Value, key};
-use kuroshio_sim::LinkFault;
+use kuroshio_sim::{FixedRateLoad, FixedRateOptions, LinkFault, OperationKind};
 
 use crate::scenario::*;
 
@@ -149,6 +149,40 @@ fn start_filled_scenario(adjust_setup: impl FnOnce(&mut Setup)) -> Scenario {
     }
     scenario.simulation.run_for(SECOND);
     scenario
+}
+
+/// Shows journal/bugs/open/repair-displaces-requests.md.
+#[test]
+#[should_panic(expected = "with delay_ms 16, expected 3000..6000")]
+fn snapshot_takes_only_the_lowest_rate_of_late_nodes_and_finishes() {
+    // The delay is constant, like that under overload control, so it is the baseline of the commit latency.
+    for (delay_ms, expected_ms) in [(8, 0..1_500), (16, 3_000..6_000)] {
+        let mut scenario = start_filled_scenario(|_| {});
+        let nodes = scenario.simulation.list_nodes();
+        scenario.simulation.disrupt_links(&nodes, &nodes, LinkFault::Delay(delay_ms * MILLISECOND));
+        let options = FixedRateOptions {
+            kind: OperationKind::Read,
+            operations_per_s: 2_000,
+            duration: 9 * SECOND,
+            gateways: nodes,
+            timeout: SECOND,
+            max_attempt_count: 1,
+        };
+        let load =
+            FixedRateLoad::start(&mut scenario.simulation, scenario.client.clone(), MILLISECOND, options);
+        scenario.simulation.run_for(3 * SECOND);
+        scenario.simulation.set_members(scenario.shard, vec![A, B, C, SPARE]);
+        scenario.wait_for_status(SPARE, |status| status.is_installing_snapshot);
+        let start_us = scenario.simulation.get_time_us();
+        scenario.wait_for_status(SPARE, |status| status.is_ready);
+        let duration_ms = (scenario.simulation.get_time_us() - start_us) / 1000;
+        assert!(
+            expected_ms.contains(&duration_ms),
+            "duration_ms is {duration_ms} with delay_ms {delay_ms}, expected {expected_ms:?}"
+        );
+        load.wait_until_finished(&mut scenario.simulation);
+        scenario.finish();
+    }
 }
 
 #[test]
