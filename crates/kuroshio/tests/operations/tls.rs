@@ -300,11 +300,16 @@ fn client_authority_is_valid_only_for_permitted_hosts() {
     let boringssl_path = deployment.resolve_path("cluster/client-authority-boringssl.crt");
     assert!(!fs::exists(&boringssl_path).unwrap());
     fs::write(&boringssl_path, "from an earlier release").unwrap();
-    assert_success(&deployment.run_rotation(&["authority", "prepare", "--permit-host=other.test"]));
+    assert_success(&deployment.run_rotation(&[
+        "authority",
+        "prepare",
+        "--permit-host=other.test",
+        "--offline",
+    ]));
     assert_eq!(list_permissions("/standby/next"), [true, true, true, false]);
     assert!(!fs::exists(&boringssl_path).unwrap());
     assert_failure(
-        &deployment.run_rotation(&["authority", "prepare", "--permit-host=bank.test"]),
+        &deployment.run_rotation(&["authority", "prepare", "--permit-host=bank.test", "--offline"]),
         "first `prepare`",
     );
 }
