@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    Authentication, Bundle, Check, ClockState, FenceSubject, RequestError, SecretId, ShardId, Unknown,
-    UnknownReason, build_invalid_token_error,
+    Authentication, Bundle, Check, FenceSubject, RequestError, SecretId, ShardId, Unknown, UnknownReason,
+    build_invalid_token_error,
 };
 
 use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
@@ -115,12 +115,12 @@ impl Catalog {
         let Grant::Scoped(record) = grant else { return Ok(()) };
         let Some(expires_at_ms) = record.definition.expires_at_ms else { return Ok(()) };
         let now = self.client.cluster.read_clock();
-        if now.state != ClockState::Starting {
+        if now.max_lag_ms < u64::MAX {
             if self.estimate_time_ms() >= expires_at_ms {
                 let message = format!("the bearer token has passed its expires_at_ms {expires_at_ms}");
                 return Err(Unknown::new(UnknownReason::Unauthenticated, message));
             }
-            if now.wall_ms + now.max_lag_ms < expires_at_ms {
+            if now.wall_ms.saturating_add(now.max_lag_ms) < expires_at_ms {
                 return Ok(());
             }
         }

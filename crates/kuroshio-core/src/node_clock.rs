@@ -10,24 +10,26 @@
 //! Where that leaves several times that may be correct, deadlines pass by the earliest, and TTLs count from the latest or
 //! are refused. `journal/decisions/node-clock.md` has the alternatives.
 
+mod estimate;
 mod round;
 
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kuroshio_catalog::Topology;
-use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, NodeId, Now, codec};
+use kuroshio_proto::{NodeId, Now, ProtocolVersion, codec};
 use kuroshio_replica::MessagePriority;
 use kuroshio_routing::{ServiceId, encode_service_message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::estimate::{Estimate, Stage};
 use self::round::{Answer, MAX_AGREED_DIFFERENCE_US, OriginBounds, Round};
 use crate::Outputs;
 
 /// The longest interval between two calls of [`NodeClock::update_time`].
 pub const CLOCK_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval at which a host tests whether [`ClockState::Starting`] has ended. Until then it runs no turn of a replica,
+/// The interval at which a host tests whether [`kuroshio_proto::ClockState::Starting`] has ended. Until then it runs no turn of a replica,
 /// which would report the time and act on it.
 pub const CLOCK_START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// It outlasts a wrong answer of a time server until the next poll, and ends soon after a boot before NTP.
@@ -74,97 +76,8 @@ struct PeerReading {
 enum ClockMessage {
     Query(i64),
     Answer(i64, PeerReading),
-}
-
-/// The result of the rounds so far.
-#[derive(Debug, Clone, Copy)]
-struct Estimate {
-    /// The node's time at which [`SystemReading::elapsed_us`] was 0.
-    origin_us: i64,
-    /// How far the time may be behind, because it was taken from answers with a delay.
-    max_delay_us: i64,
-    /// How far the time is ahead of peers that may be correct, and how far it is behind such peers.
-    lead_us: i64,
-    lag_us: i64,
-    /// The origin of a wall clock that is ahead of a majority's.
-    outvoted_wall: Option<OutvotedWall>,
-    is_compared: bool,
-    /// Whether a majority of all regions has agreed with the time. A later tie then does not put it in doubt.
-    is_confirmed: bool,
-}
-
-#[derive(Debug, Clone, Copy)]
-struct OutvotedWall {
-    origin_us: i64,
-    /// See [`Round::is_local_outlier`].
-    is_local_outlier: bool,
-}
-
-impl Estimate {
-    fn from_origin(origin_us: i64) -> Self {
-        Self {
-            origin_us,
-            max_delay_us: 0,
-            lead_us: 0,
-            lag_us: 0,
-            outvoted_wall: None,
-            is_compared: false,
-            is_confirmed: false,
-        }
-    }
-
-    /// Takes the time of the peers at `median`, exactly if the wall clock has it too.
-    fn adopt_median(&mut self, median: OriginBounds, wall_origin_us: i64) {
-        (self.origin_us, self.max_delay_us) = match (median.min_us..=median.max_us).contains(&wall_origin_us)
-        {
-            true => (wall_origin_us, 0),
-            false => (median.min_us, median.max_us - median.min_us),
-        };
-    }
-
-    /// Moves the time as far as the times in `round` permit, and records the doubt that remains.
-    fn compare_times(&mut self, round: &Round, wall_origin_us: i64) {
-        let find_medians = |origin_us| round.find_medians(|peer| peer.time, origin_us);
-        let Some(medians) = find_medians(self.origin_us) else { return };
-        let origin_us = self.origin_us;
-        if medians.upper.is_before(origin_us) {
-            self.adopt_median(medians.upper, wall_origin_us);
-        } else if medians.lower.is_after(origin_us)
-            && (!medians.lower.is_after(wall_origin_us)
-                || round.is_local_outlier(|peer| peer.time, origin_us))
-        {
-            self.adopt_median(medians.lower, wall_origin_us);
-        } else if !self.is_confirmed
-            && medians.upper.is_after(origin_us)
-            && !medians.upper.is_after(wall_origin_us)
-        {
-            // The wall clock decides the tie.
-            self.adopt_median(medians.upper, wall_origin_us);
-        } else {
-            self.origin_us = (origin_us.max(medians.lower.min_us).min(medians.upper.max_us))
-                .clamp(origin_us.min(wall_origin_us), origin_us.max(wall_origin_us));
-        }
-        let origin_us = self.origin_us;
-        let medians = find_medians(origin_us).expect("the same peers have answered");
-        self.is_confirmed |= round.confirms_origin(|peer| peer.time, origin_us);
-        let is_leading = !self.is_confirmed && medians.lower.is_before(origin_us);
-        self.lead_us = if is_leading { origin_us - medians.lower.min_us } else { 0 };
-        let later_median = if self.is_confirmed { medians.lower } else { medians.upper };
-        self.lag_us = if later_median.is_after(origin_us) { later_median.max_us - origin_us } else { 0 };
-    }
-
-    /// Records whether the wall clocks in `round` refute a step forward. A tie leaves the previous result.
-    fn compare_wall_clocks(&mut self, round: &Round, wall_origin_us: i64) {
-        let Some(medians) = round.find_medians(|peer| peer.wall, wall_origin_us) else {
-            return;
-        };
-        if medians.upper.is_before(wall_origin_us) {
-            let is_local_outlier = round.is_local_outlier(|peer| peer.wall, wall_origin_us);
-            self.outvoted_wall = Some(OutvotedWall { origin_us: wall_origin_us, is_local_outlier });
-        } else if !medians.lower.is_before(wall_origin_us) {
-            self.outvoted_wall = None;
-        }
-    }
+    /// The answer of a node in [`Stage::Confirmed`], from cluster version 8.
+    ConfirmedAnswer(i64, PeerReading),
 }
 
 /// Consecutive rounds in which a majority's wall clocks agreed on `wall_origin_us`.
@@ -180,6 +93,7 @@ struct Comparison {
     agreement: Option<Agreement>,
     /// The elapsed time of the next round, unless the wall clock differs from the time before.
     next_round_us: i64,
+    cluster_version: ProtocolVersion,
 }
 
 /// The source of every [`Now`] of a process. See the module documentation.
@@ -191,9 +105,9 @@ pub struct NodeClock {
 }
 
 impl NodeClock {
-    /// Starts at the wall clock's time, in [`ClockState::Starting`].
+    /// Starts at the wall clock's time, in [`kuroshio_proto::ClockState::Starting`].
     pub fn new(node: NodeId, reading: SystemReading) -> Self {
-        let estimate = ArcSwap::from_pointee(Estimate::from_origin(reading.get_wall_origin_us()));
+        let estimate = ArcSwap::from_pointee(Estimate::new(reading.get_wall_origin_us(), Stage::Starting));
         Self { node, estimate, comparison: Mutex::default() }
     }
 
@@ -202,8 +116,7 @@ impl NodeClock {
         let mut comparison = self.comparison.lock();
         let next_round_us = reading.elapsed_us + delay.as_micros() as i64;
         *comparison = Comparison { next_round_us, ..Comparison::default() };
-        let estimate = Estimate { is_compared: true, ..Estimate::from_origin(reading.get_wall_origin_us()) };
-        self.estimate.store(estimate.into());
+        self.estimate.store(Estimate::new(reading.get_wall_origin_us(), Stage::Compared).into());
     }
 
     /// Returns the node's Unix time.
@@ -213,31 +126,7 @@ impl NodeClock {
 
     /// Returns the time in the form that the protocols take. It takes no lock.
     pub fn convert_reading(&self, reading: SystemReading) -> Now {
-        let estimate = **self.estimate.load();
-        let wall_origin_us = reading.get_wall_origin_us();
-        let outvoted_wall = estimate
-            .outvoted_wall
-            .filter(|wall| (wall.origin_us - wall_origin_us).abs() <= MAX_AGREED_DIFFERENCE_US);
-        let min_origin_us = estimate.origin_us - estimate.lead_us;
-        let max_lag_us = estimate.lead_us + estimate.lag_us.max(estimate.max_delay_us);
-        let pending_step_us = match outvoted_wall {
-            Some(OutvotedWall { is_local_outlier: true, .. }) => max_lag_us,
-            _ => max_lag_us.max(wall_origin_us - min_origin_us),
-        };
-        let disputed_us = if outvoted_wall.is_some() { pending_step_us } else { max_lag_us };
-        Now {
-            monotonic_us: reading.monotonic_us,
-            wall_ms: (min_origin_us + reading.elapsed_us).max(0) as u64 / 1000,
-            pending_step_ms: pending_step_us as u64 / 1000,
-            max_lag_ms: max_lag_us as u64 / 1000,
-            state: if !estimate.is_compared {
-                ClockState::Starting
-            } else if disputed_us as u64 / 1000 > MAX_TTL_EXTENSION_MS {
-                ClockState::Disputed
-            } else {
-                ClockState::Undisputed
-            },
-        }
+        self.estimate.load().convert_reading(reading)
     }
 
     fn measure_wall_lead_us(&self, reading: SystemReading) -> i64 {
@@ -249,6 +138,13 @@ impl NodeClock {
         Some(self.measure_wall_lead_us(reading)).filter(|lead_us| lead_us.abs() > MAX_AGREED_DIFFERENCE_US)
     }
 
+    /// Returns how far the node's time is ahead of peers that may be correct, or behind them if negative.
+    pub fn find_dispute_us(&self) -> Option<i64> {
+        let (lead_us, lag_us) = self.estimate.load().measure_doubts_us();
+        Some(if lead_us > lag_us { lead_us } else { -lag_us })
+            .filter(|lead_us| lead_us.abs() > MAX_AGREED_DIFFERENCE_US)
+    }
+
     /// Ends an unfinished round, and begins one if it is due. The host calls it at the start, and then after each
     /// returned delay.
     pub fn update_time(
@@ -258,7 +154,8 @@ impl NodeClock {
         outputs: &mut Outputs,
     ) -> Duration {
         let mut comparison = self.comparison.lock();
-        let is_starting = || !self.estimate.load().is_compared;
+        comparison.cluster_version = topology.cluster_version.active;
+        let is_starting = || self.estimate.load().stage < Stage::Compared;
         let has_ended =
             |round: &Round| !is_starting() || reading.elapsed_us - round.start_us >= START_TIMEOUT_US;
         if comparison.round.as_ref().is_some_and(has_ended) {
@@ -291,14 +188,30 @@ impl NodeClock {
         match codec::decode(message) {
             Ok(ClockMessage::Query(query_us)) => {
                 let own = PeerReading { time_us: self.get_time_us(reading), wall_us: reading.wall_us };
-                send_clock_message(sender, &ClockMessage::Answer(query_us, own), outputs);
+                let is_confirmed = self.estimate.load().stage == Stage::Confirmed
+                    && self.comparison.lock().cluster_version >= ProtocolVersion::V8;
+                let build_answer =
+                    if is_confirmed { ClockMessage::ConfirmedAnswer } else { ClockMessage::Answer };
+                send_clock_message(sender, &build_answer(query_us, own), outputs);
             }
-            Ok(ClockMessage::Answer(query_us, peer)) => self.record_answer(reading, sender, query_us, peer),
+            Ok(ClockMessage::Answer(query_us, peer)) => {
+                self.record_answer(reading, sender, query_us, peer, false)
+            }
+            Ok(ClockMessage::ConfirmedAnswer(query_us, peer)) => {
+                self.record_answer(reading, sender, query_us, peer, true)
+            }
             Err(_) => {}
         }
     }
 
-    fn record_answer(&self, reading: SystemReading, sender: NodeId, query_us: i64, peer: PeerReading) {
+    fn record_answer(
+        &self,
+        reading: SystemReading,
+        sender: NodeId,
+        query_us: i64,
+        peer: PeerReading,
+        is_confirmed: bool,
+    ) {
         let mut comparison = self.comparison.lock();
         let round = comparison.round.as_mut();
         let Some(round) = round.filter(|round| (round.start_us..=reading.elapsed_us).contains(&query_us))
@@ -310,11 +223,11 @@ impl NodeClock {
             let time_us = time_us.clamp(0, MAX_TIME_US);
             OriginBounds { min_us: time_us - reading.elapsed_us, max_us: time_us - query_us }
         });
-        *answer = Some(Answer { time, wall });
+        *answer = Some(Answer { time, wall, is_confirmed });
         // Further answers cannot outvote a majority of all regions, so a start does not wait for them.
         let estimate = **self.estimate.load();
         if round.iter_silent_peers().next().is_none()
-            || (!estimate.is_compared && round.confirms_origin(|peer| peer.time, estimate.origin_us))
+            || (estimate.stage < Stage::Compared && estimate.is_verified_by(round))
         {
             self.finish_round(&mut comparison, reading);
         }
@@ -339,10 +252,10 @@ impl NodeClock {
                 agreement.as_ref().map_or(round.start_us, |agreement| agreement.first_round_us);
             *agreement = Some(Agreement { wall_origin_us, first_round_us, last_round_us: round.start_us });
             if round.start_us - first_round_us >= CLOCK_AGREEMENT_DURATION.as_micros() as i64 {
-                estimate = Estimate { is_confirmed: true, ..Estimate::from_origin(wall_origin_us) };
+                estimate = Estimate::new(wall_origin_us, Stage::Confirmed);
             }
         }
-        self.estimate.store(Estimate { is_compared: true, ..estimate }.into());
+        self.estimate.store(estimate.into());
         comparison.next_round_us = reading.elapsed_us + if is_settled { IDLE_ROUND_INTERVAL_US } else { 0 };
     }
 }

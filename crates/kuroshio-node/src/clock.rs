@@ -99,6 +99,12 @@ impl Clock {
     }
 
     pub fn describe_disagreement(&self) -> Option<String> {
+        if let Some(lead_us) = self.time.find_dispute_us() {
+            return Some(format!(
+                "its time is {} that of other nodes, and it is unknown which is correct",
+                describe_lead(lead_us / 1000)
+            ));
+        }
         let lead_us = self.time.find_disagreement_us(self.system.read_clocks_precisely())?;
         Some(format!(
             "its wall clock is {} the node's time; the node adopts that clock once the wall clocks of most \

@@ -25,7 +25,7 @@ pub struct Now {
     pub wall_ms: u64,
     /// How far `wall_ms` may still jump forward: by `max_lag_ms`, or to a wall clock that the peers have not refuted.
     pub pending_step_ms: u64,
-    /// How far `wall_ms` may be behind the time of the peers.
+    /// How far `wall_ms` may be behind the time of the peers, or `u64::MAX` until a majority has answered.
     pub max_lag_ms: u64,
     /// Whether the time can be used.
     pub state: ClockState,

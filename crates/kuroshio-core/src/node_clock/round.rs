@@ -42,6 +42,8 @@ impl OriginBounds {
 pub(super) struct Answer {
     pub time: OriginBounds,
     pub wall: OriginBounds,
+    /// Whether a majority of all regions has agreed with the peer's time.
+    pub is_confirmed: bool,
 }
 
 /// Selects the time or the wall clock of an answer.
@@ -66,6 +68,8 @@ pub(super) struct Medians {
 
 pub(super) struct Round {
     region: RegionId,
+    /// The votes of each region. The queried nodes also have those of the dead ones.
+    vote_counts: BTreeMap<RegionId, u64>,
     /// The elapsed time of the first query.
     pub start_us: i64,
     pub answers: BTreeMap<NodeId, Option<Answer>>,
@@ -80,7 +84,10 @@ impl Round {
             .flat_map(|&other| topology.iter_ingresses(other, node).take(MAX_REGION_VOTE_COUNT));
         let peers =
             local_peers.chain(remote_peers).filter(|peer| *peer != node && !topology.nodes[peer].is_dead);
-        Self { region, start_us, answers: peers.map(|peer| (peer, None)).collect() }
+        let count_votes =
+            |region| topology.iter_region_nodes(region).take(MAX_REGION_VOTE_COUNT).count() as u64;
+        let vote_counts = topology.regions.keys().map(|&region| (region, count_votes(region))).collect();
+        Self { region, vote_counts, start_us, answers: peers.map(|peer| (peer, None)).collect() }
     }
 
     pub fn iter_silent_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -101,11 +108,13 @@ impl Round {
         }
         regions
             .retain(|_, clocks| electorate == Electorate::AllRegions || clocks.iter().any(Option::is_some));
-        let get_weight = |clocks: &Vec<_>| VOTE_WEIGHT * clocks.len().min(MAX_REGION_VOTE_COUNT) as u64;
-        let votes = Vec::from_iter(regions.values().flat_map(|clocks| {
-            clocks.iter().flatten().map(|&clock| (clock, get_weight(clocks) / clocks.len() as u64))
+        // A joining node's topology may lack the node itself.
+        let get_weight = |region| VOTE_WEIGHT * self.vote_counts.get(region).map_or(1, |&count| count.max(1));
+        let votes = Vec::from_iter(regions.iter().flat_map(|(region, clocks)| {
+            let weight = get_weight(region) / clocks.len() as u64;
+            clocks.iter().flatten().map(move |&clock| (clock, weight))
         }));
-        (votes, regions.values().map(get_weight).sum::<u64>() / 2 + 1)
+        (votes, regions.keys().map(get_weight).sum::<u64>() / 2 + 1)
     }
 
     /// Returns the medians of the selected clocks and `own_origin_us` in the regions that have answered, or `None` unless
@@ -142,13 +151,26 @@ impl Round {
         agreeing_votes.map(|(_, weight)| weight).sum::<u64>() >= majority_weight
     }
 
+    fn iter_local_answers(&self) -> impl Iterator<Item = Option<Answer>> {
+        self.answers.iter().filter(|(peer, _)| peer.get_region() == self.region).map(|(_, &answer)| answer)
+    }
+
+    pub fn has_agreeing_local_peer(&self, select_clock: ClockSelector, own_origin_us: i64) -> bool {
+        self.iter_local_answers().flatten().any(|answer| select_clock(&answer).agrees_with(own_origin_us))
+    }
+
+    /// Returns whether a node of the region has the time `own_origin_us`, and a majority has confirmed it.
+    pub fn has_confirmed_local_peer(&self, own_origin_us: i64) -> bool {
+        self.iter_local_answers()
+            .flatten()
+            .any(|answer| answer.is_confirmed && answer.time.agrees_with(own_origin_us))
+    }
+
     /// Returns whether no other node of the region agrees with `own_origin_us`, and one has answered if there is any.
     /// Otherwise the nodes that share the origin may be the correct majority of a shard's voters.
     pub fn is_local_outlier(&self, select_clock: ClockSelector, own_origin_us: i64) -> bool {
-        let iter_local_answers = || {
-            self.answers.iter().filter(|(peer, _)| peer.get_region() == self.region).map(|(_, answer)| answer)
-        };
-        (iter_local_answers().next().is_none() || iter_local_answers().any(Option::is_some))
-            && !iter_local_answers().flatten().any(|answer| select_clock(answer).agrees_with(own_origin_us))
+        (self.iter_local_answers().next().is_none()
+            || self.iter_local_answers().any(|answer| answer.is_some()))
+            && !self.has_agreeing_local_peer(select_clock, own_origin_us)
     }
 }

@@ -85,7 +85,7 @@ async fn step_of_most_wall_clocks_neither_removes_nor_retains_a_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn node_that_started_with_a_wrong_wall_clock_is_reported_and_adopts_its_correction() {
+async fn node_that_started_with_a_wrong_wall_clock_is_reported_until_its_correction() {
     let mut cluster = TestCluster::start(&["--regions=1"]).await;
     let name = restart_with_wall_offset(&mut cluster, 86_400).await;
     wait_for_status(&cluster, Some(&format!("{name}: its wall clock is 86400 s ahead of the node's time")))
@@ -102,6 +102,22 @@ async fn region_that_starts_with_fast_wall_clocks_keeps_its_keys() {
     let name = restart_with_wall_offset(&mut cluster, 86_400).await;
     wait_for_status(&cluster, Some(&format!("{name}: its wall clock is 86400 s ahead"))).await;
     assert!(database.get_entry(key!["lock"]).await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn region_whose_time_is_ahead_in_a_tie_is_reported() {
+    let cluster = TestCluster::start(&["--regions=2", "--nodes-per-region=1"]).await;
+    let name = cluster.file.nodes[0].name.clone();
+    cluster
+        .inject_faults(
+            &name,
+            Faults { clock_offset_ms: DAY_MS as i64, resets_time: true, ..Faults::default() },
+        )
+        .await;
+    wait_for_status(&cluster, Some(&format!("{name}: its time is 86400 s ahead of that of other nodes")))
+        .await;
+    cluster.inject_faults(&name, Faults { resets_time: true, ..Faults::default() }).await;
+    wait_for_status(&cluster, None).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -64,6 +64,11 @@ impl Clock {
         self.node_clock.convert_reading(self.read_system_clocks(time_us))
     }
 
+    pub fn read_wall_and_node_times_us(&self, time_us: u64) -> [i64; 2] {
+        let reading = self.read_system_clocks(time_us);
+        [reading.wall_us, self.node_clock.get_time_us(reading)]
+    }
+
     /// Returns the virtual time in which the monotonic clock advances by `duration_us`.
     pub fn convert_duration(&self, duration_us: u64) -> u64 {
         duration_us.saturating_mul(NOMINAL_RATE).div_ceil(self.rate)
@@ -127,12 +132,7 @@ impl Clock {
         let drift_us = reading.elapsed_us - self.base.elapsed_us - (time_us - self.base_time_us) as i64;
         self.select_errors(drift_us).drift_us += drift_us.unsigned_abs();
         (self.base_time_us, self.base) = (time_us, reading);
-        let (now, node_time_us) =
-            (self.node_clock.convert_reading(reading), self.node_clock.get_time_us(reading));
-        // The node's bounds differ from its time while peers may be correct instead.
-        let bounds_us = [now.wall_ms, now.wall_ms + now.max_lag_ms].map(|time_ms| time_ms as i64 * 1000);
-        let bounds_us = bounds_us.into_iter().filter(|_| now.max_lag_ms > 0);
-        for clock_time_us in bounds_us.chain([reading.wall_us, node_time_us]) {
+        for clock_time_us in [reading.wall_us, self.node_clock.get_time_us(reading)] {
             let error_us = clock_time_us - get_correct_time_us(time_us);
             let errors = self.select_errors(error_us);
             errors.max_us = errors.max_us.max(error_us.unsigned_abs());

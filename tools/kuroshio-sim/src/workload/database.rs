@@ -8,7 +8,7 @@ use futures::future::join_all;
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, check_history};
 use kuroshio_pipeline::MAX_TIME_LEAD_MS;
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, DatabaseHead, DatabaseId, DatabaseSettings, FeedPosition,
+    ChangesRequest, ChangesResponse, ClockState, DatabaseHead, DatabaseId, DatabaseSettings, FeedPosition,
     MAX_TTL_EXTENSION_MS, NodeId, Operation, OperationResult, RequestError, Response, Route, ShardId,
     UnknownReason,
 };
@@ -263,6 +263,7 @@ impl DatabaseClient {
                 history.record_written_deadline(sequence, deadline_ms);
             }
         }
+        wait_for_undisputed_clocks(simulation);
         // The closing calls take numbers too, and a shard can shrink to one voter or move while they run.
         let (bounds, highest_lag_ms) = measure_clock_bounds(simulation, &self.0.routes.borrow());
         assert!(
@@ -279,6 +280,24 @@ impl DatabaseClient {
         check_history(&history)
             .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
     }
+}
+
+/// Above this difference, a node's bounds of the time include a peer's clock, plus the delay of its answer on each side.
+const MIN_DISPUTED_SKEW_MS: u64 = 1_000;
+const MAX_CLOCK_ANSWER_DELAY_MS: u64 = 2_100;
+
+/// Requires that no dispute outlasts the difference of the clocks.
+fn wait_for_undisputed_clocks(simulation: &mut Simulation) {
+    simulation.wait_until("the clocks differ, or no node disputes them", |simulation| {
+        let (mut times_us, mut is_disputed) = (Vec::new(), false);
+        for node in simulation.nodes.values().filter(|node| node.process.is_some()) {
+            let (clock, time_us) = (node.clock.lock(), simulation.environment.time_us);
+            times_us.extend(clock.read_wall_and_node_times_us(time_us));
+            is_disputed |= clock.read_now(time_us).state == ClockState::Disputed;
+        }
+        !is_disputed
+            || times_us.iter().any(|time_us| time_us.abs_diff(times_us[0]) > MIN_DISPUTED_SKEW_MS * 1000 / 2)
+    });
 }
 
 /// Returns whether clocks that differ have refused a TTL. They may differ until the end of the run.
@@ -328,7 +347,10 @@ fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> (Clock
         Timing::for_round_trip(Duration::from_secs_f64(rtts_ms.copied().fold(0.0, f64::max) / 1000.0));
     let max_age_us = 2 * timing.election_timeout_us + timing.quiescent_interval_us;
     let excess_us = max_age_us - max_age_us * NOMINAL_RATE / max_rate;
-    let max_skew_ms = highest_lead_ms + highest_lag_ms;
+    let mut max_skew_ms = highest_lead_ms + highest_lag_ms;
+    if max_skew_ms > MIN_DISPUTED_SKEW_MS {
+        max_skew_ms += 2 * MAX_CLOCK_ANSWER_DELAY_MS;
+    }
     let max_reading_delay_us = timing.retransmit_timeout_us + timing.round_trip_us;
     let bounds = ClockBounds {
         origin_unix_ms: START_WALL_MS,

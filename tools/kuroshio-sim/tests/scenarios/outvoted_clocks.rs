@@ -196,9 +196,64 @@ fn wrong_start_of_one_of_two_regions_does_not_affect_the_other() {
         let wrong_nodes = list_region_nodes(&scenario, &[1]);
         boot_with_offset(&mut scenario, &wrong_nodes, offset_ms);
         scenario.simulation.run_for(400 * SECOND);
+        restart_in_turn(&mut scenario, &[A, B, C], 0);
         let deadline_ms = acquire_lock(&mut scenario, 2_000);
         assert_lock_ends_at(&mut scenario, deadline_ms);
         scenario.finish();
+    }
+}
+
+#[test]
+fn tie_with_another_region_outlasts_a_cut() {
+    let mut scenario = start_regions(&[3, 3]);
+    let deadline_ms = acquire_lock(&mut scenario, 400_000);
+    boot_with_offset(&mut scenario, &[A, B, C], 24 * HOUR_MS);
+    scenario.simulation.partition_nodes(&[A, B, C], LinkFault::Drop);
+    scenario.simulation.run_for(10 * SECOND);
+    assert!(commit_through_voter(&mut scenario).time_ms <= get_correct_time_ms(&scenario));
+    scenario.simulation.heal_network();
+    boot_with_offset(&mut scenario, &[A, B, C], 0);
+    assert_lock_ends_at(&mut scenario, deadline_ms);
+    scenario.finish();
+}
+
+#[test]
+fn dead_node_does_not_end_a_tie_of_two_regions() {
+    let mut simulation = crate::repairs::start_placed_cluster(&[3, 3], 2_000);
+    simulation.run_for(32 * SECOND);
+    let dead_node = NodeId::new(RegionId(1), 2);
+    simulation.kill_node(dead_node);
+    simulation.wait_until("the node is dead", |simulation| {
+        simulation.get_catalog(A).unwrap().get_topology().nodes[&dead_node].is_dead
+    });
+    simulation.run_for(10 * SECOND);
+    [A, B, C].into_iter().for_each(|node| simulation.kill_node(node));
+    for node in [A, B, C] {
+        simulation.step_wall_clock(node, 24 * HOUR_MS);
+        simulation.start_node(node);
+    }
+    simulation.run_for(10 * SECOND);
+    assert!(simulation.get_node_time_ms(A) <= simulation.get_handle().get_wall_ms());
+}
+
+#[test]
+fn rolling_restart_under_a_small_step_shortens_no_lock() {
+    let mut scenario = start_regions(&[3]);
+    let deadline_ms = acquire_lock(&mut scenario, 15_000);
+    restart_in_turn(&mut scenario, &[A, B, C], 900);
+    assert_lock_ends_at(&mut scenario, deadline_ms);
+    scenario.finish();
+}
+
+#[test]
+fn wrong_time_follows_a_step_only_as_far_as_the_time_of_the_peers() {
+    for (offset_s, next_offset_s) in [(3600, 0), (-3600, 0), (3600, -60), (-3600, 60)] {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.simulation.set_clock_offset(A, 1000 * offset_s);
+        assert_eq!(list_time_errors_s(&scenario), [offset_s, 0, 0, 0, 0]);
+        step_wall_clocks(&mut scenario, &[A], 1000 * next_offset_s);
+        scenario.simulation.run_for(2 * SECOND);
+        assert_eq!(list_time_errors_s(&scenario), [0; 5]);
     }
 }
 
@@ -214,7 +269,9 @@ fn region_that_starts_while_it_is_cut_off_expires_keys_by_its_own_clocks() {
 
 #[test]
 fn node_that_starts_with_a_slow_clock_never_accepts_an_expired_token() {
-    for (region_node_counts, slow_node_count) in [(&[3, 3][..], 1), (&[3, 3], 3), (&[3, 3, 3], 3)] {
+    for (region_node_counts, slow_node_count, is_alone) in
+        [(&[3, 3][..], 1, false), (&[3, 3], 1, true), (&[3, 3], 3, false), (&[3, 3, 3], 3, false)]
+    {
         let mut simulation = crate::repairs::start_placed_cluster(region_node_counts, 60_000);
         let catalog = simulation.get_catalog(A).unwrap();
         let definition = TokenDefinition {
@@ -227,7 +284,8 @@ fn node_that_starts_with_a_slow_clock_never_accepts_an_expired_token() {
         simulation.get_catalog(NodeId::new(RegionId(1), 0)).unwrap().authenticate_token(&token).unwrap();
         simulation.run_for(4 * SECOND);
         let slow_nodes = &simulation.list_region_nodes(RegionId(1))[..slow_node_count];
-        slow_nodes.iter().for_each(|&node| simulation.kill_node(node));
+        let stopped_nodes = if is_alone { simulation.list_nodes() } else { slow_nodes.to_vec() };
+        stopped_nodes.into_iter().for_each(|node| simulation.kill_node(node));
         for &node in slow_nodes {
             simulation.step_wall_clock(node, -HOUR_MS / 2);
             simulation.start_node(node);
