@@ -119,6 +119,9 @@ pub struct Chain {
     /// The first `min_next_time_ms`, or 0. The source had the chain's history just before it.
     #[serde(default)]
     pub(crate) first_bound_ms: u64,
+    /// The events whose commit times are before an earlier `min_next_time_ms`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) backdated_events: Vec<BackdatedEvent>,
     /// Whether the chain has ended before the deletion of its database.
     #[serde(default)]
     pub(crate) is_interrupted: bool,
@@ -137,6 +140,14 @@ pub struct Chain {
     /// No other feed object has events of the chain.
     #[serde(default)]
     pub(crate) feed_indexes: Range<u64>,
+}
+
+/// An event that contradicts a time bound of the source. Either its clocks were slow, or those of the bound were fast.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BackdatedEvent {
+    pub sequence: u64,
+    /// From its commit time to the bound. It is unknown whether the event precedes these times.
+    pub times_ms: Range<u64>,
 }
 
 /// Returns the position of the last of `events`, which must directly follow `previous_sequence` without a gap.
@@ -168,6 +179,7 @@ impl Chain {
             last_epoch_id: position.history_id.epoch_id,
             min_next_time_ms: 0,
             first_bound_ms: 0,
+            backdated_events: Vec::new(),
             is_interrupted: false,
             leading_time_ms,
             snapshot_horizon_ms: 0,
@@ -190,6 +202,13 @@ impl Chain {
         min_next_time_ms: u64,
     ) -> Result<()> {
         let position = validate_succession(events, self.last_point.sequence)?;
+        let times_ms = events[0].time_ms..self.min_next_time_ms;
+        if !times_ms.is_empty()
+            && self.backdated_events.last().is_none_or(|last| last.times_ms.end < times_ms.end)
+        {
+            self.backdated_events
+                .push(BackdatedEvent { sequence: events[0].versionstamp.sequence, times_ms });
+        }
         (self.last_point, self.last_epoch_id) = (position.into(), position.history_id.epoch_id);
         self.set_time_bound(min_next_time_ms);
         self.feed_horizon_ms =

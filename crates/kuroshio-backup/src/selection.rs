@@ -132,7 +132,19 @@ impl<'a> Timeline<'a> {
                 );
                 Ok(Some(chain))
             }
-            (Some(chain), _) => Ok(Some(chain)),
+            (Some(chain), RestorePoint::TimeMs(time_ms)) => {
+                if let Some(event) =
+                    chain.backdated_events.iter().find(|event| event.times_ms.contains(&time_ms))
+                {
+                    bail!(
+                        "the clocks of database {:?} went back, so it is unknown whether sequence {} precedes the time \
+                         {time_ms} ms; use --sequence",
+                        self.name,
+                        event.sequence
+                    );
+                }
+                Ok(Some(chain))
+            }
             (None, RestorePoint::TimeMs(time_ms)) if !self.may_exist_at(time_ms) => Ok(None),
             (None, _) => bail!(self.describe_coverage(point)),
         }

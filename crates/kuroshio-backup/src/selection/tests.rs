@@ -346,3 +346,29 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn time_between_a_backdated_commit_and_an_earlier_bound_is_refused() {
+    let mut model = Model::default();
+    let pass = Step::RunPass { finishes_scan: true, has_deletion_evidence: true };
+    [Step::Create, Step::Commit, pass, pass, pass].into_iter().for_each(|step| model.run_step(step));
+    let (chain, last_point, _) = model.open_chain.unwrap();
+    let partition = Partition { number: 1, count: 1 };
+    let mut manifest =
+        Manifest::new(Scope::All { cluster_id: "cluster".into(), partition, has_tokens: false });
+    model.records.iter().for_each(|record| manifest.apply_record(record.clone()).unwrap());
+    let time_ms = last_point.time_ms + STEP_MS;
+    let select_chain = |manifest: &Manifest, time_ms| {
+        super::Timeline::new(manifest, NAME)
+            .find_chain(Some(RestorePoint::TimeMs(time_ms)))
+            .map(|chain| chain.is_some())
+    };
+    assert!(select_chain(&manifest, time_ms).unwrap());
+
+    let events = vec![build_event(Point { sequence: last_point.sequence + 1, time_ms })];
+    manifest.apply_record(Record::Events { chain, events, min_next_time_ms: 10 * model.time_ms }).unwrap();
+    let error = select_chain(&manifest, time_ms).unwrap_err();
+    assert!(error.to_string().contains("went back"), "error is {error}");
+    assert!(select_chain(&manifest, time_ms - 1).unwrap());
+    assert!(select_chain(&manifest, 2 * model.time_ms).unwrap());
+}
