@@ -6,9 +6,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 - [`backup --all` and `restore --all` never leave a region that is cut off](open/all-databases-stay-in-cut-off-region.md)
 - [Parsed batches of multi-key reads take a node beyond `memory_mib`](open/batch-parsing-exceeds-memory.md)
+- [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
 - [Half of a burst times out while its link is idle, because lost requests are resent at only 200 per second](open/burst-times-out-on-idle-link.md)
 - [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
 - [After a briefly full disk, one table is not compacted any more](open/compactions-stay-disabled.md)
+- [One batch of counting reads delays the commits of the shard's other databases by seconds](open/counting-reads-delay-other-databases.md)
 - [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](open/create-token-fails-during-rolling-restart.md)
 - [A cut link between two regions makes healthy nodes fail `/readyz`, briefly even all of a region](open/cut-link-fails-readiness.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
@@ -17,6 +19,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
 - [A deleted database with large values keeps over half of its space](open/deleted-database-keeps-blob-space.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
+- [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
 - [After a disk replacement, a region-survivable shard's commits take a third round trip until the next restart](open/early-replica-gets-local-timeouts.md)
 - [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
 - [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
@@ -27,6 +30,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A long poll waits for its whole `wait_ms` if a move's former home stops](open/feed-stalls-at-former-home.md)
 - [`backup --all --follow` prints no report and skips its last extension if one database is unavailable at its start](open/follow-silent-until-all-available.md)
 - [`backup NAME --follow` stays in the cut-off home region of a region-survivable database](open/follow-stays-in-cut-off-home-region.md)
+- [A node does not start on a disk that a foreign file has filled](open/full-disk-prevents-start.md)
 - [A catalog leader with a full disk keeps its leadership, and blocks all administrative changes](open/full-leader-blocks-catalog.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
@@ -38,10 +42,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](open/large-feed-filter-never-delivers.md)
+- [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
 - [A commit or read of up to 128 KiB never crosses a link whose queue is smaller than the message](open/medium-message-never-crosses-limited-link.md)
 - [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
-- [The automatic move of a busy database takes its nodes to the disk reserve (KN-30)](open/move-fills-disk-to-reserve.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
 - [`backup --all` never ends while new, active databases keep appearing](open/new-databases-keep-backup-running.md)
 - [The generated Go client cannot decode the cluster's status or topology](open/openapi-schemas-differ-from-replies.md)
@@ -51,6 +55,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A small bundle of patches or claims gets `disk_full` on an empty disk](open/patch-bundle-refused-on-empty-disk.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
 - [A feed position of one database is accepted by another database of its shard](open/position-accepted-by-other-database.md)
+- [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
 - [A gateway misses the quick restart of its ingress, and most of the requests that it held time out](open/quick-restart-hides-lost-requests.md)
 - [Brief pauses before a leader's death delay its removal, so a later restart stops the shard until an operator acts](open/raised-timeout-delays-voter-removal.md)
 - [An outage of one region makes a TypeScript client's range reads fail in healthy databases](open/region-outage-blocks-local-range-reads.md)
@@ -58,16 +63,22 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Results that an ingress only relays fill its read budget, and local reads of other databases are refused](open/relayed-results-refuse-local-reads.md)
 - [A saturation delays the failover of a region-survivable database](open/remote-failover-is-slow-after-saturation.md)
 - [After a leader change, a repair or drain sends a replica to a node that cannot hold it](open/repair-after-leader-change-fills-node.md)
+- [The repair of a zone gets requests refused on busy nodes](open/repair-displaces-requests.md)
 - [The overload of one region-survivable database gets the shard's other databases refused](open/replication-backlog-refuses-other-databases.md)
-- [`db move` of a database that cannot fit makes the target's tenants refuse writes for a minute](open/requested-move-fills-target.md)
 - [During a cut between two regions or zones, a graceful restart of the leader stops its shard, although all nodes run](open/restart-beside-cut-link-stops-shard.md)
+- [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
+- [Node, region and shard ids can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
 - [Subscribers that stop reading stall another tenant's feed and end its read replica](open/slow-subscribers-stall-other-feeds.md)
+- [Moves of small databases still fill their target, and its tenants get `disk_full`](open/small-moves-fill-target.md)
+- [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
+- [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
 - [A database with many string ids never gets a read replica, however small its rows are](open/string-ids-prevent-read-replicas.md)
+- [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A token that fills its share gets unrelated tokens refused](open/tokens-collide-in-budget-shares.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [The TypeScript SDK fails a read for good when its node dies behind nginx](open/truncated-reply-is-not-retried.md)
@@ -85,6 +96,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 - [Abandoning a snapshot flushes the store without space](fixed/abandoned-snapshot-flushes-full-disk.md)
 - [`--accept-data-loss` could not resume old disks after a rolling restart](fixed/accept-data-loss-cannot-resume.md)
+- [An accepted loss hid a whole database that the resumed disks held](fixed/accepted-loss-hides-moved-database.md)
 - [An activated target stayed unreachable while its source was down](fixed/activated-move-needs-source.md)
 - [An extreme round-trip time kept nodes from starting](fixed/add-region-rtt-crash-loop.md)
 - [Compressed header lists took over 2 GiB without a token](fixed/anonymous-header-lists-memory.md)
@@ -92,6 +104,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An entry that reached a log before a revocation was confirmed could commit after it](fixed/appended-commit-outlasts-revocation.md)
 - [A follower never caught up when its apply threshold exceeded its permitted lag](fixed/apply-threshold-exceeds-lag.md)
 - [A follower's catch-up counts as removals](fixed/backlog-refuses-deletes.md)
+- [`backup --all` omitted a database whose restore had just ended](fixed/backup-all-omits-restored-database.md)
 - [A backup joined the lost history of its source with the new one](fixed/backup-joins-two-histories.md)
 - [`backup` to a directory without hard links failed after the whole scan](fixed/backup-needs-hard-links.md)
 - [A backup omitted the purges of its feed](fixed/backup-omits-purges.md)
@@ -115,8 +128,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The checker reported the early expiry of a key that was never written](fixed/checker-assumes-unseen-deadline.md)
 - [The checker gave one counter's deadline to another](fixed/checker-confuses-kept-deadline.md)
 - [The checker expected `key_exists` for a rejection by a new leader](fixed/checker-guesses-term-of-rejection.md)
+- [A queue stopped for good when one claim took two entries of the same name](fixed/claim-rejected-by-its-own-entries.md)
 - [`kuroshio commit` reported `not_committed` for an empty or truncated argument](fixed/cli-empty-argument-not-committed.md)
 - [`kuroshio commit` reported `not_committed` for empty input](fixed/cli-empty-input-not-committed.md)
+- [A brief cut ended a tie of the clocks, and keys expired](fixed/clock-tie-ends-at-brief-cut.md)
+- [In a tie, a rolling restart stopped the correct region's time](fixed/clock-tie-stops-expiry-unreported.md)
 - [A node on a cloned disk became a second leader](fixed/cloned-node-loses-commits.md)
 - [A commit to the target of a move was lost if the catalog and the source resumed from before that move](fixed/commit-reaches-copy-of-lost-move.md)
 - [RocksDB's own compaction stopped nodes whose reserve a foreign file had used](fixed/compaction-fills-low-disk.md)
@@ -144,6 +160,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One token's large bodies delay another token in the decoding limiter](fixed/decoding-limiter-starves-other-token.md)
 - [The controller's move of a large database filled the disks repeatedly](fixed/dedicated-shard-move-fills-disks.md)
 - [RocksDB's default column family accumulated files](fixed/default-family-is-never-compacted.md)
+- [A commit that began before a deletion wrote into the next database](fixed/delayed-uuid-commit-writes-successor.md)
 - [A deleted database answered retries with their outcomes](fixed/deleted-database-returns-outcome.md)
 - [The history of a deleted database stayed on the disk if it was under an eighth of the node's history](fixed/deleted-database-space-stays.md)
 - [Deleting a small database below the disk reserve stopped every node](fixed/deletion-fills-low-disk.md)
@@ -162,8 +179,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On a limited link the leader sent each large entry many times](fixed/duplicate-appends-stall-shard.md)
 - [A gateway repeated a feed poll while its page was in transit](fixed/duplicate-results-stall-remote-feed.md)
 - [A node that restarted while another still drained voided that node's stop record](fixed/early-restart-voids-stop-record.md)
+- [In workerd, calls beyond 10,000 in one request never ended](fixed/edge-calls-exceed-timer-limit.md)
+- [In workerd, 6,000 independent `transact` calls of one request never ended](fixed/edge-transact-heartbeats-exceed-timer-limit.md)
 - [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
 - [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
+- [A database that was scanned before its first commit was restored 2^48 too high](fixed/empty-scan-inflates-restored-sequence.md)
 - [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)
 - [An error reply left a healthy shard marked as silent](fixed/error-reply-marks-shard-silent.md)
 - [A busy gateway discards an outcome that grows in JSON](fixed/escaped-outcome-is-discarded.md)
@@ -174,6 +194,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The `Exchange` streams of one token stalled a node's event loops](fixed/exchange-streams-starve-event-loops.md)
 - [One large `delete_range` on a slow link stops another shard's database for 20 s](fixed/expansion-budget-blocks-other-database.md)
 - [Expired keys kept a low disk full, and `delete_range` did not remove them](fixed/expired-keys-cannot-be-deleted.md)
+- [Connections of expired tokens stayed protected](fixed/expired-token-keeps-connections.md)
 - [Keys that expired at the disk reserve stopped all replicas](fixed/expiry-fills-low-disk.md)
 - [A backup was extended from another cluster's database](fixed/extend-foreign-database.md)
 - [One rejected bundle under a string id exceeds the margin of permanent ids almost six times](fixed/failed-checks-exceed-id-margin.md)
@@ -199,14 +220,17 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A foreign file on one disk made its shards refuse all removals](fixed/foreign-file-refuses-removals.md)
 - [A burst, stall or failover that filled a leader's memory was refused](fixed/full-leader-queue-refuses.md)
 - [A full node never gives up replicas whose home is another region, so their databases refuse writes for ever](fixed/full-node-keeps-remote-replica.md)
+- [A queue that had filled the size quota could not be drained with `claim`](fixed/full-queue-cannot-be-claimed.md)
 - [A full node kept another region's replica if the nodes with space were farther away](fixed/full-region-blocks-remote-writes.md)
 - [A gateway answered retries with `unavailable` behind unread large outcomes](fixed/gateway-refuses-large-retries.md)
 - [A busy node closed connections between bursts, which failed writes on Node.js 26](fixed/goaway-fails-node26-writes.md)
+- [A graceful stop lost the new secret of a rotation](fixed/graceful-stop-drops-rotated-secret.md)
 - [gRPC's `CreateDatabases` refused more than 16,384 definitions](fixed/grpc-bulk-creation-limit.md)
 - [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
 - [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
 - [One node's hung disk made the logs of the two healthy nodes grow until they answered `disk_full`](fixed/hung-disk-pins-other-logs.md)
 - [An idle `Exchange` stream kept the memory of its last burst](fixed/idle-exchanges-retain-memory.md)
+- [An idle follower reported a time that it had not stored](fixed/idle-follower-reports-unstored-time.md)
 - [Idle connections to the peer port kept a node from rejoining](fixed/idle-peer-connections-block-restart.md)
 - [On an idle shard, two clocks that were fast up to 2.6 s apart formed a quorum](fixed/idle-shard-joins-fast-clocks.md)
 - [A token's idle streams excluded its commits](fixed/idle-streams-refuse-commits.md)
@@ -243,14 +267,36 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Types that were generated from docs/openapi.yaml lacked fields](fixed/kb46-openapi-drops-fields.md)
 - [A fast leader clock expired a lock early](fixed/kb5-fast-leader-clock.md)
 - [An attempt that waited at a paused gateway committed in the next database](fixed/kb9-string-id-after-recreation.md)
+- [A kept token got 409 for every string id](fixed/kept-token-implies-no-incarnation.md)
 - [After a commit while a majority's clocks were ahead, nothing in that database expired until real time caught up](fixed/keys-outlive-corrected-clocks.md)
+- [Voters that all started on machine images lost commits that a reachable remote watermark showed](fixed/kn1-machine-images-ignore-remote-watermark.md)
+- [An `admin` token of an earlier release repeated a string id in the successor](fixed/kn10-upgraded-admin-token-repeats-string-id.md)
+- [Another database's refusals evicted the binding of an unresolved id](fixed/kn11-sdk-evicts-binding-of-unresolved-id.md)
 - [With one slow clock, a failover backdated commits](fixed/kn12-slow-clock-backdates-commits-in-restore.md)
 - [One slow clock and one crash stopped the expiry of a shard's keys](fixed/kn12-slow-clock-stops-expiry.md)
 - [One fast clock and a graceful restart made a lock of 2 s last an hour](fixed/kn12-wrong-clock-extends-ttl.md)
+- [Purging a member's row left it ranked for good, and its next score listed it twice](fixed/kn13-purged-member-stays-ranked.md)
+- [A database that `08ba9a9b` restored returned invented outcomes](fixed/kn14-retry-after-restore-loses-outcome.md)
+- [A future UUIDv7 could execute again after a restore by the first release](fixed/kn18-future-id-after-first-release-restore.md)
 - [After a counter update beyond its bounds, the two SDKs read different values](fixed/kn19-sdks-differ-after-failed-counter-update.md)
+- [A retired admin token made the intact majority discard acknowledged commits](fixed/kn21-retired-admin-token-rolls-back-cluster.md)
+- [Through `force-recovery`, a retired admin token read data and created tokens](fixed/kn21-retired-admin-token-takes-over-node.md)
+- [An image revived an admin token that `08ba9a9b` had retired](fixed/kn22-earlier-release-retired-admin-token-returns.md)
+- [A move took effect long after the revocation of its token](fixed/kn24-move-finishes-after-revocation.md)
+- [A finished erasure left old counter results, and entries that a pop had moved](fixed/kn26-erased-values-stay-readable.md)
+- [With all nodes stopped, a stale cluster directory revived a retired authority](fixed/kn28-stale-directory-revives-authority.md)
+- [After an override, a revocation and a deletion answered 200 from one disk](fixed/kn3-override-confirms-revocation-on-one-disk.md)
+- [Two shards forwarded a database to each other](fixed/kn35-shards-forward-to-each-other.md)
+- [The retirement of a move's target lost a database whose source had every commit](fixed/kn4-retired-target-loses-sealed-source.md)
+- [A restore silently lacked the commits just before a deletion](fixed/kn5-backup-all-omits-commits-before-deletion.md)
 - [In an edge runtime, concurrent `transact` calls of one client exhausted their runs](fixed/kn58-edge-transact-calls-fail-each-other.md)
+- [A diverged copy was not reported after the other had moved twice](fixed/kn6-diverged-copy-unreported-after-two-moves.md)
+- [A move's source on machine images acknowledged commits that vanished](fixed/kn6-source-on-images-commits-to-moved-database.md)
 - [A rolling restart under one region's fast clocks removed keys](fixed/kn64-region-with-fast-clocks-expires-keys.md)
 - [A node that started with a slow clock committed for an expired token](fixed/kn64-slow-gateway-accepts-expired-token.md)
+- [A restore missed the loss of an object that the follower had reported](fixed/kn7-followed-backup-reports-uncounted-objects.md)
+- [After a rollback of the manifest, a restore ended at a lost object](fixed/kn7-restore-ends-early-at-lost-object.md)
+- [One Deno KV write under a string id applied in two databases](fixed/kn9-deno-rebinds-to-recreated-database.md)
 - [Deno KV clients lost a proxy's path prefix](fixed/kv-proxy-path-prefix.md)
 - [The retry of an identical Deno KV write got `request_id_conflict`](fixed/kv-retry-conflict.md)
 - [Three lagging `kv.watch` consumers blocked every KV call of a Deno process](fixed/kv-watch-blocks-connection.md)
@@ -263,6 +309,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [gRPC and KV Connect decoded up to 8 MiB on an event loop](fixed/large-requests-block-event-loops.md)
 - [Reads of 64 MB beside a bulk load took a small node beyond `memory_mib`](fixed/largest-reads-exceed-memory.md)
 - [A retry under a string id that reaches the cluster only after its database was deleted and created again executes in the new one](fixed/late-string-id-reaches-successor.md)
+- [A damaged file from after the time prevented `restore --time`](fixed/later-damage-prevents-time-restore.md)
 - [A later restore started below an earlier one](fixed/later-restore-has-lower-sequence.md)
 - [A change of the leader restarted the timeout of a silent member](fixed/leader-change-restarts-silence-timeout.md)
 - [One node that was cut off from its own region made its region-survivable databases unavailable](fixed/leader-cut-off-from-own-region.md)
@@ -277,7 +324,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An incomplete database answered lookups](fixed/lookup-during-restore.md)
 - [The TypeScript SDK could not look up the ids `.` and `..`](fixed/lookup-refuses-dot-id.md)
 - [Lookups of a large outcome block the shard while an erasure is unfinished](fixed/lookups-during-erasure-block-shard.md)
+- [A later database got the incarnation and revision of a lost one](fixed/lost-incarnation-is-issued-again.md)
+- [A secret became valid again after the catalog had lost its revocation](fixed/lost-revocation-revives-secret.md)
+- [Requests waited for an activation that the target had lost](fixed/lost-target-holds-requests.md)
+- [After a start on machine images, a later ordinary restart stopped the shard](fixed/lost-watermark-stops-resumed-shard.md)
 - [`force-recovery` lost commits without an error if the survivor ran on an old image of its whole machine](fixed/machine-image-passes-override.md)
+- [A malformed retry of a committed bundle was `not_committed`](fixed/malformed-read-gives-false-not-committed.md)
 - [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
@@ -285,18 +337,22 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
 - [The chunks of moves were outside `memory_mib`](fixed/move-chunks-outside-memory-limit.md)
 - [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
+- [The automatic move of a busy database took its nodes to the disk reserve](fixed/move-fills-disk-to-reserve.md)
 - [A move filled the disks of its target](fixed/move-log-fills-target-disks.md)
 - [A name that was created again had the deleted rows, after its shard resumed from old disks](fixed/new-database-has-deleted-rows.md)
 - [A new machine beside an old image of a whole machine lost commits](fixed/new-machine-beside-machine-image.md)
 - [A new region is stuck for ever if its first node never runs on its original `data/`](fixed/new-region-stuck-without-first-node.md)
 - [Transfers did not wait for a cluster that was down at their start](fixed/no-retry-at-start.md)
+- [A `null` or `undefined` expiry issued a token that never expired](fixed/null-expiry-issues-permanent-token.md)
 - [A voter on an old disk ignored a later shard](fixed/old-disk-ignores-later-shard.md)
 - [A node on an old disk was ready without a later shard](fixed/old-disk-ready-without-later-shard.md)
+- [An earlier command line restored committed ids as rejected](fixed/old-restore-reports-commit-as-rejected.md)
 - [A link that failed in one direction hid the leader](fixed/one-way-link-hides-leader.md)
 - [SDK calls that got only refusals ended at the total timeout](fixed/only-refusals-wait-for-total-timeout.md)
 - [A silent outage of S3 raised the upload timeout to 10 minutes](fixed/outage-raises-upload-timeout.md)
 - [While two regions were dead, a gateway of 512 MiB refused every large read of a healthy database](fixed/outage-refuses-large-requests.md)
 - [At the start of a region's outage, a gateway refuses large requests to healthy databases](fixed/outage-start-refuses-large-requests.md)
+- [An overtaken `finalize` reported a cluster version that no longer held](fixed/overlapping-finalize-reports-old-version.md)
 - [Callers that retried at once blocked the event loop during an overload](fixed/overloaded-callers-block-event-loop.md)
 - [A batched commit got `overloaded` after it had committed](fixed/overloaded-commit-has-effect.md)
 - [After the replacement of a node, the override could not resume earlier disks](fixed/override-cannot-name-removed-node.md)
@@ -308,9 +364,13 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`--accept-data-loss` failed if a voter's old catalog lacked the survivor's name](fixed/override-omits-needed-voter.md)
 - [The runbook's step after `force-recovery` destroyed the databases that only the absent nodes held](fixed/override-procedure-erases-other-shards.md)
 - [After `--accept-data-loss` had reached only one old disk, no later override resumed the shard](fixed/override-reaches-one-voter.md)
+- [`--accept-data-loss` could not resume a shard from disks that preceded the move of a replica](fixed/override-refuses-earlier-membership.md)
+- [`force-recovery` ignored a replica that waited only for its remote watermark](fixed/override-skips-watermark-wait.md)
+- [An oversized gRPC retry got the final error `invalid`](fixed/oversized-grpc-retry-is-final.md)
 - [A token that recreated its database got a final 403 from a lagging node](fixed/own-recreation-denied.md)
 - [A saturated gateway could delay a timeout by another 10 s](fixed/pacer-delays-timeout.md)
 - [One bundle of scores exceeds the message limit, and stops its shard beyond a restart](fixed/padded-rank-rows-stop-shard.md)
+- [A target that resumed in the middle of a finished move made the name unusable](fixed/partial-import-forwards-for-ever.md)
 - [Past bursts on connections with a watch filled their token's share](fixed/past-bursts-fill-request-share.md)
 - [One batch of valid patches ends a node, and its retry ends the next](fixed/patch-batch-ends-node.md)
 - [After 10 s of a pause, a gateway failed Deno KV writes that it had admitted](fixed/pause-fails-kv-writes.md)
@@ -330,12 +390,16 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The JSON text of a range was reserved only after it was written](fixed/range-escapes-unreserved.md)
 - [One rate-limited database kept the TypeScript SDK's other calls from failing over](fixed/rate-limited-tenant-blocks-failover.md)
 - [A document with the field `$serde_json::private::RawValue` could not be written again](fixed/raw-value-field-name.md)
+- [A read token got 403 for `get_incarnation` in a batch](fixed/read-token-lacks-batched-incarnation.md)
 - [Strong reads of expiring keys wrote to a disk that refuses all bundles](fixed/reads-fill-exhausted-disk.md)
 - [A voter that returned during its removal reported that it was ready](fixed/ready-during-removal.md)
 - [A node on a new disk was ready without one of its replicas](fixed/readyz-true-without-replica.md)
 - [One record upload of 5 KB takes two nodes to two to four times `memory_mib`](fixed/record-upload-exceeds-memory.md)
+- [A new database was replaced by another tenant's lost one](fixed/recreated-name-yields-to-lost-database.md)
 - [A retry got an erased value after a deletion and a creation](fixed/recreation-releases-erased-outcome.md)
+- [A gRPC reflection stream kept answering after its token was revoked](fixed/reflection-stream-outlives-token.md)
 - [A region whose time was an hour behind the catalog's could not write to it](fixed/region-behind-catalog-cannot-write.md)
+- [`init` founded a region of one node with only a notice](fixed/region-of-one-node-needs-no-declaration.md)
 - [Calls to a dead region cost healthy databases their connections](fixed/region-outage-fills-connections.md)
 - [During one region's outage, a gateway refused half of the same token's commits to healthy databases](fixed/region-outage-fills-token-share.md)
 - [During one region's outage, gateways of another refused their own healthy databases](fixed/region-outage-refuses-local.md)
@@ -344,11 +408,13 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
 - [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
+- [A deletion did not wait for the read lease of a node that was just removed](fixed/removed-node-serves-deleted-database.md)
 - [Two removed nodes that reached no other peer supplied a trusted copy of the catalog](fixed/removed-nodes-supply-catalog-copy.md)
 - [A repeated creation of 20,000 databases took 41 s while a region with 1% of them was down](fixed/repeated-bulk-creation-waits.md)
 - [A repeated creation deleted confirmed rows, after the catalog resumed from old disks](fixed/repeated-creation-deletes-rows.md)
 - [Repeating an unconfirmed deletion deleted the next database](fixed/repeated-deletion-removes-successor.md)
 - [A second long pause ended SDK calls as `overloaded`](fixed/repeated-pause-ends-sdk-calls-as-overloaded.md)
+- [A second restore deleted a complete database on an intact shard](fixed/repeated-restore-deletes-live-database.md)
 - [The old admin token changed the cluster after its rotation was confirmed](fixed/replaced-admin-token-changes-cluster.md)
 - [A replaced machine was accepted by a peer that could not resolve the node's address](fixed/replaced-machine-accepted-without-dns.md)
 - [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
@@ -356,30 +422,43 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
+- [A move that could not fit made the target's tenants refuse writes for a minute](fixed/requested-move-fills-target.md)
 - [A backlog that commits needed filled the disk of a voter below its reserve](fixed/required-backlog-fills-low-disk.md)
+- [On Deno, a commit that ended as `rate_limited` could still apply](fixed/resent-commit-ends-as-rate-limited.md)
 - [A commit got `overloaded` for a retransmission while its first transmission committed](fixed/resent-commit-refused-after-effect.md)
 - [A restart just after the deletion of a database kept its rows on the disk](fixed/restart-forgets-deleted-database.md)
 - [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
 - [A replaced machine that started again confirmed a revocation for its paused successor](fixed/restarted-replaced-machine-confirms-revocation.md)
+- [`restore --all` succeeded from a backup without a pass](fixed/restore-all-accepts-unstarted-backup.md)
+- [A restore damaged a ranked set that had a score from sequence number 10^18](fixed/restore-damages-rank-order.md)
+- [The end of a restore undid an acknowledged `db update`](fixed/restore-discards-settings-update.md)
 - [After one commit under fast clocks, backups could not be restored, and a restore under that name refused every UUIDv7](fixed/restore-fails-after-corrected-clocks.md)
 - [A backup near sequence 2^62 could not be restored](fixed/restore-high-initial-sequence.md)
 - [`restore --all --time` included a later database](fixed/restore-includes-later-database.md)
 - [A restore after corrected clocks executed an included UUIDv7 again](fixed/restore-repeats-fast-request.md)
 - [Restores failed with a false error while one node was cut off](fixed/restore-stale-description.md)
+- [A restore started below a source in its own cluster](fixed/restore-starts-below-live-source.md)
 - [A restore starts below a source that has skipped sequence numbers](fixed/restore-starts-below-skipped-source.md)
+- [`restore --keep-tokens` ended the streams of a valid token](fixed/restore-suspends-valid-token.md)
 - [A restore to a time omitted a commit before that time](fixed/restore-time-omits-commits.md)
 - [`restore` and `import` depended on the clock of their machine](fixed/restore-uses-local-clock.md)
+- [A restored copy with string ids could exceed its quota](fixed/restored-copy-exceeds-quota.md)
+- [The feed of a restored database showed erased values](fixed/restored-feed-exposes-erased-values.md)
 - [A token worked after its confirmed revocation, once the catalog had resumed from old disks](fixed/resumed-catalog-diverges-from-copies.md)
 - [A new database had another tenant's rows after the catalog resumed from old disks](fixed/resumed-catalog-reuses-database-id.md)
 - [A resumed catalog issued a node id again](fixed/resumed-catalog-reuses-node-id.md)
 - [A resumed catalog issued the id of a shard or region again](fixed/resumed-catalog-reuses-shard-id.md)
+- [A move discarded commits that its resumed source had acknowledged](fixed/resumed-move-loses-later-commits.md)
+- [A move activated half of a lost bundle](fixed/resumed-move-tears-bundles.md)
 - [A resumed shard acknowledged commits and answered reads with 404](fixed/resumed-shard-denies-existing-databases.md)
 - [A shard that had lost commits issued their versionstamps again](fixed/resumed-shard-repeats-versionstamps.md)
+- [Commits to the resumed source of a finished move vanished without a report](fixed/resumed-source-commits-vanish-unreported.md)
 - [The planner retained a departing voter of the wrong zone](fixed/retained-voter-shares-zone.md)
 - [`retire-region` retired a region whose nodes answered it with 401](fixed/retire-region-ignores-refusing-nodes.md)
 - [`retire-region` listed intact databases as lost](fixed/retire-region-lists-intact-database.md)
 - [A database that was moving to a retired region hung for ever](fixed/retire-region-omits-sealed-database.md)
 - [`retire-region` retired a region whose nodes ran](fixed/retire-region-while-running.md)
+- [`backup` did not retry after the retirement of the first region](fixed/retired-first-region-ends-retries.md)
 - [A change after `retire-region` never reached the target of a move](fixed/retired-source-skips-deletion.md)
 - [One batch of retries loads all recorded outcomes at once, and takes a node to over twice `memory_mib`](fixed/retried-outcomes-exceed-memory.md)
 - [On Deno with TLS, every retry used the same silent connection](fixed/retries-reuse-silent-connection.md)
@@ -407,15 +486,20 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The Rust SDK copied a slow upload to every gateway](fixed/rust-sdk-copies-slow-upload.md)
 - [The Rust SDK waited for ever in a TLS handshake](fixed/rust-tls-handshake-never-ends.md)
 - [Idle `watch_changes` streams stalled all other calls of a Rust client](fixed/rust-watchers-block-commits.md)
+- [Every 404 of an S3 endpoint counted as a missing object](fixed/s3-404-page-ends-backup.md)
 - [Below about 9 Mbit/s to S3, `restore` and `backup` transferred the same objects repeatedly](fixed/s3-timeout-livelock.md)
 - [A scoped token's list showed a deleted database and old settings](fixed/scoped-list-stale-copy.md)
 - [A resumed move could seal an idle database toward a target without a quorum](fixed/seal-without-target-quorum.md)
+- [A second `restore --keep-tokens` locked the tokens out](fixed/second-restore-does-not-rebind-tokens.md)
 - [Another token's idle streams excluded a token's commits](fixed/second-token-streams-refuse-commits.md)
 - [On workerd, the recipe `SettingsCache` kept returning a stale value](fixed/settings-cache-stale-in-edge-runtime.md)
+- [A shard that had lost all its disks could not be given up](fixed/shard-without-replica-cannot-be-given-up.md)
 - [A silent first node added 30 s to each request of a `cluster` command](fixed/silent-first-node-delays-commands.md)
 - [With `fetch`, calls failed after a balancer had lost its idle connections](fixed/silent-pool-stalls-bun-and-workerd.md)
 - [After a balancer lost its connections, a TypeScript call waited for 30 s](fixed/silent-pooled-sockets-stall-call.md)
 - [Creations that started together exceeded a token's share of database names](fixed/simultaneous-creations-exceed-name-share.md)
+- [`restore NAME --keep-tokens` ignored the backup's revocations](fixed/single-restore-ignores-revocations.md)
+- [`restore NAME --keep-tokens` omitted the tokens with a prefix](fixed/single-restore-omits-prefix-tokens.md)
 - [A slow clock and a restart expired a new lock](fixed/slow-clock-expires-lock-early.md)
 - [After a saturation, a silent leader is replaced only after more than a second](fixed/slow-failover-after-saturation.md)
 - [A leader that needed longer than the request timeout for 256 bundles collapsed under overload](fixed/slow-leader-collapses.md)
@@ -424,6 +508,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Slow eventual reads of one database make the range reads of all other databases time out](fixed/slow-reads-starve-other-databases.md)
 - [A move from a slow source never reached the end of its log](fixed/slow-source-never-ends-move.md)
 - [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
+- [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
 - [A resumed leader used a past commit time](fixed/stale-commit-time.md)
 - [An earlier copy of the cluster directory was accepted if half of the nodes had missed the rotation](fixed/stale-directory-passes-on-a-tie.md)
@@ -440,6 +525,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A node became a voter during its graceful stop, and its restart then needed the operator](fixed/stopping-node-becomes-voter.md)
 - [A superseded load retried silently](fixed/superseded-restore-hangs.md)
 - [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
+- [`restore --all --time` omitted a database that no pass had seen](fixed/time-restore-omits-unlisted-database.md)
+- [After a loss of commits, `restore --time` returned the rolled-back state](fixed/time-restore-selects-rolled-back-chain.md)
 - [A token command succeeded when its output was a broken pipe](fixed/token-command-broken-pipe.md)
 - [A power loss during a flush quarantined intact data](fixed/torn-manifest-after-power-loss.md)
 - [With a run limit of 1, `transact` calls of one client failed each other](fixed/transact-calls-fail-each-other.md)
@@ -460,6 +547,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore or first backup that ran across a loss of commits reported success with wrong data](fixed/transfer-spans-accepted-loss.md)
 - [A backup reported a trimmed feed as lost commits](fixed/trimmed-feed-reported-as-loss.md)
 - [`@deno/kv`'s `list` ended early without an error](fixed/truncated-kv-list-succeeds.md)
+- [A slow node that started before its peers accepted an expired token](fixed/unanswered-start-accepts-expired-token.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
 - [A node that the catalog had lost served reads, although no revocation waited for it](fixed/unlisted-node-serves-tokens.md)
@@ -478,10 +566,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An import from a URL succeeded beside a writer that only deletes](fixed/url-import-accepts-deleting-writer.md)
 - [An import from a URL never finished while keys of the source expired](fixed/url-import-never-verifies-expiring-keys.md)
 - [A variable commit latency shrank a gateway's window to a small part of the capacity](fixed/variable-latency-collapses-window.md)
+- [`--keep-tokens` silently did nothing with a backup of format version 1](fixed/version-1-backup-ignores-keep-tokens.md)
 - [A voter's snapshot fills its disk](fixed/voter-snapshot-fills-disk.md)
 - [One waiting call retained its whole `Exchange` message](fixed/waiting-call-retains-message.md)
 - [`watchChanges` never caught up over a limited link](fixed/watch-slow-link-livelock.md)
 - [A gateway's window stayed nearly empty for 30 s after a stall](fixed/window-collapses-after-stall.md)
+- [A node with a subscriber served trimmed events for 10 s](fixed/window-serves-trimmed-events.md)
 - [A voter whose backlog is withheld gets no deletion while its shard stays large](fixed/withheld-log-blocks-deletion-on-voter.md)
 - [A follower whose backlog was withheld never got the deletion that freed its disk](fixed/withheld-log-blocks-deletion.md)
 - [The loss of one zone, or the registration of six nodes, cut a gateway off from a region for 35 s](fixed/zone-loss-removes-all-ingresses.md)
@@ -489,5 +579,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 ## Leads
 
 - [Leads on unbounded work](leads-bounded-work.md)
+- [Leads on final answers and incarnations](leads-finality.md)
+- [Leads about moves after a rollback](leads-moves.md)
+- [Leads on queues and ranked sets](leads-queues.md)
+- [Leads on overrides and restarts](leads-recovery.md)
+- [Leads on backup and restore](leads-restore.md)
+- [Leads on tokens and erasures](leads-tokens-and-erasure.md)
 - [Leads on `transact` and the cache recipe](leads-transact.md)
 - [Verdicts on the leads of the model-run tests](leads.md)
