@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use kuroshio_proto::Consistency;
+use kuroshio_proto::{Consistency, ShardId};
 use kuroshio_verify::{copy_directory, flip_bit, list_files, reset_directory};
 use rustix::process::Signal;
 use serde_json::json;
@@ -125,7 +125,13 @@ async fn whole_cluster_recovers_from_sigkill_under_load() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restart_at_the_time_of_a_death_stops_until_the_operator_overrides() {
-    let mut cluster = TestCluster::start(&["--regions=1"]).await;
+    override_after_restart_and_death(false).await;
+    override_after_restart_and_death(true).await;
+}
+
+/// With `has_lease`, the catalog spans two regions, keeps its quorum and grants a token lease, and the override has no proof.
+async fn override_after_restart_and_death(has_lease: bool) {
+    let mut cluster = TestCluster::start(&[if has_lease { "--regions=2" } else { "--regions=1" }]).await;
     let ledger = Ledger::create(&cluster).await;
     let [survivor, restarted, dead] = cluster.list_roles().await;
     ledger.commit_additions(100).await;
@@ -133,7 +139,8 @@ async fn restart_at_the_time_of_a_death_stops_until_the_operator_overrides() {
     cluster.restart_node(&restarted);
     assert_unavailable(&cluster, &ledger, [&restarted, &survivor]).await;
     wait_until("every replica waits for the dead node only", async || {
-        let replicas = cluster.read_status(&restarted).await.replicas;
+        let mut replicas = cluster.read_status(&restarted).await.replicas;
+        replicas.retain(|replica| !has_lease || replica.shard != ShardId::CATALOG.to_string());
         (!replicas.is_empty() && replicas.iter().all(|replica| replica.waiting_for == [dead.as_str()]))
             .then_some(())
     })
@@ -145,8 +152,14 @@ async fn restart_at_the_time_of_a_death_stops_until_the_operator_overrides() {
 
     let body = json!({"absent_nodes": [dead]});
     let key = load_proof_key(&cluster, &restarted);
-    let compute_proof = |nonce: &str, body: &[u8]| Some(key.compute_proof(nonce, body));
-    assert_eq!(send_override(&cluster, &restarted, &body, compute_proof).await, 200);
+    let compute_proof = |nonce: &str, body: &[u8]| (!has_lease).then(|| key.compute_proof(nonce, body));
+    // The catalog may still be electing a leader.
+    let status_code = wait_until("the node decides on the override", async || {
+        let status_code = send_override(&cluster, &restarted, &body, compute_proof).await;
+        (!has_lease || status_code != 503).then_some(status_code)
+    })
+    .await;
+    assert_eq!(status_code, 200);
     ledger.commit_additions(100).await;
     cluster.restart_node(&dead);
     cluster.wait_until_ready().await;
