@@ -238,7 +238,7 @@ impl Node {
                 .any(|(peer, link)| peer.get_region() == self.id.get_region() && link.is_connected)
     }
 
-    fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
+    pub(crate) fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
         let reports = self.core.list_shard_reports();
         reports
             .iter()

@@ -17,6 +17,7 @@ mod catalog_file;
 mod clock;
 mod cluster_version;
 mod config;
+mod conflicting_histories;
 mod control;
 mod cpu_time;
 mod credentials;

@@ -114,6 +114,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
     spawn_task(&node, |node| async move { node.follow_cluster_version().await });
+    spawn_task(&node, |node| async move { node.monitor_histories().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
     spawn_task(&node, |node| async move { node.monitor_memory(release_freed_memory).await });
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::{DatabaseSize, list_capacity_notices};
 use crate::clock::describe_lead;
 use crate::cluster_version::describe_upgrade;
+use crate::conflicting_histories::list_history_conflicts;
 use crate::slow_nodes::list_slow_node_notices;
 
 /// It exceeds the time between the first and the last answer of 1,000 nodes, of which some time out.
@@ -220,7 +221,8 @@ impl NodeAnswer {
 /// The reply to `GET /v1/cluster/status`, and the output of `kuroshio status --json`.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct ClusterStatus {
-    /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
+    /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE`, `shard S: CAUSE` or `catalog: CAUSE`. It is empty
+    /// in a healthy cluster.
     pub problems: Vec<String>,
     /// The failures that the cluster cannot survive by the operator's choice, the detours, the slow nodes, the databases
     /// that are about to outgrow a disk, and an unfinished upgrade. They do not make it unhealthy.
@@ -303,7 +305,8 @@ fn list_deficit_messages(nodes: &[NodeAnswer], is_accepted: bool) -> Vec<String>
 impl ClusterStatus {
     /// Diagnoses the cluster from the answers of its `nodes`.
     pub fn new(regions: Vec<RegionSpec>, nodes: Vec<NodeAnswer>) -> Self {
-        let mut problems = list_control_problems(&regions, &nodes);
+        let mut problems = list_history_conflicts(&nodes);
+        problems.extend(list_control_problems(&regions, &nodes));
         problems.extend(nodes.iter().filter_map(|node| {
             Some(format!("{}: the node is unreachable: {}", node.name, node.error.as_ref()?))
         }));

@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub failure_domains: Vec<Vec<NodeId>>,
     /// See `CatalogView::requires_second_voter`.
     pub requires_second_voter: bool,
+    /// See `Replica::set_conflicting_history`.
+    pub has_conflicting_history: bool,
     pub writes: WriteQueue,
     pub store: Store,
     pub detector: FailureDetector,

@@ -80,6 +80,9 @@ impl Entry {
     }
 }
 
+/// The last entry of a term, and the entry that follows it.
+pub(crate) type TermBoundary = (EntryPosition, EntryPosition);
+
 #[derive(Clone, Copy)]
 struct Header {
     term: u64,
@@ -118,6 +121,15 @@ impl EntryLog {
 
     pub fn contains_position(&self, position: EntryPosition) -> bool {
         self.get_position(position.index) == Some(position)
+    }
+
+    /// Iterates over the changes of the term, from the base on.
+    pub fn iter_term_boundaries(&self) -> impl Iterator<Item = TermBoundary> {
+        let find_boundary = |term: u64| {
+            let index = self.base_index + self.headers.partition_point(|header| header.term <= term) as u64;
+            Some((self.get_position(index - 1)?, self.get_position(index)?))
+        };
+        std::iter::successors(find_boundary(self.get_base().term), move |(_, next)| find_boundary(next.term))
     }
 
     fn get_end_offset(&self, index: u64) -> u64 {

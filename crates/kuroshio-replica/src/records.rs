@@ -6,10 +6,12 @@ use kuroshio_storage::{ReadError, StorageError, Table, WriteBatch};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::entry_log::EntryPosition;
+use crate::entry_log::{EntryPosition, TermBoundary};
 use crate::membership::{Identity, Membership, ReplicaId};
 
 const FORMAT_VERSION: u8 = 1;
+/// The version of a [`HardState`] that is followed by its `truncated_term_gaps`.
+const TERM_GAPS_FORMAT_VERSION: u8 = 2;
 
 /// The tables whose content is the same on every replica.
 pub(crate) const REPLICATED_TABLES: [Table; 4] =
@@ -25,6 +27,26 @@ pub(crate) struct HardState {
     pub base: EntryPosition,
     /// A committed membership that is at least as new as `base`.
     pub membership: Membership,
+    /// The skips of terms up to `base`. It is empty below cluster version 8.
+    #[serde(skip)]
+    pub truncated_term_gaps: Vec<TermBoundary>,
+}
+
+impl HardState {
+    pub fn encode_payload(&self) -> Bytes {
+        match self.truncated_term_gaps.is_empty() {
+            true => encode_record(self),
+            false => codec::encode(&(TERM_GAPS_FORMAT_VERSION, self, &self.truncated_term_gaps)),
+        }
+    }
+
+    pub fn decode_payload(input: Option<Bytes>) -> Result<Option<Self>, StorageError> {
+        let Some([TERM_GAPS_FORMAT_VERSION, content @ ..]) = input.as_deref() else {
+            return decode_record(input);
+        };
+        let (state, truncated_term_gaps) = decode_content(content)?;
+        Ok(Some(Self { truncated_term_gaps, ..state }))
+    }
 }
 
 /// Describes the replicated tables. It is written in the same batch as they are.
@@ -76,14 +98,16 @@ pub(crate) fn encode_record<T: Serialize>(record: &T) -> Bytes {
     codec::encode(&(FORMAT_VERSION, record))
 }
 
+fn decode_content<T: DeserializeOwned>(content: &[u8]) -> Result<T, StorageError> {
+    let name = std::any::type_name::<T>();
+    codec::decode(content).map_err(|error| StorageError::UnsupportedFormat(format!("{name}: {error}")))
+}
+
 pub(crate) fn decode_record<T: DeserializeOwned>(input: Option<Bytes>) -> Result<Option<T>, StorageError> {
     let name = std::any::type_name::<T>();
     match input.as_deref() {
         None => Ok(None),
-        Some([FORMAT_VERSION, content @ ..]) => match codec::decode(content) {
-            Ok(record) => Ok(Some(record)),
-            Err(error) => Err(StorageError::UnsupportedFormat(format!("{name}: {error}"))),
-        },
+        Some([FORMAT_VERSION, content @ ..]) => decode_content(content).map(Some),
         Some([version, ..]) => Err(StorageError::UnsupportedFormat(format!(
             "{name} has version {version}, expected {FORMAT_VERSION}"
         ))),

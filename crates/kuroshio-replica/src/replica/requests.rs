@@ -123,6 +123,14 @@ impl Replica {
             Ok(Operation::Shard(operation)) => {
                 leader.handle_shard_operation(&mut self.context, address, operation)
             }
+            Ok(_) if self.context.has_conflicting_history && !route.database.is_system() => {
+                let message =
+                    format!("shard {} has 2 histories with separate voters, expected 1", route.shard);
+                self.context
+                    .outbox
+                    .replies
+                    .push((address, build_unknown_reply(UnknownReason::Unavailable, message)));
+            }
             Ok(operation) => {
                 let pipeline = leader.get_pipeline_mut().expect("a serving replica has a pipeline");
                 pipeline.handle_fenced_request(

@@ -71,7 +71,7 @@ impl Replica {
         file_system: &dyn FileSystem,
     ) -> Result<(), StorageError> {
         for (shard, state) in Log::read_states(file_system)? {
-            let base_index = decode_record::<HardState>(Some(state))?.map_or(0, |state| state.base.index);
+            let base_index = HardState::decode_payload(Some(state))?.map_or(0, |state| state.base.index);
             let row = rows.get(&records::get_store_state_key(shard)).map(|row| Bytes::copy_from_slice(row));
             let applied_index = match decode_record(row)? {
                 Some(StoreState::Applied(applied)) => applied.position.index,
@@ -92,7 +92,7 @@ impl Replica {
 
     /// Returns the node to which a membership in `recovered` assigns the stored Raft id.
     pub fn find_owner(recovered: &RecoveredShard) -> Result<Option<NodeId>, StorageError> {
-        let Some(state) = decode_record::<HardState>(recovered.state.clone())? else { return Ok(None) };
+        let Some(state) = HardState::decode_payload(recovered.state.clone())? else { return Ok(None) };
         let logged = recovered.entries.iter().filter_map(|(_, payload)| {
             Some(Entry(payload.clone())).filter(Entry::is_valid)?.decode_membership()
         });
@@ -140,7 +140,7 @@ impl Replica {
         let tombstone: Option<Membership> =
             decode_record(read_value(&*view, &records::get_tombstone_key(shard))?)?;
         let (state, entries) = recovered.map_or_else(Default::default, |shard| (shard.state, shard.entries));
-        let state: Option<HardState> = decode_record(state)?;
+        let state = HardState::decode_payload(state)?;
         let has_stored_data = state.is_some() || store_state.is_some() || !entries.is_empty();
 
         let mut random = SmallRng::seed_from_u64(config.seed);
@@ -161,9 +161,9 @@ impl Replica {
         history.adopt_committed(Membership::from_founders(founders.iter().map(|&(node, _)| node).collect()));
         history.adopt_committed(tombstone.unwrap_or_default());
         history.adopt_committed(applied.membership);
-        let (term, vote, base) = state.map_or_else(Default::default, |state| {
+        let (term, vote, base, truncated_term_gaps) = state.map_or_else(Default::default, |state| {
             history.adopt_committed(state.membership);
-            (state.term, state.vote, state.base)
+            (state.term, state.vote, state.base, state.truncated_term_gaps)
         });
         let (log, is_log_complete) = load_log(base, entries, &mut history)?;
         let is_log_usable = is_log_complete && !is_installing && log.contains_position(applied.position);
@@ -199,6 +199,7 @@ impl Replica {
             membership: Membership::default(),
             failure_domains: Vec::new(),
             requires_second_voter: false,
+            has_conflicting_history: false,
             metrics: Default::default(),
             writes: Default::default(),
         };
@@ -226,6 +227,7 @@ impl Replica {
             follower_reads: Default::default(),
             reported_group: None,
         };
+        replica.rollback_guard.truncated_term_gaps = truncated_term_gaps;
         if !is_log_usable {
             let last = replica.context.get_last_position();
             tracing::warn!(%shard, ?base, ?last, applied = ?applied.position, "the log does not continue the store");

@@ -78,7 +78,8 @@ pub struct ReplicaStatus {
     pub last_term: u64,
     /// The highest index that is known to be committed.
     pub commit_index: u64,
-    /// On a leader, the position of that entry.
+    /// On a leader, the position of that entry, for the remote watermarks. With `lacks_second_voter` it is `None`, because
+    /// such a leader acknowledges nothing, and a quorum may still reject its history.
     pub led_position: Option<EntryPosition>,
     /// The index of the last entry that the store reflects.
     pub applied_index: u64,
@@ -229,7 +230,8 @@ impl Replica {
             last_term: self.context.get_last_position().term,
             last_index: self.context.get_last_position().index,
             commit_index: self.context.raft.raft_log.committed,
-            led_position: leader.map(|_| self.context.get_commit_position()),
+            led_position: (leader.is_some() && !self.context.lacks_second_voter())
+                .then(|| self.context.get_commit_position()),
             applied_index: self.context.store.applied.index,
         }
     }

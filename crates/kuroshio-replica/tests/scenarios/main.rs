@@ -6,6 +6,7 @@ mod cluster;
 mod elections;
 mod follower_reads;
 mod large_entries;
+mod late_watermarks;
 mod long_scans;
 mod membership;
 mod overload;

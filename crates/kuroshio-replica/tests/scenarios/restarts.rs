@@ -1,6 +1,7 @@
 //! The restart rule: old, empty and inconsistent disks.
 
-use kuroshio_replica::Role;
+use kuroshio_proto::{Consistency, RequestError, TERMS_PER_ACCEPTED_LOSS, UnknownReason};
+use kuroshio_replica::{ReplicaConfig, Role};
 
 use crate::cluster::*;
 
@@ -174,8 +175,12 @@ fn replica_that_has_applied_lost_commits_is_not_admitted() {
 }
 
 /// Returns a shard with 10 commits, of which node 2 has 5 on an image. It has become a sole voter behind a partition.
-fn override_beside_a_live_quorum(founder_count: usize, partition_us: u64) -> Cluster {
-    let mut cluster = Cluster::start(founder_count, |_| {});
+fn override_beside_a_live_quorum(
+    founder_count: usize,
+    partition_us: u64,
+    adjust_config: fn(&mut ReplicaConfig),
+) -> Cluster {
+    let mut cluster = Cluster::start(founder_count, adjust_config);
     cluster.is_checking_history = false;
     cluster.commit_many(5);
     let old_disk = cluster.copy_disk(2);
@@ -196,7 +201,7 @@ fn live_quorum_keeps_its_commits_and_ends_the_history_of_an_override() {
     for (founder_count, partition_us) in
         [(3, 0), (3, SECOND), (3, 15 * SECOND), (5, SECOND), (5, 15 * SECOND)]
     {
-        let mut cluster = override_beside_a_live_quorum(founder_count, partition_us);
+        let mut cluster = override_beside_a_live_quorum(founder_count, partition_us, |_| {});
         cluster.blocked_links.clear();
         cluster.run_for(10 * SECOND);
         assert_eq!(cluster.get_status(2).role, Role::Joining, "{founder_count} voters, {partition_us} us");
@@ -209,9 +214,65 @@ fn live_quorum_keeps_its_commits_and_ends_the_history_of_an_override() {
 
 #[test]
 fn overridden_leader_without_a_quorum_does_not_end_the_history_of_the_override() {
-    let mut cluster = override_beside_a_live_quorum(3, 0);
+    let mut cluster = override_beside_a_live_quorum(3, 0, |_| {});
     cluster.power_off(1);
     cluster.blocked_links.clear();
     cluster.run_for(10 * SECOND);
     assert_eq!([0, 2].map(|index| cluster.get_status(index).role), [Role::Joining, Role::Leader]);
+}
+
+#[test]
+fn sole_voter_of_an_override_has_no_position_for_the_remote_watermarks() {
+    let cluster = override_beside_a_live_quorum(3, SECOND, |_| {});
+    let list_roles =
+        |index| (cluster.get_status(index).role, cluster.get_status(index).led_position.is_some());
+    assert_eq!([0, 2].map(list_roles), [(Role::Leader, true), (Role::Leader, false)]);
+}
+
+#[test]
+fn quorum_with_a_truncated_log_does_not_admit_the_sole_voter_of_an_override() {
+    let mut cluster = override_beside_a_live_quorum(3, SECOND, shorten_log);
+    for _ in 0..100 {
+        let token = cluster.send_commit(0);
+        cluster.wait_for_reply(token);
+    }
+    cluster.wait_until(|cluster| cluster.get_status(0).compacted_index > cluster.get_status(2).last_index);
+    cluster.blocked_links.clear();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status(2).role, Role::Joining);
+    assert!(cluster.get_status(0).term < TERMS_PER_ACCEPTED_LOSS);
+    assert_eq!(cluster.commit_once().0.get_sequence(), 111);
+}
+
+#[test]
+fn shard_refuses_commits_and_strong_reads_while_it_has_a_conflicting_history() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let (leader, read) = (cluster.find_leader().unwrap(), build_read(Consistency::Strong));
+    cluster.call_replica(leader, |replica, _| replica.set_conflicting_history(true));
+    for token in [cluster.send_commit(leader), cluster.send_request(leader, &read)] {
+        let result = decode_result(&cluster.wait_for_reply(token));
+        let Some(Err(RequestError::Unknown(error))) = result else { panic!("the result is {result:?}") };
+        assert_eq!(error.reason, UnknownReason::Unavailable);
+    }
+    let token = cluster.send_request((leader + 1) % 3, &read);
+    assert_eq!(decode_result(&cluster.wait_for_reply(token)), None);
+    cluster.call_replica(leader, |replica, _| replica.set_conflicting_history(false));
+    assert_eq!(cluster.commit_once().0.get_sequence(), 1);
+}
+
+/// See `journal/bugs/open/histories-that-meet-retire-one-side.md`.
+#[test]
+#[should_panic(expected = "a voter with acknowledged commits was retired")]
+fn histories_that_exchange_memberships_both_keep_their_voters() {
+    let mut cluster = override_beside_a_live_quorum(3, SECOND, |_| {});
+    cluster.blocked_links.retain(|link| ![(2, 3), (3, 2)].contains(link));
+    cluster.blocked_links.extend([(0, 3), (3, 0), (1, 3), (3, 1)]);
+    cluster.set_members(1, &[2, 3, 0]).unwrap();
+    cluster.wait_until_ready(&[2, 3]);
+    cluster.commit_once();
+    cluster.blocked_links.clear();
+    cluster.run_for(10 * SECOND);
+    let is_voter =
+        |index| cluster.find_replica(index).is_some_and(|replica| !replica.get_status().lacks_vote);
+    assert!((0..4).all(is_voter), "a voter with acknowledged commits was retired");
 }

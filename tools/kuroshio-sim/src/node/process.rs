@@ -734,7 +734,8 @@ impl Process {
         environment: &mut Environment,
     ) {
         let mut samples = Vec::new();
-        for (shard, _) in self.placement_host.list_led_positions() {
+        let shards = Vec::from_iter(self.placement_host.replicas.lock().keys().copied());
+        for shard in shards.into_iter().filter(|&shard| self.placement_host.is_shard_leader(shard)) {
             let receiver = self.core.sample_databases(shard, outputs);
             samples.push(receiver.map(move |databases| {
                 Some(ShardSample { shard, size_bytes: 0, databases: databases.ok()? })

@@ -8,8 +8,9 @@
 //! 3. The leader removes the sole voter, and proposes memberships until its version is the higher one.
 //! 4. The sole voter adopts that version under a new id. It keeps its log, with which no leader admits it.
 //!
-//! Once the override's history has a second voter, both histories have acknowledged commits. The operator's choice then
-//! stands: the quorum's replicas are retired, and keep their logs in the same way.
+//! Once the override's history has a second voter, both histories may have acknowledged commits. If they exchange
+//! memberships, the higher version retires the replicas of the other. If each has replaced the nodes of the other, they
+//! exchange no message. Their hosts then find the conflict, and both refuse the requests of tenants.
 
 use crate::Replica;
 use crate::membership::{Address, Membership};
@@ -19,6 +20,12 @@ use crate::message::Body;
 const LEADERLESS_TIMEOUT_COUNT: u64 = 6;
 
 impl Replica {
+    /// Takes the host's finding of whether separate voters serve this shard too. A leader then refuses the requests of
+    /// tenants, and gives no read index.
+    pub fn set_conflicting_history(&mut self, has_conflicting_history: bool) {
+        self.context.has_conflicting_history = has_conflicting_history;
+    }
+
     /// Returns whether this replica has completed its recovery as the sole voter. Only it can then write a later membership.
     pub(in crate::replica) fn is_running_sole_voter(&self) -> bool {
         self.context.history.get_latest().is_sole_voter(self.context.raft.id) && !self.role.is_recovering()

@@ -16,10 +16,10 @@ use rand::Rng;
 use super::Round;
 use super::evidence::RemoteRead;
 use super::late_evidence::LogComparison;
-use crate::entry_log::EntryPosition;
+use crate::entry_log::{EntryPosition, TermBoundary};
 use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
 
-/// More than the elections of a lost history. The number is random, because the same disks may be resumed twice.
+/// More than the elections of a lost history that has skipped none itself. The number is random, because the same disks may be resumed twice.
 pub(super) const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
 /// It outlives the replica's ids.
@@ -37,6 +37,8 @@ pub(in crate::replica) struct RollbackGuard {
     /// See `CatalogView::max_remote_read_count`.
     pub(super) max_read_count: u32,
     pub(super) log_comparison: LogComparison,
+    /// The skips of terms that precede the log's base, oldest first (`late_evidence`).
+    pub truncated_term_gaps: Vec<TermBoundary>,
     /// The newest record that the host or an answer has reported.
     pub placement: Placement,
     awaited_catalog_nodes: Vec<NodeId>,
