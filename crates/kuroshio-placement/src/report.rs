@@ -167,11 +167,13 @@ impl Placement<'_> {
             }
             Ok(_) => Err(build_response_type_error().into()),
             Err(RequestError::Unknown(error)) if error.reason == UnknownReason::RequestIdExpired => {
-                let read = Operation::Read(ReadRequest::default());
-                if let Response::Read(response) =
-                    client.get_cluster().call_operation(route, &read, timeout).await?
+                // The id is behind the last commit, or behind the quorum's clocks. A refusal does not advance the commit time.
+                let call =
+                    async |operation| client.get_cluster().call_operation(route, &operation, timeout).await;
+                if let (Response::Read(response), Response::Database(status)) =
+                    (call(Operation::Read(ReadRequest::default())).await?, call(Operation::Describe).await?)
                 {
-                    client.observe_commit_time(response.time_ms);
+                    client.observe_commit_time(response.time_ms.max(status.min_next_time_ms));
                 }
                 Err(error.into())
             }
