@@ -59,7 +59,7 @@ impl Incarnation {
 /// The incarnations that a request may reach, within the limit of its token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Binding {
-    /// Any, because the request changes no data.
+    /// Any, because the request changes no data, or names a load.
     Any,
     /// The one that the token implies, or else the first.
     Implied,
@@ -92,6 +92,12 @@ impl Binding {
     /// Returns the binding of a client's `operation`.
     pub fn for_operation(operation: &Operation, incarnation: Option<u64>) -> Self {
         match operation {
+            // Only the database with that unfinished load accepts the bundle, and a restored id precedes its creation.
+            Operation::Commit { request_id: RequestId::Timed(_), bundle, .. }
+                if bundle.get_load_id().is_some() =>
+            {
+                Self::for_query(incarnation)
+            }
             Operation::Commit { request_id, .. } => Self::for_commit(request_id, incarnation),
             Operation::Cancel(RequestId::Permanent(_)) => Self::for_change(incarnation),
             _ => Self::for_query(incarnation),

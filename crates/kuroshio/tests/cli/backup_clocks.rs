@@ -1,7 +1,11 @@
 //! Backups and restores with wrong clocks.
 
+use std::time::Duration;
+
 use kuroshio_client::{BundleBuilder, Database, RequestId, generate_request_id};
-use serde_json::json;
+use kuroshio_proto::DELETION_MARGIN;
+use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
+use serde_json::{Value as Json, json};
 
 use crate::backup_chains::{assert_deposits_apply_once, deposit_gold};
 use crate::common::{TestCluster, assert_failure, build_preload_library, expect_commit};
@@ -28,12 +32,15 @@ async fn restore_ignores_the_clock_of_its_machine() {
     }
 }
 
-async fn inject_clock_offset(cluster: &TestCluster, clock_offset_ms: u64, resets_time: bool) {
-    let faults = json!({"clock_offset_ms": clock_offset_ms, "resets_time": resets_time});
+async fn inject_faults(cluster: &TestCluster, faults: Json) {
     assert_eq!(
         cluster.send_request(&cluster.file.nodes[0].name, "PUT", "/v1/node/faults", Some(faults)).await.0,
         200
     );
+}
+
+async fn inject_clock_offset(cluster: &TestCluster, clock_offset_ms: u64, resets_time: bool) {
+    inject_faults(cluster, json!({"clock_offset_ms": clock_offset_ms, "resets_time": resets_time})).await;
 }
 
 /// Gives the node the time of a start with `clock_offset_ms`.
@@ -147,4 +154,39 @@ async fn backup_keeps_the_ids_of_a_second_clock_error_behind_the_commit_time() {
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     run_json_command(&cluster, &format!("restore copy --from {location}")).await;
     assert_deposits_apply_once(&open_database(&cluster, "copy").await, &ids).await;
+}
+
+#[tokio::test]
+async fn restore_succeeds_after_a_clock_step_during_a_report() {
+    let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    let location = build_path(&cluster, "backup");
+    cluster.create_database("game", REGION).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    // The stored report does not expire within this step, so nothing advances the commit time of its database.
+    let clock_offset_ms = DAY_MS * 3 / 4;
+    // A report starts every 2 s and has a timeout of 4 s. It gets its commit time before the step, and its reply after it.
+    inject_faults(&cluster, json!({"is_writer_paused": true})).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    inject_faults(
+        &cluster,
+        json!({"is_writer_paused": true, "clock_offset_ms": clock_offset_ms, "resets_time": true}),
+    )
+    .await;
+    set_clock_offset(&cluster, clock_offset_ms).await;
+    run_json_command(&cluster, &format!("restore copy --from {location}")).await;
+}
+
+#[tokio::test]
+async fn restore_to_a_deleted_name_keeps_request_ids_from_before_the_deletion() {
+    let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    let (database, location) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    // A backup has the records of only those UUIDv7s that lead their commit time.
+    let lead_ms = 2 * HORIZON_MARGIN_MS;
+    let id = deposit_with_lead(&database, lead_ms).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    tokio::time::sleep(Duration::from_millis(lead_ms) + 2 * DELETION_MARGIN).await;
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    run_json_command(&cluster, &format!("restore game --from {location}")).await;
+    assert_deposits_apply_once(&open_database(&cluster, "game").await, &[id]).await;
 }
