@@ -328,7 +328,10 @@ impl CapturedRead {
             };
             let is_empty_list =
                 result.as_ref().is_ok_and(|result| result.members.as_ref().is_some_and(Vec::is_empty));
-            if is_empty_list && rank_reader.has_members_without_root(&read.prefix, view, &allowance)? {
+            if is_empty_list
+                && rank_reader.has_members_without_root(&read.prefix, view, &allowance)?
+                && is_applied_set_damaged(&read.prefix, view)?
+            {
                 execution.add_rank_result(Err(DamagedSet));
             } else {
                 execution.add_rank_result(result);
@@ -336,6 +339,18 @@ impl CapturedRead {
         }
         Ok(true)
     }
+}
+
+/// Tests the set under `prefix` with the purges of `view` itself. Those of a read may be later, and then hide only some of
+/// the rows that the overlay has removed.
+fn is_applied_set_damaged(prefix: &Key, view: StoreView<'_>) -> Result<bool, ReadError> {
+    let Descriptor { header, contents, .. } = Descriptor::load_record(view)?;
+    let (time_ms, purges) = (header.time_ms, &contents.purges);
+    RankReader { time_ms, purges }.has_members_without_root(
+        prefix,
+        view,
+        &ScanAllowance::new(time_ms, purges, 1),
+    )
 }
 
 /// Returns the work of [`CapturedRead::capture_overlay`] for the keys and rank queries of `request`.

@@ -142,9 +142,15 @@ fn bundle_may_remove_all_rows_and_start_the_set_again() {
 #[test]
 fn removed_set_is_empty_before_and_after_the_apply() {
     let range = build_prefix_range(key![]);
-    for removal in [Mutation::DeleteRange { range: range.clone() }, Mutation::PurgeRange { range }] {
+    let [members, tree] = ["$member", "$rank"].map(|part| build_prefix_range(key![part]));
+    for mutations in [
+        vec![Mutation::DeleteRange { range: range.clone() }],
+        vec![Mutation::PurgeRange { range }],
+        vec![Mutation::PurgeRange { range: tree }, Mutation::DeleteRange { range: members }],
+    ] {
         let mut host = start_cold_host();
-        host.send_mutations(DATABASE, vec![removal]);
+        host.replica.store.set_not_cached_probability(0.0);
+        host.send_mutations(DATABASE, mutations);
         host.run_evaluation();
         while host.commit_entry().is_some() {}
         let ranks = vec![RankRead::for_ranks(key!["game", "board"], 1, 10)];
