@@ -10,7 +10,7 @@ The suspicions that model-run tests of backup and restore left at `3fea47d4`, as
 | An idle follower reports a time that it has not stored | Reproduced and fixed: `idle-follower-reports-unstored-time` |
 | A copy with string ids is larger than its source | Reproduced and fixed: `restored-copy-exceeds-quota` |
 | A token with a name and a prefix is imported whole by its first rebinding | True by reading. For `restore NAME` it could reach another tenant's database, which is fixed and tested: `single-restore-omits-prefix-tokens`. With `--all` such a token can still create a name before it is restored; the command then counts that name as existing, and warns |
-| An incarnation is issued twice after a rollback of the catalog, and a token is rebound to another tenant's data | Not tried. It needs `lost-incarnation-is-issued-again` |
+| An incarnation is issued twice after a rollback of the catalog, and a token is rebound to another tenant's data | True, and fixed: `accepted-loss-rebinds-foreign-token` |
 | `restore --all` deletes the incomplete database of a running `import` | True by reading. The import fails, and no client has seen the database |
 | `import_tokens` ignores `unconfirmed_nodes` | Refuted by reading: `Client::import_tokens` fails unless the list is empty |
 | A stalled follower stores an older `Progress` beside a second run | Not tried. It can only make a restore refuse a time |

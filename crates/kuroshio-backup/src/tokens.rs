@@ -1,14 +1,16 @@
 //! The tokens of a backup, and their import by `--keep-tokens`. The cluster merges them; see `ImportTokens`.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
 use kuroshio_catalog::{DatabaseScope, Incarnation, TokenRecord};
-use kuroshio_grpc::v1::{ExportedToken, ImportTokensRequest, Rebinding};
+use kuroshio_grpc::v1::{ExportedToken, ImportTokensRequest, ListHeadsRequest, Rebinding};
 use kuroshio_progress::print_notice;
-use kuroshio_proto::transfer::MAX_TOKEN_PAGE_LENGTH;
+use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH};
 use serde::{Deserialize, Serialize};
 
+use crate::connection::is_retryable;
 use crate::{Chain, Connection, Manifest, Scope};
 
 /// The fields of an [`ExportedToken`].
@@ -72,6 +74,35 @@ pub struct KeptTokens {
     is_same_cluster: bool,
     /// By name, the tokens that its restore imports or rebinds.
     named_tokens: HashMap<String, Vec<ValidToken>>,
+    /// By name and incarnation, the creation times of the deleted databases whose tombstones the cluster has.
+    creation_times_ms: HashMap<(String, u64), u64>,
+    /// By name and incarnation, the results of [`get_source_times_ms`] for all chains.
+    source_times_ms: HashMap<(String, u64), Vec<RangeInclusive<u64>>>,
+}
+
+/// Returns the times from the earliest possible creation of the source of `chain` to the last at which its cluster is known
+/// to have had it. Commit times may be ahead of the clocks, so they count only if the chain has no other time.
+fn get_source_times_ms(chain: &Chain) -> RangeInclusive<u64> {
+    let end_ms = if chain.min_next_time_ms > 0 { chain.min_next_time_ms } else { chain.last_point.time_ms };
+    chain.absent_at_ms + 1..=end_ms.max(chain.absent_at_ms + 1)
+}
+
+/// Returns [`KeptTokens::creation_times_ms`] for the database of `connection`, or for all. It is empty before cluster version 8.
+async fn fetch_creation_times(connection: &Connection) -> Result<HashMap<(String, u64), u64>> {
+    let request = ListHeadsRequest {
+        name: Some(connection.get_name().to_owned()).filter(|name| !name.is_empty()),
+        partition_number: 1,
+        partition_count: 1,
+        token_checksum: None,
+        deletion_checksums: DeletionChecksums::with_capacity(0).to_bytes(),
+    };
+    let deletions = match connection.list_heads(&request).await {
+        // The name has neither a database nor a tombstone.
+        Err(error) if request.name.is_some() && !is_retryable(&error) => Vec::new(),
+        page => page?.deletions,
+    };
+    let deletions = deletions.into_iter().filter(|deletion| deletion.creation_time_ms > 0);
+    Ok(deletions.map(|deletion| ((deletion.name, deletion.incarnation), deletion.creation_time_ms)).collect())
 }
 
 /// Returns those of the backup's `tokens` that reach the database of `connection`. It omits one that the cluster lacks and whose
@@ -166,7 +197,40 @@ impl KeptTokens {
                 named_tokens.entry(name.into()).or_default().push(token.clone());
             }
         }
-        Ok(Self { invalidations, remaining_tokens, is_same_cluster, named_tokens })
+        let creation_times_ms =
+            if is_same_cluster { fetch_creation_times(connection).await? } else { HashMap::new() };
+        let mut source_times_ms = HashMap::<_, Vec<_>>::new();
+        for chain in manifest.chains.values().filter(|chain| named_tokens.contains_key(&chain.database)) {
+            let key = (chain.database.clone(), chain.get_incarnation().unwrap_or_default());
+            source_times_ms.entry(key).or_default().push(get_source_times_ms(chain));
+        }
+        Ok(Self {
+            invalidations,
+            remaining_tokens,
+            is_same_cluster,
+            named_tokens,
+            creation_times_ms,
+            source_times_ms,
+        })
+    }
+
+    /// Returns whether `token` is known to belong to the source of `chain`, which has `incarnation`. The number alone does not
+    /// show that: a catalog that has lost commits, or has started again on empty disks, may issue it to another database.
+    fn is_token_of_source(&self, token: &ValidToken, chain: &Chain, incarnation: u64) -> bool {
+        let (name, times_ms) = (&chain.database, get_source_times_ms(chain));
+        if !token.record.has_been_bound_to(name, Incarnation(incarnation)) {
+            return false;
+        }
+        let (key, origin_time_ms) = ((name.clone(), incarnation), token.record.get_origin_time_ms(name));
+        if token.is_live {
+            // Whatever a cluster creates after losing the source is later than the end of the chain.
+            let time_ms = self.creation_times_ms.get(&key).copied().unwrap_or(origin_time_ms);
+            return self.is_same_cluster && time_ms <= *times_ms.end();
+        }
+        let is_other_database =
+            |other: &RangeInclusive<u64>| other.end() < times_ms.start() || times_ms.end() < other.start();
+        let is_number_repeated = self.source_times_ms.get(&key).into_iter().flatten().any(is_other_database);
+        !is_number_repeated || times_ms.contains(&origin_time_ms)
     }
 
     /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. Warns of the
@@ -181,12 +245,21 @@ impl KeptTokens {
         let source_incarnation =
             chain.get_incarnation().expect("a backup with tokens or a cluster id identifies its sources");
         let tokens = self.named_tokens.get(name).map_or(&[][..], Vec::as_slice);
-        let is_comparable = |token: &&ValidToken| self.is_same_cluster || !token.is_live;
+        // The backup's record of a token has the incarnations of the source's history, and the live one may have others.
+        let stored_ids =
+            BTreeSet::from_iter(tokens.iter().filter(|token| !token.is_live).map(|token| &token.record.id));
         let mut unbound_ids = BTreeSet::from_iter(tokens.iter().map(|token| &token.record.id));
+        let (mut source_tokens, mut other_tokens) = (Vec::new(), Vec::new());
         for token in tokens {
-            if token.has_prefix_of(name)
-                || is_comparable(&token)
-                    && token.record.has_been_bound_to(name, Incarnation(source_incarnation))
+            let is_of_source = !(token.is_live && stored_ids.contains(&token.record.id))
+                && self.is_token_of_source(token, chain, source_incarnation);
+            if is_of_source {
+                source_tokens.push(token.exported.clone());
+            } else if !token.is_live {
+                other_tokens.push(token.exported.clone());
+            }
+            if is_of_source
+                || token.has_prefix_of(name)
                 || token.is_live && token.record.find_binding(name) == Some(Incarnation(incarnation))
             {
                 unbound_ids.remove(&token.record.id);
@@ -194,16 +267,13 @@ impl KeptTokens {
         }
         for id in unbound_ids {
             print_notice!(
-                "warning: token {id} is of another database named {name:?}, and does not reach the restored one"
+                "warning: token {id} may be of another database named {name:?}, and does not reach the restored one"
             );
         }
-        let tokens = Vec::from_iter(tokens.iter().filter(is_comparable).map(|token| token.exported.clone()));
-        import_tokens(
-            connection,
-            &tokens,
-            Some(Rebinding { name: name.clone(), source_incarnation, incarnation }),
-        )
-        .await
+        let source_time_ms = chain.get_first_state().time_ms.min(*get_source_times_ms(chain).end());
+        let rebinding = Rebinding { name: name.clone(), source_incarnation, incarnation, source_time_ms };
+        import_tokens(connection, &other_tokens, None).await?;
+        import_tokens(connection, &source_tokens, Some(rebinding)).await
     }
 }
 

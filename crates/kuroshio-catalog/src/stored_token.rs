@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, DatabaseScope, Incarnation, TokenDefinition, TokenHash, TokenRecord};
+use crate::token::FormerBinding;
+use crate::{Access, DatabaseScope, TokenDefinition, TokenHash, TokenRecord};
 
 /// Add variants at the end. Releases up to `08ba9a9b` wrote the first four.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +22,7 @@ enum StoredAccess {
         access: Access,
         expires_at_ms: Option<u64>,
         is_rotated: bool,
-        former_bindings: Vec<(String, Incarnation)>,
+        former_bindings: Vec<FormerBinding>,
     },
 }
 

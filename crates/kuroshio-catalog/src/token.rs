@@ -179,8 +179,17 @@ pub struct TokenRecord {
     /// Whether the token has had another secret. Releases up to `08ba9a9b` did not record that.
     pub(crate) is_rotated: bool,
     pub(crate) hash: TokenHash,
-    /// The names and incarnations of this cluster from which restores have rebound the token, from the earliest to the latest.
-    pub(crate) former_bindings: Vec<(String, Incarnation)>,
+    /// From the earliest to the latest.
+    pub(crate) former_bindings: Vec<FormerBinding>,
+}
+
+/// A database of this cluster from which a restore has rebound a token.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FormerBinding {
+    pub name: String,
+    pub incarnation: Incarnation,
+    /// See [`crate::Rebinding::source_time_ms`].
+    pub source_time_ms: u64,
 }
 
 /// A token that was just created or rotated. This is the only copy of its text.

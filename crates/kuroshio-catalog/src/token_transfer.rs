@@ -9,6 +9,7 @@ use kuroshio_proto::{InvalidRequest, ProtocolVersion, RequestError, codec};
 use crate::catalog_client::Stored;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::record::Record;
+use crate::token::FormerBinding;
 use crate::{Catalog, DatabaseScope, Incarnation, TokenRecord};
 
 /// The binding of an imported scope whose database is not restored. No revision belongs to it.
@@ -36,6 +37,8 @@ pub struct Rebinding {
     pub name: String,
     /// The incarnation in the backup's cluster.
     pub source: Incarnation,
+    /// A Unix time at which the source existed, or 0 if it is unknown.
+    pub source_time_ms: u64,
     /// The incarnation in this cluster.
     pub copy: Incarnation,
 }
@@ -79,7 +82,18 @@ impl TokenRecord {
     /// Returns whether the token is bound to `incarnation` of `name`, or was until a restore.
     pub fn has_been_bound_to(&self, name: &str, incarnation: Incarnation) -> bool {
         self.find_binding(name) == Some(incarnation)
-            || self.former_bindings.iter().any(|former| former.0 == name && former.1 == incarnation)
+            || self
+                .former_bindings
+                .iter()
+                .any(|former| former.name == name && former.incarnation == incarnation)
+    }
+
+    /// Returns the earliest known time of the token, or of a database of `name` whose copy it has followed. A loss of the
+    /// catalog's commits after that time has not given the token an incarnation of the lost history.
+    pub fn get_origin_time_ms(&self, name: &str) -> u64 {
+        let bindings =
+            self.former_bindings.iter().filter(|former| former.name == name && former.source_time_ms > 0);
+        bindings.map(|former| former.source_time_ms).fold(self.issued_at_ms, u64::min)
     }
 
     /// Unlike a recreation, it keeps the kind of each scope: a copy has the request records of its source.
@@ -97,13 +111,14 @@ impl TokenRecord {
         }
     }
 
-    fn add_former_binding(&mut self, name: &str, incarnation: Incarnation) {
+    fn add_former_binding(&mut self, binding: FormerBinding) {
         let bindings = &mut self.former_bindings;
-        let indexes = Vec::from_iter((0..bindings.len()).filter(|&index| bindings[index].0 == name));
+        let indexes =
+            Vec::from_iter((0..bindings.len()).filter(|&index| bindings[index].name == binding.name));
         if indexes.len() >= MAX_FORMER_BINDING_COUNT {
             bindings.remove(indexes[1]);
         }
-        bindings.push((name.into(), incarnation));
+        bindings.push(binding);
     }
 
     /// The incarnations of another cluster identify no database of this one.
@@ -132,14 +147,18 @@ fn merge_token(
         }
         None => token.remove_bindings(),
     }
-    if let Some(&Rebinding { ref name, source, copy }) = rebinding
+    if let Some(&Rebinding { ref name, source, source_time_ms, copy }) = rebinding
         && exported.has_been_bound_to(name, source)
         // A delayed import of an earlier restore has no effect.
         && let Some(bound) = token.find_binding(name).filter(|&bound| bound == UNRESTORED || bound < copy)
     {
         token.bind_to_copy(name, copy);
         if bound != UNRESTORED && cluster_version >= ProtocolVersion::V8 {
-            token.add_former_binding(name, bound);
+            token.add_former_binding(FormerBinding {
+                name: name.clone(),
+                incarnation: bound,
+                source_time_ms,
+            });
         }
     }
     token
@@ -197,7 +216,12 @@ mod tests {
     use crate::token::tests::issue_token;
 
     fn build_rebinding(source: u64, copy: u64) -> Option<Rebinding> {
-        Some(Rebinding { name: "game".into(), source: Incarnation(source), copy: Incarnation(copy) })
+        Some(Rebinding {
+            name: "game".into(),
+            source: Incarnation(source),
+            source_time_ms: 5,
+            copy: Incarnation(copy),
+        })
     }
 
     #[test]
@@ -231,6 +255,13 @@ mod tests {
             assert_eq!(merge_token(&token, Some(&token), build_rebinding(21, 22).as_ref(), version), token);
             assert_eq!(merge_token(&token, None, None, version).former_bindings, []);
         }
+    }
+
+    #[test]
+    fn origin_time_is_that_of_the_restored_source() {
+        let token = TokenRecord { issued_at_ms: 9, ..TokenRecord::clone(&issue_token(1).record) };
+        let token = merge_token(&token, Some(&token), build_rebinding(0, 1).as_ref(), ProtocolVersion::V8);
+        assert_eq!(["game", "other"].map(|name| token.get_origin_time_ms(name)), [5, 9]);
     }
 
     #[test]

@@ -259,11 +259,13 @@ pub async fn import_tokens(
             format!("tokens has {} elements, expected at most {MAX_TOKEN_PAGE_LENGTH}", tokens.len());
         return Err(InvalidRequest::new_too_large(message).into());
     }
-    let rebinding = rebinding.map(|v1::Rebinding { name, source_incarnation, incarnation }| Rebinding {
-        name,
-        source: Incarnation(source_incarnation),
-        copy: Incarnation(incarnation),
-    });
+    let rebinding =
+        rebinding.map(|v1::Rebinding { name, source_incarnation, incarnation, source_time_ms }| Rebinding {
+            name,
+            source: Incarnation(source_incarnation),
+            source_time_ms,
+            copy: Incarnation(incarnation),
+        });
     let imports: Vec<_> = (tokens.iter())
         .map(|token| service.catalog.import_token(&token.id, token.record.as_deref(), rebinding.as_ref()))
         .collect();

@@ -82,7 +82,8 @@ async fn token_stays_valid_while_a_restore_rebinds_it() {
     .await;
     gateway.replication.abort();
     let token = gateway.catalog.export_tokens().remove(0);
-    let rebinding = Rebinding { name: "game".into(), source: Incarnation(0), copy: Incarnation(1) };
+    let rebinding =
+        Rebinding { name: "game".into(), source: Incarnation(0), source_time_ms: 0, copy: Incarnation(1) };
     gateway.catalog.import_token(&token.id, token.record.as_deref(), Some(&rebinding)).await.unwrap();
     gateway.catalog.authenticate_credential(&credential).unwrap();
 }

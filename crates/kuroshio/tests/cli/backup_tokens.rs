@@ -74,6 +74,20 @@ async fn token_follows_each_restore_of_its_database_and_implies_the_incarnation(
 }
 
 #[tokio::test]
+async fn token_issued_after_the_backup_follows_each_restore() {
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    push_value(&cluster.create_database("game", REGION).await).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    let issued = issue_token(&client, &["game"], Access::Read).await;
+    for _ in 0..2 {
+        client.delete_database("game").await.unwrap();
+        assert!(!restore_game(&cluster, &location).await.contains(&issued.record.id));
+        assert!(can_read(&cluster, &issued, "game").await);
+    }
+}
+
+#[tokio::test]
 async fn flag_is_refused_if_it_can_keep_no_token() {
     let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
     let location = build_path(&cluster, "backup");
