@@ -18,7 +18,8 @@ use bytes::Bytes;
 use kuroshio_budget::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
     FeedPosition, Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep,
-    Operation, ProtocolVersion, Residence, Response, Route, ShardId, UnknownReason, codec,
+    Operation, ProtocolVersion, Residence, Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId,
+    UnknownReason, codec,
 };
 use kuroshio_storage::StorageError;
 
@@ -551,7 +552,11 @@ impl Database {
             self.write_move_batch(header.clone(), contents, FinalEffect::SequenceGap, &[], context);
             kind = BatchKind::LogRemoval;
         } else {
-            header.lineage = Default::default();
+            // A creation continues above the numbers of the lost copy. The clock covers the skips that no commit shows.
+            let last_commit = std::mem::take(&mut header.lineage).commits.pop().unwrap_or_default();
+            header.sequence =
+                (last_commit.sequence + SEQUENCES_PER_ACCEPTED_LOSS).max(context.now.wall_ms * 1000);
+            header.skipped_sequence_count = header.sequence;
         }
         let header =
             Header { generation, move_generation: generation, residence: Residence::Resident, ..header };

@@ -130,6 +130,36 @@ fn move_skips_only_for_the_losses_of_its_source_and_for_later_ones() {
 }
 
 #[test]
+fn creation_after_a_reclaimed_departure_continues_above_the_lost_copy() {
+    for initial_sequence in [0, 1 << 52] {
+        let config = PipelineConfig { cluster_version: ProtocolVersion::V8, ..Default::default() };
+        let mut host = start_host(config, DatabaseSettings { initial_sequence, ..Default::default() });
+        commit_addition(&mut host, DATABASE);
+        // The departed copy continues after this skip, which its last commit does not show.
+        let loss_count = u64::from(initial_sequence == 0);
+        (0..loss_count).for_each(|_| accept_loss(&mut host));
+        let reclaim = MoveStep::Reclaim {
+            previous_generation: 1,
+            previous_residence: Residence::Departed { successor: ShardId(99) },
+            min_revision: 0,
+        };
+        let export = MoveStep::BeginExport { target: ShardId(99) };
+        for (generation, step) in [(1, export), (1, MoveStep::Seal), (1, MoveStep::Release), (2, reclaim)] {
+            call_database(&mut host, DATABASE, Operation::Move { generation, step });
+        }
+        host.change_epoch(0);
+        call_database(
+            &mut host,
+            DATABASE,
+            Operation::Configure { revision: 2, settings: Default::default() },
+        );
+        assert!(commit_addition(&mut host, DATABASE) > initial_sequence + (loss_count + 1) * GAP);
+        let result = host.execute_operation(build_changes(initial_sequence + 1));
+        assert_eq!(get_unknown_reason(&result), Some(UnknownReason::FeedTrimmed));
+    }
+}
+
+#[test]
 fn descriptor_has_a_lineage_only_from_cluster_version_8() {
     for (cluster_version, expected_version) in [(ProtocolVersion::FIRST, 6), (ProtocolVersion::V8, 7)] {
         let mut host =
