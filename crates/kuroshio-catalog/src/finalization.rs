@@ -94,7 +94,7 @@ impl Catalog {
             return Ok(survey.build_result(active));
         }
         survey.require_programs(next)?;
-        while self.run_migration_round().await? > 0 {}
+        while self.run_migration_round(true).await? > 0 {}
 
         let confirmation = self.write_version_record(&survey.topology, active, next, |_| true).await?;
         if let Err(error) = confirmation.require_programs(next) {

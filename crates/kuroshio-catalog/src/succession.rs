@@ -34,12 +34,15 @@ struct Succession {
 /// The latest deletion of each name of which this process has learned, from the catalog or from a shard.
 pub(crate) struct SuccessionLog {
     read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// The monotonic time at which this process knew of the deletions in its stored copy, which have no entry.
+    started_us: u64,
     databases: DashMap<DatabaseId, Succession, RandomState>,
 }
 
 impl SuccessionLog {
     pub(crate) fn new(read_monotonic_us: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        Self { read_monotonic_us: Box::new(read_monotonic_us), databases: DashMap::default() }
+        let started_us = read_monotonic_us();
+        Self { read_monotonic_us: Box::new(read_monotonic_us), started_us, databases: DashMap::default() }
     }
 
     /// Records that every incarnation of `database` before `incarnation` is deleted.
@@ -60,10 +63,19 @@ impl SuccessionLog {
     }
 
     fn record_min_id_time(&self, database: &AuthorizedDatabase, time_ms: u64) {
-        if let Some(mut current) = self.databases.get_mut(&database.route.route.database)
-            && current.incarnation == database.get_incarnation()
-        {
+        let entry = self.databases.entry(database.route.route.database);
+        let mut current = entry.or_insert(self.build_stored_succession(database));
+        if current.incarnation == database.get_incarnation() {
             current.min_id_time_ms = Some(time_ms);
+        }
+    }
+
+    /// Returns the succession of a `database` whose predecessor was deleted before this process started.
+    fn build_stored_succession(&self, database: &AuthorizedDatabase) -> Succession {
+        Succession {
+            incarnation: database.get_incarnation(),
+            learned_us: self.started_us,
+            min_id_time_ms: None,
         }
     }
 
@@ -152,7 +164,8 @@ impl Catalog {
             return None;
         }
         let successions = &self.cache.successions;
-        let succession = successions.find_succession(database.route.route.database)?;
+        let succession = (successions.find_succession(database.route.route.database))
+            .unwrap_or_else(|| successions.build_stored_succession(database));
         let age_ms = (successions.read_monotonic_us)().saturating_sub(succession.learned_us) / 1000;
         let learned_ms = self.estimate_time_ms().saturating_sub(age_ms);
         let min_time_ms = learned_ms.min(succession.min_id_time_ms.unwrap_or(u64::MAX));

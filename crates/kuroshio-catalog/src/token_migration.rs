@@ -4,7 +4,7 @@
 //!   whether the name was deleted and created again. The token keeps the name only if it cannot precede such a deletion.
 //! - A deletion that failed could leave `may_recreate` set. It is cleared if the database still exists.
 //! - An `admin` token that had created its own database again was not marked. Below cluster version 8, every such token of a
-//!   later incarnation therefore counts as rebound, and the finalization stores that.
+//!   later incarnation therefore counts as rebound, and only the finalization stores that, because a downgrade would not undo it.
 //! - No fences were recorded, so the shards get a floor in their place.
 
 use std::collections::BTreeMap;
@@ -94,7 +94,7 @@ impl Catalog {
             return;
         }
         for attempt_index in 0.. {
-            match self.run_migration_round().await {
+            match self.run_migration_round(false).await {
                 Ok(0) => return self.distribute_floor().await,
                 Ok(_) => {}
                 Err(error) => tracing::debug!(%error, "cannot migrate the tokens"),
@@ -103,22 +103,23 @@ impl Catalog {
         }
     }
 
-    /// Returns the number of tokens whose migration it has attempted.
-    pub(crate) async fn run_migration_round(&self) -> Result<usize, Unknown> {
+    /// Returns the number of tokens whose migration it has attempted. With `is_finalization`, it also stores the result of
+    /// [`Self::rebind_admin_names`].
+    pub(crate) async fn run_migration_round(&self, is_finalization: bool) -> Result<usize, Unknown> {
         self.wait_for_copy(self.client.read_page(Table::Token.get_range(), 1).await?.sequence).await?;
         let mut tokens = self.cache.list_tokens();
         tokens.retain(|token| {
             let mut scopes = token.definition.scopes.iter();
             scopes.any(|scope| requires_migration(scope, || self.get_cached_database(scope.get_first_name())))
-                || self.rebind_admin_names(token).is_some()
+                || (is_finalization && self.rebind_admin_names(token).is_some())
         });
         for chunk in tokens.chunks(MAX_READ_KEY_COUNT) {
-            self.migrate_chunk(chunk).await?;
+            self.migrate_chunk(chunk, is_finalization).await?;
         }
         Ok(tokens.len())
     }
 
-    async fn migrate_chunk(&self, tokens: &[Arc<TokenRecord>]) -> Result<(), Unknown> {
+    async fn migrate_chunk(&self, tokens: &[Arc<TokenRecord>], is_finalization: bool) -> Result<(), Unknown> {
         let token_keys: Vec<_> = tokens.iter().map(|token| Table::Token.build_key(&token.id)).collect();
         let database_keys: Vec<_> = (tokens.iter().flat_map(|token| &token.definition.scopes))
             .map(|scope| Table::Database.build_key(scope.get_first_name()))
@@ -151,7 +152,9 @@ impl Catalog {
                 }
                 token = token.rebind_name(name, incarnation, false);
             }
-            let token = self.rebind_admin_names(&token).unwrap_or(token);
+            if is_finalization {
+                token = self.rebind_admin_names(&token).unwrap_or(token);
+            }
             if token != record {
                 writes.push((Some(versionstamp), Record::Token(token)));
             }

@@ -4,7 +4,7 @@ Found by a model-run test of the manual's caveats.
 
 **Cause.** The metadata exchange returned an endpoint with the current incarnation. Deno repeats the exchange every 60 s, not daily as announced, and re-sends a pending write to the new endpoint.
 
-**Fix.** The endpoint names an incarnation only if the opened URL does: `/kv/NAME/incarnations/N`. A token of one database needs none.
+**Fix.** From cluster version 8, the endpoint names an incarnation only if the opened URL does: `/kv/NAME/incarnations/N`. A token of one database needs none.
 
 **Rejected.** A refusal for one retry period after a recreation. The server cannot bound the re-sends.
 

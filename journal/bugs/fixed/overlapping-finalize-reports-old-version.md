@@ -8,4 +8,4 @@ Found by a model-run test of upgrades.
 
 **Fix.** The report of a later revision ends the wait. If any report is missing, the call reads the record again, and returns the retryable error of an overlap if it has changed.
 
-**Test.** `overtaken_finalization_does_not_report_the_earlier_version`.
+**Test.** `overtaken_finalization_does_not_report_the_earlier_version`. Its first form passed without the fix, because the second call began before the first one read the reports.

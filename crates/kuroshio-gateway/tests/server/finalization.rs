@@ -1,15 +1,17 @@
 //! The finalization of an upgrade from cluster version 7.
 
 use kuroshio_gateway::GatewayLimits;
-use kuroshio_proto::{ProtocolVersion, UnknownReason};
+use kuroshio_proto::{Key, KeyPart, ProtocolVersion, UnknownReason};
 use reqwest::Method;
 use serde_json::json;
 
 use crate::grpc::get_reason;
 use crate::harness::*;
 use crate::incarnations::fetch_status;
+use crate::local_cluster::NODE;
+use crate::successors::send_kv_write;
 
-async fn start_at_first_version() -> TestGateway {
+pub async fn start_at_first_version() -> TestGateway {
     TestGateway::start_at_version(ProtocolVersion::FIRST, &["home"], GatewayLimits::default(), None).await
 }
 
@@ -25,6 +27,8 @@ fn start_reports(gateway: &TestGateway) {
 async fn overtaken_finalization_does_not_report_the_earlier_version() {
     let gateway = start_at_first_version().await;
     let get_revision = || gateway.catalog.get_topology().cluster_version.revision;
+    let report_key = Key::from_parts(&["version".into(), KeyPart::Bytes(NODE.0.to_be_bytes().into())]);
+    let has_read_report = async || gateway.cluster.state.lock().system_read_keys.contains(&report_key);
     // The deadline of the reports never passes.
     gateway.cluster.set_clock_frozen(true);
     let mut calls = Vec::new();
@@ -32,12 +36,28 @@ async fn overtaken_finalization_does_not_report_the_earlier_version() {
         let (catalog, previous_revision) = (gateway.catalog.clone(), get_revision());
         calls.push(tokio::spawn(async move { catalog.finalize_upgrade().await }));
         wait_until("the survey has begun", async || get_revision() > previous_revision).await;
+        // A call that is overtaken before it reads the reports ends at an earlier check.
+        wait_until("the report is read", &has_read_report).await;
     }
     start_reports(&gateway);
     assert_eq!(calls.pop().unwrap().await.unwrap().unwrap().cluster_version, ProtocolVersion::V8);
     gateway.cluster.set_clock_frozen(false);
     let result = calls.pop().unwrap().await.unwrap();
     assert_eq!(get_reason(&result), Some(UnknownReason::Unavailable), "{result:?}");
+}
+
+#[tokio::test]
+async fn kv_url_without_an_incarnation_reaches_a_recreated_name_until_the_finalization() {
+    let gateway = start_at_first_version().await;
+    gateway.recreate_database().await;
+    for (path, expected_status) in
+        [("/kv/game", 200), ("/kv/game/incarnations/0", 409), ("/kv/game/incarnations/1", 200)]
+    {
+        assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, path).await.status(), expected_status, "{path}");
+    }
+    start_reports(&gateway);
+    gateway.catalog.finalize_upgrade().await.unwrap();
+    assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status(), 409);
 }
 
 #[tokio::test]

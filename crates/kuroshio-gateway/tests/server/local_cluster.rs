@@ -1,6 +1,6 @@
 //! A `ClusterClient` that runs one real pipeline per shard, and commits and applies each entry at once.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -28,6 +28,8 @@ pub struct ClusterState {
     pub operations: Vec<Operation>,
     /// The request of each element of `operations`.
     pub requests: Vec<ShardRequest>,
+    /// Every key that a read has requested from a system database.
+    pub system_read_keys: BTreeSet<Key>,
     /// Each element replaces the reply to one commit to a tenant database, which takes effect all the same.
     pub commit_failures: Vec<UnknownReason>,
     /// Whether each injected `Unavailable` has `Shortage::Caller`.
@@ -207,6 +209,8 @@ impl ClusterClient for LocalCluster {
                 state.timeouts.push(timeout);
                 state.caller_memories.push(sink.get_caller_memory());
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
+            } else if let Operation::Read(read) = &operation {
+                state.system_read_keys.extend(read.keys.iter().cloned());
             }
             let is_unavailable = if database == DatabaseId::TOKEN_FENCES {
                 state.is_catalog_unavailable && state.are_tenants_unavailable

@@ -10,15 +10,16 @@ use kuroshio_proto::{
     UnknownReason,
 };
 
+use crate::finalization::start_at_first_version;
 use crate::harness::*;
 use crate::local_cluster::NODE;
 
 /// Returns the catalog of a new process whose disk is `storage`.
-fn open_catalog(gateway: &TestGateway, storage: Arc<MemoryControlStorage>) -> Arc<Catalog> {
+pub fn open_catalog(gateway: &TestGateway, storage: Arc<MemoryControlStorage>) -> Arc<Catalog> {
     Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage)
 }
 
-async fn run_with_replication<T>(catalog: &Catalog, task: impl Future<Output = T>) -> T {
+pub async fn run_with_replication<T>(catalog: &Catalog, task: impl Future<Output = T>) -> T {
     tokio::select! {
         () = Box::pin(catalog.run_replication()) => unreachable!("replication never ends"),
         output = task => output,
@@ -100,6 +101,25 @@ async fn first_start_after_an_upgrade_makes_shards_refuse_earlier_copies() {
         .await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn start_before_the_finalization_leaves_the_record_of_an_admin_token_unchanged() {
+    let gateway = start_at_first_version().await;
+    gateway.recreate_database().await;
+    let admin_token = gateway.create_token("game", "admin").await;
+    let expected_record = fetch_record(&gateway, &admin_token).await;
+    delete_fence_table(&gateway).await;
+    let authentication = Some(gateway.catalog.build_authentication(&Credential::from_token(&admin_token)));
+    let route = gateway.catalog.resolve_database("game").await.unwrap().route;
+    let route = FencedRoute { authentication, ..route.into() };
+    let cluster = gateway.catalog.get_client().get_cluster();
+    // The floor of the fences follows the migration.
+    let has_floor = async || cluster.call_operation(route, &Operation::Describe, WAIT_TIMEOUT).await.is_err();
+    assert!(!has_floor().await);
+    run_with_replication(&open_catalog(&gateway, Arc::default()), wait_until("the floor is set", has_floor))
+        .await;
+    assert_eq!(fetch_record(&gateway, &admin_token).await, expected_record);
 }
 
 #[tokio::test]

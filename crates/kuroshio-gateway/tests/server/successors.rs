@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kuroshio_catalog::{Catalog, DatabaseDefinition, MemoryControlStorage};
+use kuroshio_catalog::{Binding, Catalog, DatabaseDefinition, MemoryControlStorage};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1::{self, stream_request};
 use kuroshio_proto::{Bundle, Operation, RequestId, Response, UnknownReason, codec};
@@ -14,6 +14,7 @@ use crate::harness::*;
 use crate::incarnations::{GAME, describe_game, fetch_status, read_game, send_request};
 use crate::kv_connect::encode_sum;
 use crate::local_cluster::NODE;
+use crate::stored_tokens::{open_catalog, run_with_replication};
 
 pub fn create_other_node(gateway: &TestGateway) -> Arc<Catalog> {
     let storage = Arc::new(MemoryControlStorage::default());
@@ -202,6 +203,45 @@ async fn every_interface_refuses_a_uuid_from_before_the_deletion() {
 }
 
 #[tokio::test]
+async fn restarted_node_refuses_a_uuid_from_before_the_deletion() {
+    let gateway = TestGateway::start().await;
+    let build_binding = |age_ms| {
+        Binding::for_commit(
+            &RequestId::from_time(gateway.catalog.estimate_time_ms() - age_ms, &[0; 10]),
+            None,
+        )
+    };
+    let old_binding = build_binding(2000);
+    gateway.recreate_database().await;
+    let later_binding = build_binding(100);
+    let storage = Arc::<MemoryControlStorage>::default();
+    let is_stored = async || open_catalog(&gateway, storage.clone()).is_ready();
+    run_with_replication(
+        &open_catalog(&gateway, storage.clone()),
+        wait_until("the copy is stored", is_stored),
+    )
+    .await;
+
+    let (catalog, grant) =
+        (open_catalog(&gateway, storage), gateway.catalog.authenticate_token(ADMIN_TOKEN).unwrap());
+    let database = catalog.authorize_database(&grant, &catalog.get_cached_database("game").unwrap()).unwrap();
+    let result = catalog.require_binding(&grant, "game", &database, old_binding, WAIT_TIMEOUT).await;
+    assert_eq!(get_reason(&result), Some(UnknownReason::IncarnationRequired));
+    // The node has kept the time of the creation.
+    assert!(catalog.is_binding_satisfied(&grant, "game", &database, later_binding));
+}
+
+/// Returns the response to a write under a string id, by a KV client that has opened `path`.
+pub async fn send_kv_write(gateway: &TestGateway, token: &str, path: &str) -> reqwest::Response {
+    let response = send_request(gateway, token, Method::POST, path, json!({"supportedVersions": [3]})).await;
+    let base_url = response.url().clone();
+    let metadata: Json = response.json().await.unwrap();
+    let endpoint = base_url.join(metadata["endpoints"][0]["url"].as_str().unwrap()).unwrap();
+    let write = gateway.client.post(format!("{endpoint}/atomic_write")).bearer_auth(token);
+    write.body(encode_sum(Some("order/7"))).send().await.unwrap()
+}
+
+#[tokio::test]
 async fn metadata_exchange_never_binds_a_kv_client_to_another_incarnation() {
     let gateway = TestGateway::start().await;
     gateway.recreate_database().await;
@@ -213,13 +253,7 @@ async fn metadata_exchange_never_binds_a_kv_client_to_another_incarnation() {
         (ADMIN_TOKEN, "/kv/game/incarnations/1/", 200),
         (&bound_token, "/kv/game", 200),
     ] {
-        let response =
-            send_request(&gateway, token, Method::POST, path, json!({"supportedVersions": [3]})).await;
-        let base_url = response.url().clone();
-        let metadata: Json = response.json().await.unwrap();
-        let endpoint = base_url.join(metadata["endpoints"][0]["url"].as_str().unwrap()).unwrap();
-        let write = gateway.client.post(format!("{endpoint}/atomic_write")).bearer_auth(token);
-        let response = write.body(encode_sum(Some("order/7"))).send().await.unwrap();
+        let response = send_kv_write(&gateway, token, path).await;
         assert_eq!(response.status(), expected_status, "{path}");
         assert!(expected_status == 200 || response.text().await.unwrap().contains("/kv/game/incarnations/1"));
     }
