@@ -1,5 +1,6 @@
 //! `restore NAME --keep-tokens`.
 
+use futures::future::join_all;
 use kuroshio_client::Access;
 use serde_json::json;
 
@@ -84,6 +85,37 @@ async fn token_issued_after_the_backup_follows_each_restore() {
         client.delete_database("game").await.unwrap();
         assert!(!restore_game(&cluster, &location).await.contains(&issued.record.id));
         assert!(can_read(&cluster, &issued, "game").await);
+    }
+}
+
+#[tokio::test]
+async fn token_of_a_repeated_incarnation_does_not_reach_the_copy() {
+    let mut cluster = start_cluster().await;
+    let location = build_path(&cluster, "backup");
+    cluster.create_database("game", REGION).await;
+    let first_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+    run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    join_all(cluster.file.nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
+    for node in &cluster.file.nodes {
+        // With only its first identity, a node founds the shards again.
+        let data_directory = cluster.get_data_directory(&node.name);
+        let identity = std::fs::read(data_directory.join("identity.json")).unwrap();
+        std::fs::remove_dir_all(data_directory).unwrap();
+        std::fs::remove_dir_all(data_directory.with_file_name("watermarks")).unwrap();
+        std::fs::create_dir(data_directory).unwrap();
+        std::fs::write(data_directory.join("identity.json"), identity).unwrap();
+    }
+    cluster.reopen_cluster().await;
+
+    let client = cluster.connect_client(REGION).await;
+    cluster.create_database("game", REGION).await;
+    let second_token = issue_token(&client, &["game"], Access::Read).await;
+    // The tombstone is that of the repeated incarnation at the first restore, and that of the copy at the second.
+    for _ in 0..2 {
+        client.delete_database("game").await.unwrap();
+        assert!(restore_game(&cluster, &location).await.contains(&second_token.record.id));
+        assert!(can_read(&cluster, &first_token, "game").await);
+        assert!(!can_read(&cluster, &second_token, "game").await);
     }
 }
 
