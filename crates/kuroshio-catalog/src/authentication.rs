@@ -116,7 +116,7 @@ impl Catalog {
         let Some(expires_at_ms) = record.definition.expires_at_ms else { return Ok(()) };
         let now = self.client.cluster.read_clock();
         if now.max_lag_ms < u64::MAX {
-            if self.estimate_time_ms() >= expires_at_ms {
+            if self.client.estimate_compared_time_ms(now) >= expires_at_ms {
                 let message = format!("the bearer token has passed its expires_at_ms {expires_at_ms}");
                 return Err(Unknown::new(UnknownReason::Unauthenticated, message));
             }

@@ -13,7 +13,7 @@ use futures::future::{self, Either};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_KEY_COUNT};
 use kuroshio_proto::{
     Bounds, Bundle, Check, Commit, CounterOperation, DatabaseId, Entry, FencedRoute, Key, KeyRange, Mutation,
-    MutationResult, Operation, OperationResult, Outcome, RangeRead, ReadRequest, ReadResponse,
+    MutationResult, Now, Operation, OperationResult, Outcome, RangeRead, ReadRequest, ReadResponse,
     RejectionReason, RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
     Value, Versionstamp,
 };
@@ -62,8 +62,7 @@ pub(crate) struct Page {
 #[derive(Clone)]
 pub struct CatalogClient {
     pub(crate) cluster: Arc<dyn ClusterClient>,
-    /// `None` until the first commit time arrives.
-    clock: Arc<Mutex<Option<ClusterClock>>>,
+    clock: Arc<Mutex<ClusterClock>>,
     /// The lead of the catalog's time over `clock` when the catalog last refused an id as expired.
     pub(crate) catalog_lead_ms: Arc<Mutex<u64>>,
 }
@@ -110,7 +109,12 @@ fn compute_window_bytes(previous_bytes: usize, elapsed_us: u64) -> usize {
 impl CatalogClient {
     /// Creates a client whose time starts at the node's wall clock.
     pub fn new(cluster: Arc<dyn ClusterClient>) -> Self {
-        Self { cluster, clock: Arc::default(), catalog_lead_ms: Arc::default() }
+        let now = cluster.read_clock();
+        Self {
+            cluster,
+            clock: Arc::new(Mutex::new(ClusterClock::new(now.wall_ms, now))),
+            catalog_lead_ms: Arc::default(),
+        }
     }
 
     /// Returns the access to shards, clocks and randomness.
@@ -120,12 +124,17 @@ impl CatalogClient {
 
     /// Takes the commit time of a reply that has just arrived.
     pub fn observe_commit_time(&self, commit_time_ms: u64) {
-        *self.clock.lock() = Some(ClusterClock::new(commit_time_ms, self.cluster.read_clock()));
+        *self.clock.lock() = ClusterClock::new(commit_time_ms, self.cluster.read_clock());
     }
 
     pub(crate) fn estimate_time_ms(&self) -> u64 {
         let now = self.cluster.read_clock();
-        self.clock.lock().as_ref().map_or(now.wall_ms, |clock| clock.estimate_time_ms(now))
+        self.clock.lock().estimate_time_ms(now)
+    }
+
+    /// See [`ClusterClock::estimate_compared_time_ms`].
+    pub(crate) fn estimate_compared_time_ms(&self, now: Now) -> u64 {
+        self.clock.lock().estimate_compared_time_ms(now)
     }
 
     pub(crate) fn generate_random_bytes<const N: usize>(&self) -> [u8; N] {

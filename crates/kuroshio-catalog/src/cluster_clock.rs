@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use kuroshio_proto::{
-    Bundle, DatabaseSettings, Now, Operation, OperationResult, RequestError, RequestId, Route, UnknownReason,
+    Bundle, ClockState, DatabaseSettings, Now, Operation, OperationResult, RequestError, RequestId, Route,
+    UnknownReason,
 };
 
 use crate::Catalog;
@@ -36,6 +37,11 @@ impl ClusterClock {
         let correction_ms = if lead_ms > MAX_TRUSTED_LEAD_MS { lead_ms } else { 0 };
         // The wall clock can step back, and the monotonic clock stops while the machine is suspended.
         now.wall_ms.saturating_sub(correction_ms).max(self.commit_time_ms + elapsed_ms)
+    }
+
+    /// Like [`Self::estimate_time_ms`], but ignores an observation from before the node compared its time with its peers.
+    pub(crate) fn estimate_compared_time_ms(&self, now: Now) -> u64 {
+        if self.observed_at.state == ClockState::Starting { now.wall_ms } else { self.estimate_time_ms(now) }
     }
 }
 

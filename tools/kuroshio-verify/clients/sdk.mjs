@@ -54,6 +54,8 @@ function formatValue(value) {
 }
 
 const formatKeyPart = (part) => (typeof part === "bigint" ? { bigint: String(part) } : part);
+const parseKey = (key) => key.map((part) => (part.bigint === undefined ? part : BigInt(part.bigint)));
+const parseRange = (range) => Object.fromEntries(Object.entries(range).map(([name, key]) => [name, parseKey(key)]));
 
 function parseRead({ ranks = [], min_sequence, ...request }) {
   const parseRank = ({ start_rank, ...query }) => (start_rank ? { ...query, startRank: start_rank } : query);
@@ -90,7 +92,8 @@ function appendCheck(bundle, { key, versionstamp, equals, at_least, at_most, ran
 
 /** `target` is a bundle or a transaction. */
 function appendMutation(target, mutation) {
-  const { op, key, prefix, range, value, amount, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
+  const { op, prefix, value, amount, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
+  const [key, range] = [mutation.key && parseKey(mutation.key), mutation.range && parseRange(mutation.range)];
   const fields = Object.entries({ min, max, clamp, into, minCount: min_count, ttlMs: ttl_ms });
   const options = Object.fromEntries(fields.filter(([, field]) => field !== undefined && field !== null));
   if (op === "set") target.setValue(key, parseValue(value), options);

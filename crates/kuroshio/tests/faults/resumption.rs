@@ -507,7 +507,8 @@ async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
     for name in ["earlier", "game", "later"] {
         sequences.push(scenario.fetch_feed_starts(name).await[0].parse::<u64>().unwrap());
     }
-    assert!(sequences.is_sorted(), "the sequence numbers are {sequences:?}");
+    // `earlier` skips numbers too if it is on the shard of `game`, so those two have no fixed order.
+    assert!(sequences[2] > sequences[0].max(sequences[1]), "the sequence numbers are {sequences:?}");
     for after in scenario.fetch_feed_starts("game").await {
         for name in ["later", "earlier"] {
             assert_eq!(scenario.fetch_feed_status(name, &after).await, 410, "{name} after {after}");
