@@ -10,6 +10,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Half of a burst times out while its link is idle, because lost requests are resent at only 200 per second](open/burst-times-out-on-idle-link.md)
 - [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
 - [After a briefly full disk, one table is not compacted any more](open/compactions-stay-disabled.md)
+- [A `token confirm` on a node with an old image locks the current admin token out of every node](open/confirmation-on-image-locks-out-admin.md)
 - [One batch of counting reads delays the commits of the shard's other databases by seconds](open/counting-reads-delay-other-databases.md)
 - [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](open/create-token-fails-during-rolling-restart.md)
 - [A cut link between two regions makes healthy nodes fail `/readyz`, briefly even all of a region](open/cut-link-fails-readiness.md)
@@ -20,6 +21,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A deleted database with large values keeps over half of its space](open/deleted-database-keeps-blob-space.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
 - [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
+- [After a confirmation, the command line of `08ba9a9b` cannot rotate the admin token](open/earlier-command-line-cannot-rotate-admin-token.md)
+- [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
 - [After a disk replacement, a region-survivable shard's commits take a third round trip until the next restart](open/early-replica-gets-local-timeouts.md)
 - [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
 - [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
@@ -28,6 +31,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Range and feed pages on `Exchange` exceed gRPC's default receive limit](open/exchange-pages-exceed-receive-limit.md)
 - [A feed filter within the documented limits is refused over HTTP, with an empty reply](open/feed-filter-exceeds-request-head.md)
 - [A long poll waits for its whole `wait_ms` if a move's former home stops](open/feed-stalls-at-former-home.md)
+- [kn22 remains if the first `token confirm` reaches a node that missed `finish`](open/first-confirmation-lists-retired-admin-token.md)
 - [`backup --all --follow` prints no report and skips its last extension if one database is unavailable at its start](open/follow-silent-until-all-available.md)
 - [`backup NAME --follow` stays in the cut-off home region of a region-survivable database](open/follow-stays-in-cut-off-home-region.md)
 - [A node does not start on a disk that a foreign file has filled](open/full-disk-prevents-start.md)
@@ -35,13 +39,16 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [A half-closed HTTP/1.1 client gets no reply, although its commit takes effect](open/half-closed-client-gets-no-reply.md)
+- [Of two histories that exchange memberships, one is retired](open/histories-that-meet-retire-one-side.md)
 - [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](open/http2-reply-lacks-date.md)
 - [An idle node hides its stalled disk, so a later restart of another node stops the shard](open/idle-node-hides-stalled-disk.md)
+- [A restore that was interrupted twice is refused, and the backup reports a lost database](open/interrupted-restore-counts-as-lost-database.md)
 - [One invalid filter ends the other feed iterators that share its poll](open/invalid-filter-ends-other-iterators.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](open/large-feed-filter-never-delivers.md)
+- [A gateway that missed a deletion refuses a UUIDv7 from after it](open/late-gateway-refuses-later-uuid.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
 - [A commit or read of up to 128 KiB never crosses a link whose queue is smaller than the message](open/medium-message-never-crosses-limited-link.md)
@@ -54,10 +61,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Overwritten large values take five times their size](open/overwritten-blobs-exceed-bound.md)
 - [A small bundle of patches or claims gets `disk_full` on an empty disk](open/patch-bundle-refused-on-empty-disk.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
+- [A popped member's row leaves a set without a tree](open/popped-member-leaves-set-without-tree.md)
 - [A feed position of one database is accepted by another database of its shard](open/position-accepted-by-other-database.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
 - [A gateway misses the quick restart of its ingress, and most of the requests that it held time out](open/quick-restart-hides-lost-requests.md)
 - [Brief pauses before a leader's death delay its removal, so a later restart stops the shard until an operator acts](open/raised-timeout-delays-voter-removal.md)
+- [After a loss of the catalog, a recreation makes a backup record a database that never existed](open/recreation-after-loss-invents-deletion.md)
 - [An outage of one region makes a TypeScript client's range reads fail in healthy databases](open/region-outage-blocks-local-range-reads.md)
 - [An outage of one region makes a TypeScript client refuse small commits to healthy databases](open/region-outage-fills-pending-calls.md)
 - [Results that an ingress only relays fill its read budget, and local reads of other databases are refused](open/relayed-results-refuse-local-reads.md)
@@ -69,12 +78,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [Node, region and shard ids can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
+- [A revocation aborts a move that a valid token has also requested](open/revocation-aborts-move-of-valid-token.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
 - [Subscribers that stop reading stall another tenant's feed and end its read replica](open/slow-subscribers-stall-other-feeds.md)
 - [Moves of small databases still fill their target, and its tenants get `disk_full`](open/small-moves-fill-target.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
+- [kn28 remains if the only running node missed the rotation](open/stale-node-verifies-stale-directory.md)
 - [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
 - [A database with many string ids never gets a read replica, however small its rows are](open/string-ids-prevent-read-replicas.md)
@@ -97,6 +108,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Abandoning a snapshot flushes the store without space](fixed/abandoned-snapshot-flushes-full-disk.md)
 - [`--accept-data-loss` could not resume old disks after a rolling restart](fixed/accept-data-loss-cannot-resume.md)
 - [An accepted loss hid a whole database that the resumed disks held](fixed/accepted-loss-hides-moved-database.md)
+- [`restore --keep-tokens` gave a token another tenant's data after a loss of the catalog's commits](fixed/accepted-loss-rebinds-foreign-token.md)
 - [An activated target stayed unreachable while its source was down](fixed/activated-move-needs-source.md)
 - [An extreme round-trip time kept nodes from starting](fixed/add-region-rtt-crash-loop.md)
 - [Compressed header lists took over 2 GiB without a token](fixed/anonymous-header-lists-memory.md)
@@ -105,6 +117,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A follower never caught up when its apply threshold exceeded its permitted lag](fixed/apply-threshold-exceeds-lag.md)
 - [A follower's catch-up counts as removals](fixed/backlog-refuses-deletes.md)
 - [`backup --all` omitted a database whose restore had just ended](fixed/backup-all-omits-restored-database.md)
+- [`backup` exits at a gateway of 3fea47d4](fixed/backup-fails-at-earlier-gateway.md)
 - [A backup joined the lost history of its source with the new one](fixed/backup-joins-two-histories.md)
 - [`backup` to a directory without hard links failed after the whole scan](fixed/backup-needs-hard-links.md)
 - [A backup omitted the purges of its feed](fixed/backup-omits-purges.md)
@@ -131,6 +144,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A queue stopped for good when one claim took two entries of the same name](fixed/claim-rejected-by-its-own-entries.md)
 - [`kuroshio commit` reported `not_committed` for an empty or truncated argument](fixed/cli-empty-argument-not-committed.md)
 - [`kuroshio commit` reported `not_committed` for empty input](fixed/cli-empty-input-not-committed.md)
+- [A clock step during a report stops a node's own commits](fixed/clock-step-during-report-expires-ids.md)
 - [A brief cut ended a tie of the clocks, and keys expired](fixed/clock-tie-ends-at-brief-cut.md)
 - [In a tie, a rolling restart stopped the correct region's time](fixed/clock-tie-stops-expiry-unreported.md)
 - [A node on a cloned disk became a second leader](fixed/cloned-node-loses-commits.md)
@@ -167,6 +181,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On a nearly full disk, deleting a quarter of the data returned no space](fixed/deletion-frees-nothing-on-low-disk.md)
 - [A deletion did not ask a former replica](fixed/deletion-omits-former-replica.md)
 - [Sequential calls from Deno over HTTP/2 took 45 ms](fixed/deno-delayed-acknowledgment.md)
+- [No Deno KV URL of a recreated name worked on both programs of an upgrade](fixed/deno-has-no-url-for-rolling-upgrade.md)
 - [Deno's `sum` took a further round trip between regions](fixed/deno-sum-crosses-regions-twice.md)
 - [A recreated database was described with the revision and settings of the deleted one](fixed/description-of-deleted-database.md)
 - [A refused `kuroshio dev` deleted the `cluster.json` of a deployed cluster](fixed/dev-deletes-cluster-file.md)
@@ -176,6 +191,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [While DNS failed, a region did not resume after a partition of 5 s](fixed/dns-outage-prevents-reconnection.md)
 - [While DNS was silent, an open status page stalled the databases that its node led](fixed/dns-timeouts-block-job-threads.md)
 - [The loss of one failure domain during a replacement ended the shard](fixed/domain-loss-with-four-voters.md)
+- [One upgraded node rewrote admin tokens, and a downgrade did not undo that](fixed/downgrade-keeps-token-rebound.md)
 - [On a limited link the leader sent each large entry many times](fixed/duplicate-appends-stall-shard.md)
 - [A gateway repeated a feed poll while its page was in transit](fixed/duplicate-results-stall-remote-feed.md)
 - [A node that restarted while another still drained voided that node's stop record](fixed/early-restart-voids-stop-record.md)
@@ -324,6 +340,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An incomplete database answered lookups](fixed/lookup-during-restore.md)
 - [The TypeScript SDK could not look up the ids `.` and `..`](fixed/lookup-refuses-dot-id.md)
 - [Lookups of a large outcome block the shard while an erasure is unfinished](fixed/lookups-during-erasure-block-shard.md)
+- [A loss went unreported if the lost history had skipped more terms](fixed/lost-history-term-exceeds-skip.md)
 - [A later database got the incarnation and revision of a lost one](fixed/lost-incarnation-is-issued-again.md)
 - [A secret became valid again after the catalog had lost its revocation](fixed/lost-revocation-revives-secret.md)
 - [Requests waited for an activation that the target had lost](fixed/lost-target-holds-requests.md)
@@ -334,6 +351,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
 - [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
+- [The creation of a missing database issued its sequence numbers again](fixed/missing-database-reissues-numbers.md)
 - [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
 - [The chunks of moves were outside `memory_mib`](fixed/move-chunks-outside-memory-limit.md)
 - [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
@@ -384,6 +402,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Concurrent pops with `into` at the disk reserve stopped all replicas](fixed/pops-with-into-fill-all-disks.md)
 - [A Deno KV write without a request id applied twice behind a proxy that a setting admitted](fixed/proxied-kv-write-applies-twice.md)
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
+- [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
 - [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
 - [Raft states filled the last of a disk](fixed/raft-states-fill-disk.md)
 - [A few concurrent `delete_range` bundles over long keys take nodes beyond `memory_mib`](fixed/range-deletes-exceed-memory.md)
@@ -394,6 +413,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Strong reads of expiring keys wrote to a disk that refuses all bundles](fixed/reads-fill-exhausted-disk.md)
 - [A voter that returned during its removal reported that it was ready](fixed/ready-during-removal.md)
 - [A node on a new disk was ready without one of its replicas](fixed/readyz-true-without-replica.md)
+- [`restore --keep-tokens` gave a token another tenant's data in a cluster that was rebuilt on empty disks](fixed/rebuilt-cluster-rebinds-foreign-token.md)
+- [Two histories of a shard both served after a reconnection](fixed/reconnected-histories-both-commit.md)
 - [One record upload of 5 KB takes two nodes to two to four times `memory_mib`](fixed/record-upload-exceeds-memory.md)
 - [A new database was replaced by another tenant's lost one](fixed/recreated-name-yields-to-lost-database.md)
 - [A retry got an erased value after a deletion and a creation](fixed/recreation-releases-erased-outcome.md)
@@ -404,6 +425,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [During one region's outage, a gateway refused half of the same token's commits to healthy databases](fixed/region-outage-fills-token-share.md)
 - [During one region's outage, gateways of another refused their own healthy databases](fixed/region-outage-refuses-local.md)
 - [Rejected deletes used up the disk reserve](fixed/rejected-deletes-fill-reserve.md)
+- [A rejected override left a remote watermark that stopped the next restart](fixed/rejected-override-leaves-watermark.md)
+- [A rejected override made the quorum skip 2^32 numbers and trim its feeds](fixed/rejected-override-trims-feeds.md)
 - [One batch of rejected patches blocks a shard's loop, and ends two of three nodes](fixed/rejected-patches-block-shard-loop.md)
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
@@ -427,6 +450,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On Deno, a commit that ended as `rate_limited` could still apply](fixed/resent-commit-ends-as-rate-limited.md)
 - [A commit got `overloaded` for a retransmission while its first transmission committed](fixed/resent-commit-refused-after-effect.md)
 - [A restart just after the deletion of a database kept its rows on the disk](fixed/restart-forgets-deleted-database.md)
+- [A restarted gateway let a UUIDv7 from before a deletion write into the successor](fixed/restarted-gateway-admits-delayed-uuid.md)
 - [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
 - [A replaced machine that started again confirmed a revocation for its paused successor](fixed/restarted-replaced-machine-confirms-revocation.md)
 - [`restore --all` succeeded from a backup without a pass](fixed/restore-all-accepts-unstarted-backup.md)
@@ -441,6 +465,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore starts below a source that has skipped sequence numbers](fixed/restore-starts-below-skipped-source.md)
 - [`restore --keep-tokens` ended the streams of a valid token](fixed/restore-suspends-valid-token.md)
 - [A restore to a time omitted a commit before that time](fixed/restore-time-omits-commits.md)
+- [A restore to a deleted name never uploads its request ids](fixed/restore-to-deleted-name-hangs.md)
 - [`restore` and `import` depended on the clock of their machine](fixed/restore-uses-local-clock.md)
 - [A restored copy with string ids could exceed its quota](fixed/restored-copy-exceeds-quota.md)
 - [The feed of a restored database showed erased values](fixed/restored-feed-exposes-erased-values.md)
@@ -547,6 +572,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore or first backup that ran across a loss of commits reported success with wrong data](fixed/transfer-spans-accepted-loss.md)
 - [A backup reported a trimmed feed as lost commits](fixed/trimmed-feed-reported-as-loss.md)
 - [`@deno/kv`'s `list` ended early without an error](fixed/truncated-kv-list-succeeds.md)
+- [A truncation of the log hid a loss on machine images](fixed/truncation-hides-late-watermark.md)
 - [A slow node that started before its peers accepted an expired token](fixed/unanswered-start-accepts-expired-token.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
