@@ -42,8 +42,10 @@ pub struct MoveConfig {
     pub stall_timeout: Duration,
     /// The size of the move log at which an unsealed move is aborted, because writes are faster than the transfer.
     pub max_log_bytes: u64,
-    /// The size that an unsealed move may add to a shard near its disk reserve. Beyond it, the move is aborted.
-    pub max_full_disk_bytes: u64,
+    /// The size that an unsealed move may add to a source near its disk reserve. Beyond it, the move is aborted.
+    pub max_full_source_bytes: u64,
+    /// The same for the target. It is small, because the sizes of finished moves add up there.
+    pub max_full_target_bytes: u64,
 }
 
 impl Default for MoveConfig {
@@ -54,7 +56,8 @@ impl Default for MoveConfig {
             chunk_bytes: 512 << 10,
             stall_timeout: Duration::from_secs(60),
             max_log_bytes: 16 << 30,
-            max_full_disk_bytes: 16 << 20,
+            max_full_source_bytes: 16 << 20,
+            max_full_target_bytes: 64 << 10,
         }
     }
 }

@@ -190,13 +190,19 @@ impl<'a> Transfer<'a> {
             )));
         }
         self.is_sealed |= matches!(status.residence, Residence::Sealed { .. });
-        self.require_disk_space("source", &status, status.log_bytes)?;
+        self.require_disk_space("source", &status, status.log_bytes, config.max_full_source_bytes)?;
         status.chunk.ok_or_else(|| build_interruption(format!("the source is {:?}", status.residence)))
     }
 
-    /// Fails if the move has added `added_bytes` to the shard with `status`, which needs its remaining space.
-    fn require_disk_space(&self, side: &str, status: &MoveStatus, added_bytes: u64) -> Result<(), Unknown> {
-        if status.is_disk_full && !self.is_sealed && added_bytes > self.driver.config.max_full_disk_bytes {
+    /// Fails if the move has added more than `max_bytes` to the shard with `status`, which needs its remaining space.
+    fn require_disk_space(
+        &self,
+        side: &str,
+        status: &MoveStatus,
+        added_bytes: u64,
+        max_bytes: u64,
+    ) -> Result<(), Unknown> {
+        if status.is_disk_full && !self.is_sealed && added_bytes > max_bytes {
             let message =
                 format!("the {side} is near its disk reserve after {added_bytes} bytes of the move");
             return Err(Unknown::new(UnknownReason::DiskFull, message));
@@ -288,7 +294,12 @@ impl<'a> Transfer<'a> {
         self.unacknowledged_bytes -= size_bytes;
         self.driver.metrics.lock().transferred_bytes += size_bytes as u64;
         self.acknowledged_bytes += size_bytes as u64;
-        self.require_disk_space("target", &status, self.acknowledged_bytes)?;
+        self.require_disk_space(
+            "target",
+            &status,
+            self.acknowledged_bytes,
+            self.driver.config.max_full_target_bytes,
+        )?;
         *self.progress_us = self.driver.read_time_us();
 
         let latency_us = *self.progress_us - sent_us;

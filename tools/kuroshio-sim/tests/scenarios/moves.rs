@@ -370,6 +370,29 @@ fn target_at_its_disk_reserve_takes_only_the_chunks_of_a_sealed_source() {
 }
 
 #[test]
+fn target_near_its_disk_reserve_takes_only_a_nearly_empty_database() {
+    for (row_count, expected) in [(1u32, true), (50, false)] {
+        let mut target = None;
+        let mut scenario = Scenario::start(|setup| {
+            setup.config = SimulationConfig::new(&[5, 3], RTT_MS.into());
+            setup.config.moves.chunk_bytes = 2048;
+            target = Some(setup.config.add_shard(REMOTE_NODES.to_vec()));
+        });
+        for index in 0..row_count {
+            let value = Value::Bytes(vec![0; 2048].into());
+            scenario.commit_mutations(vec![Mutation::Set { key: key!["item", index], value, expiry: None }]);
+        }
+        // The reserve is 256 MiB.
+        scenario.simulation.write_foreign_file(REMOTE_NODES[1], (256 + 64) << 20);
+        scenario.simulation.run_for(SECOND);
+        let task =
+            scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target.unwrap()));
+        assert_eq!(scenario.simulation.wait_for_task(task), expected, "row_count is {row_count}");
+        scenario.finish();
+    }
+}
+
+#[test]
 fn large_move_is_aborted_before_either_shard_reaches_its_disk_reserve() {
     for (full_node, max_full_disk_bytes, expected) in [
         (REMOTE_NODES[1], 8 << 10, false),
@@ -380,8 +403,9 @@ fn large_move_is_aborted_before_either_shard_reaches_its_disk_reserve() {
         let mut target = None;
         let mut scenario = Scenario::start(|setup| {
             setup.config = SimulationConfig::new(&[5, 3], RTT_MS.into());
-            (setup.config.moves.chunk_bytes, setup.config.moves.max_full_disk_bytes) =
-                (2048, max_full_disk_bytes);
+            let moves = &mut setup.config.moves;
+            (moves.chunk_bytes, moves.max_full_source_bytes, moves.max_full_target_bytes) =
+                (2048, max_full_disk_bytes, max_full_disk_bytes);
             target = Some(setup.config.add_shard(REMOTE_NODES.to_vec()));
         });
         let write_rows = |scenario: &mut Scenario| {
