@@ -82,9 +82,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
 - [Subscribers that stop reading stall another tenant's feed and end its read replica](open/slow-subscribers-stall-other-feeds.md)
-- [Moves of small databases still fill their target, and its tenants get `disk_full`](open/small-moves-fill-target.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
+- [A sole voter waits without end for its remote watermark](open/sole-voter-waits-for-remote-watermark.md)
 - [kn28 remains if the only running node missed the rotation](open/stale-node-verifies-stale-directory.md)
 - [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
@@ -533,6 +533,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Slow eventual reads of one database make the range reads of all other databases time out](fixed/slow-reads-starve-other-databases.md)
 - [A move from a slow source never reached the end of its log](fixed/slow-source-never-ends-move.md)
 - [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
+- [Moves of small databases filled their target](fixed/small-moves-fill-target.md)
 - [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
 - [A resumed leader used a past commit time](fixed/stale-commit-time.md)

@@ -4,7 +4,7 @@ Found by a model-run test. `tests/known-issues/counting-reads-delay-other-databa
 
 **Severity:** medium. Valid requests of one tenant stall the others, and take a node beyond `memory_mib`. 3fea47d4 does the same (5.5 s, 1 run); 045b49d6 does not cover it.
 
-**Promise:** C36; group H, "no valid request may stall a shard".
+**Promise:** C36.
 
 **Trigger:** A database commits 10,000 small keys. While they are unapplied, one batch has 250 reads, each with 100 ranges `{"prefix": ["k"], "count": true}`.
 

@@ -2,7 +2,7 @@
 
 Found by a model-run test. `tests/known-issues/region-outage-fills-pending-calls.mjs` shows it. No fix has been tried.
 
-**Severity:** a fault that spreads (group P). It proves the first unproven lead of `sdks/LEADS.md`. The fix for `region-outage-blocks-local-range-reads` (`ConnectionLimiter`) does not cover it.
+**Severity:** a fault that spreads. It proves the first unproven lead of `sdks/LEADS.md`. The fix for `region-outage-blocks-local-range-reads` (`ConnectionLimiter`) does not cover it.
 
 **Promise:** C30, "other regions' databases are unaffected". T7 documents the limit of 20,000 pending calls, but not that one region can take all of it.
 
