@@ -53,6 +53,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
 - [A commit or read of up to 128 KiB never crosses a link whose queue is smaller than the message](open/medium-message-never-crosses-limited-link.md)
 - [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
+- [At cluster version 7, a region's outvoted step makes a lock of 1 s last a day](open/mixed-cluster-lengthens-lock.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
 - [`backup --all` never ends while new, active databases keep appearing](open/new-databases-keep-backup-running.md)
 - [The generated Go client cannot decode the cluster's status or topology](open/openapi-schemas-differ-from-replies.md)
