@@ -95,6 +95,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [The TypeScript SDK fails a read for good when its node dies behind nginx](open/truncated-reply-is-not-retried.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
+- [A TTL can count from 1 ms before its request](open/ttl-starts-one-millisecond-early.md)
 - [One database whose home region is down keeps all others of `restore --all` incomplete for 30 minutes](open/unavailable-home-blocks-restore-all.md)
 - [A region that fails during the first pass of `backup --all` stops the scans of all other regions](open/unavailable-scans-block-other-databases.md)
 - [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
