@@ -65,10 +65,12 @@ impl Estimate {
             _ => max_lag_us.max(wall_origin_us - min_origin_us),
         };
         let disputed_us = if outvoted_wall.is_some() { pending_step_us } else { max_lag_us };
+        let time_us = (min_origin_us + reading.elapsed_us).max(0) as u64;
         Now {
             monotonic_us: reading.monotonic_us,
-            wall_ms: (min_origin_us + reading.elapsed_us).max(0) as u64 / 1000,
-            pending_step_ms: pending_step_us as u64 / 1000,
+            wall_ms: time_us / 1000,
+            // The sum of two rounded terms could be 1 ms before the later time.
+            pending_step_ms: (time_us % 1000 + pending_step_us as u64) / 1000,
             max_lag_ms: if self.stage < Stage::Compared { u64::MAX } else { max_lag_us as u64 / 1000 },
             state: if self.stage == Stage::Starting {
                 ClockState::Starting
@@ -153,6 +155,24 @@ impl Estimate {
             self.outvoted_wall = None;
         } else if let Some(wall) = &mut self.outvoted_wall {
             wall.is_local_outlier &= !round.has_agreeing_local_peer(|peer| peer.wall, wall_origin_us);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_time_is_never_before_the_wall_clock() {
+        let estimate = Estimate::new(1_000_000_000, Stage::Confirmed);
+        for lead_us in [0, 1, 500, 999, 1_700] {
+            for elapsed_us in 0..2_000 {
+                let wall_us = estimate.origin_us + elapsed_us + lead_us;
+                let now = estimate.convert_reading(SystemReading { monotonic_us: 0, elapsed_us, wall_us });
+                assert_eq!(now.get_later_time_ms(), wall_us as u64 / 1000, "lead_us is {lead_us}");
+                assert_eq!(now.wall_ms, (wall_us - lead_us) as u64 / 1000);
+            }
         }
     }
 }
