@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use kuroshio_pipeline::QuorumTime;
-use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, Now};
+use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, Now, ProtocolVersion};
 
 use super::Leader;
 use super::replication::Peer;
@@ -148,6 +148,9 @@ impl Leader {
     pub(super) fn narrow_round_bounds(&mut self, context: &Context, last_round: u64) {
         let (answered_round, now) = (self.find_answered_round(context), context.clock.now);
         let own_limit_ms = if now.state == ClockState::Disputed { 0 } else { now.get_later_time_ms() };
+        // Before version 8 no follower reports a dispute, so each may share the leader's.
+        let is_dispute_presumed = now.state == ClockState::Disputed
+            && context.config.pipeline.cluster_version < ProtocolVersion::V8;
         let mut rounds = std::mem::take(&mut self.quorum_clock.rounds);
         let first_index =
             rounds.partition_point(|(bounds, _)| bounds.round <= self.quorum_clock.completed.round);
@@ -159,7 +162,11 @@ impl Leader {
             bounds.confirmed_ms =
                 self.find_lower_bound_ms(context, now.wall_ms, |peer| Some(get_answer(peer)?.wall_ms));
             bounds.supported_limit_ms = self.find_lower_bound_ms(context, own_limit_ms, |peer| {
-                Some(get_answer(peer).filter(|reading| !reading.is_disputed)?.later_time_ms)
+                Some(
+                    get_answer(peer)
+                        .filter(|reading| !reading.is_disputed && !is_dispute_presumed)?
+                        .later_time_ms,
+                )
             });
             let limit_ms = self.find_upper_bound_ms(context, started_at.get_later_time_ms(), |peer| {
                 Some(get_answer(peer)?.later_time_ms)

@@ -1,6 +1,6 @@
 //! The heartbeat rounds for which bundles wait to learn the time.
 
-use kuroshio_proto::{Bundle, Expiry, Mutation, Operation, ReadRequest, Response, Value, key};
+use kuroshio_proto::{Bundle, ClockState, Expiry, Mutation, Operation, ReadRequest, Response, Value, key};
 
 use crate::cluster::*;
 
@@ -102,4 +102,26 @@ fn ttl_counts_from_the_commit_time_if_the_only_two_clocks_differ_slightly() {
         assert_eq!(ttl_start_ms, time_ms);
         assert!(time_ms >= send_time_ms);
     }
+}
+
+/// At the harness's cluster version, followers cannot report a dispute.
+#[test]
+fn leader_with_a_disputed_clock_refuses_a_ttl_before_cluster_version_8() {
+    let mut cluster = start_cluster(MS);
+    cluster.clock_state = ClockState::Disputed;
+    cluster.run_for(SECOND);
+    let leader = cluster.find_leader().unwrap();
+    for (expiry, expected_count) in [(Some(Expiry::AfterMs(TTL_MS)), 0), (None, 1)] {
+        cluster.replies.clear();
+        cluster.send_request(leader, &build_set(cluster.time_us, expiry));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(
+            (cluster.replies.len(), count_outcomes(&cluster)),
+            (1, expected_count),
+            "expiry is {expiry:?}"
+        );
+    }
+    cluster.clock_state = ClockState::Undisputed;
+    cluster.run_for(SECOND);
+    set_expiring_key(&mut cluster);
 }

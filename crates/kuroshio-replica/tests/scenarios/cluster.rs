@@ -107,6 +107,7 @@ pub struct Cluster {
     /// Every message with its sender and receiver, if recording is on.
     pub recorded_messages: Option<Vec<(usize, usize, Bytes)>>,
     pub is_checking_history: bool,
+    pub clock_state: ClockState,
     /// The replies in order of arrival, by token.
     pub replies: Vec<(u64, ShardReply)>,
     commit_ids: BTreeMap<u64, u64>,
@@ -210,6 +211,7 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             recorded_messages: None,
             is_checking_history: true,
+            clock_state: ClockState::Undisputed,
             replies: Vec::new(),
             commit_ids: BTreeMap::new(),
             read_minimums: BTreeMap::new(),
@@ -226,7 +228,7 @@ impl Cluster {
 
     pub fn get_now(&self, index: usize) -> Now {
         let wall_ms = (EPOCH_MS + self.time_us / MS).saturating_add_signed(self.nodes[index].clock_offset_ms);
-        Now { monotonic_us: self.time_us, wall_ms, ..Now::default() }
+        Now { monotonic_us: self.time_us, wall_ms, state: self.clock_state, ..Now::default() }
     }
 
     pub fn start_node(&mut self, index: usize) {
