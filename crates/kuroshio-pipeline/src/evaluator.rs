@@ -506,7 +506,11 @@ impl<S: RowSource> Transaction<'_, S> {
                 if let Some(into) = into {
                     let move_row =
                         |(key, row): &(Key, Row)| (into.append_bytes(&key[prefix.len()..]), row.clone());
-                    self.insert_moved_rows(&Vec::from_iter(rows.iter().map(move_row)))?;
+                    let moved_rows = Vec::from_iter(rows.iter().map(move_row));
+                    for ((key, _), (new_key, _)) in rows.iter().zip(&moved_rows) {
+                        self.verify_key_move(key, new_key)?;
+                    }
+                    self.insert_moved_rows(&moved_rows)?;
                 }
                 let entries = rows.iter().filter_map(|(key, row)| row.to_entry(key)).collect();
                 Ok(MutationResult::Entries(entries))

@@ -65,6 +65,24 @@ impl<S: RowSource> Transaction<'_, S> {
         Ok(())
     }
 
+    /// Follows the removal of all rows that a pop moves. If `new_key` is the key of a set's row, the pop must have removed
+    /// the whole set of `key`, or it would leave a partial set at its destination.
+    pub(super) fn verify_key_move(&mut self, key: &Key, new_key: &Key) -> Result<(), Abort> {
+        if list_key_prefixes(new_key).is_empty() {
+            return Ok(());
+        }
+        for prefix in list_key_prefixes(key) {
+            match self.set_protection.removal_indexes.get(&prefix) {
+                Some(&mutation_index) if mutation_index != self.mutation_index => {
+                    self.mutation_index = mutation_index;
+                    return Err(DamagedSet.into());
+                }
+                _ => self.verify_removal(&prefix)?,
+            }
+        }
+        Ok(())
+    }
+
     /// Precedes a score of the set under `prefix`.
     pub(super) fn prepare_score(&mut self, prefix: &Key) -> Result<(), Abort> {
         self.set_protection.copied_prefixes.remove(prefix);

@@ -179,6 +179,32 @@ fn whole_set_may_be_moved_or_claimed() {
 }
 
 #[test]
+fn part_of_a_set_may_not_become_another_set() {
+    let purge = Mutation::PurgeRange { range: build_prefix_range(key![]) };
+    let archive = |count| build_pop(key!["game"], count, Some(key!["archive"]));
+    let deletion = Mutation::Delete { key: build_key(key!["$member", 5]) };
+    for (mutations, expected_index) in [
+        (vec![archive(1), purge.clone()], 0),
+        // It moves every member and the root, but no leaf.
+        (vec![archive(MEMBER_COUNT + 1), purge.clone()], 0),
+        (vec![deletion, archive(1000)], 0),
+    ] {
+        let mut host = start_cold_host();
+        let token = host.send_mutations(DATABASE, mutations.clone());
+        host.run_until_idle();
+        let outcome = host.replies[&token].as_ref().unwrap().get_outcome().unwrap();
+        let Outcome::NotCommitted(Rejection { reason, mutation_index, .. }) = outcome else {
+            panic!("{mutations:?} has committed");
+        };
+        assert_eq!((*reason, *mutation_index), (RejectionReason::TypeMismatch, Some(expected_index)));
+        assert_scores(&mut host, key!["game", "board"], MEMBER_COUNT);
+    }
+    // Rows that become ordinary keys form no set.
+    let export = build_pop(build_key(key!["$member"]), 1, Some(key!["winners"]));
+    start_cold_host().execute_mutations(vec![export, purge]).unwrap();
+}
+
+#[test]
 fn member_is_forgotten_by_a_removal_of_its_score_with_a_purge_and_an_erasure() {
     let (mut host, member) = (start_cold_host(), MEMBER_COUNT - 1);
     let mutations = vec![
