@@ -53,7 +53,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
 - [A commit or read of up to 128 KiB never crosses a link whose queue is smaller than the message](open/medium-message-never-crosses-limited-link.md)
 - [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
-- [At cluster version 7, a region's outvoted step makes a lock of 1 s last a day](open/mixed-cluster-lengthens-lock.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
 - [`backup --all` never ends while new, active databases keep appearing](open/new-databases-keep-backup-running.md)
 - [The generated Go client cannot decode the cluster's status or topology](open/openapi-schemas-differ-from-replies.md)
@@ -62,7 +61,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Overwritten large values take five times their size](open/overwritten-blobs-exceed-bound.md)
 - [A small bundle of patches or claims gets `disk_full` on an empty disk](open/patch-bundle-refused-on-empty-disk.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
-- [A popped member's row leaves a set without a tree](open/popped-member-leaves-set-without-tree.md)
 - [A feed position of one database is accepted by another database of its shard](open/position-accepted-by-other-database.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
 - [A gateway misses the quick restart of its ingress, and most of the requests that it held time out](open/quick-restart-hides-lost-requests.md)
@@ -95,7 +93,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [The TypeScript SDK fails a read for good when its node dies behind nginx](open/truncated-reply-is-not-retried.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
-- [A TTL can count from 1 ms before its request](open/ttl-starts-one-millisecond-early.md)
 - [One database whose home region is down keeps all others of `restore --all` incomplete for 30 minutes](open/unavailable-home-blocks-restore-all.md)
 - [A region that fails during the first pass of `backup --all` stops the scans of all other regions](open/unavailable-scans-block-other-databases.md)
 - [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
@@ -354,6 +351,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
 - [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
 - [The creation of a missing database issued its sequence numbers again](fixed/missing-database-reissues-numbers.md)
+- [At cluster version 7, a region's outvoted step makes a lock of 1 s last a day](fixed/mixed-cluster-lengthens-lock.md)
 - [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
 - [The chunks of moves were outside `memory_mib`](fixed/move-chunks-outside-memory-limit.md)
 - [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
@@ -401,6 +399,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A read token with several databases filled a node's router](fixed/polls-exhaust-router.md)
 - [A `pop` with `into` was refused at the disk reserve](fixed/pop-into-refused-on-full-disk.md)
 - [One pop over a long run of deleted keys deposes the shard's leader](fixed/pop-over-tombstones-deposes-leader.md)
+- [A popped member's row leaves a set without a tree](fixed/popped-member-leaves-set-without-tree.md)
 - [Concurrent pops with `into` at the disk reserve stopped all replicas](fixed/pops-with-into-fill-all-disks.md)
 - [A Deno KV write without a request id applied twice behind a proxy that a setting admitted](fixed/proxied-kv-write-applies-twice.md)
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
@@ -576,6 +575,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A backup reported a trimmed feed as lost commits](fixed/trimmed-feed-reported-as-loss.md)
 - [`@deno/kv`'s `list` ended early without an error](fixed/truncated-kv-list-succeeds.md)
 - [A truncation of the log hid a loss on machine images](fixed/truncation-hides-late-watermark.md)
+- [A TTL counts from 1 ms before its request](fixed/ttl-starts-one-millisecond-early.md)
 - [A slow node that started before its peers accepted an expired token](fixed/unanswered-start-accepts-expired-token.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
