@@ -358,7 +358,7 @@ impl Overlay {
             } else {
                 cost.passed_row_count += 1;
             }
-            if cost.passed_row_count > cost.slice_row_count {
+            if cost.passed_row_count.max(cost.live_row_count) > cost.slice_row_count {
                 return None;
             }
             if cost.live_row_count > max_live_row_count {

@@ -66,7 +66,7 @@ pub(crate) type RangeOverlay = Vec<(Key, Option<Row>)>;
 /// The rows of the overlay that the ranges of one read visited.
 #[derive(Default)]
 pub(crate) struct CaptureCost {
-    /// The limit of `passed_row_count`.
+    /// The limit of `live_row_count` and of `passed_row_count`, over all ranges of the read.
     pub slice_row_count: usize,
     pub live_row_count: usize,
     /// The deleted, expired and uncommitted rows, and the keys that were indexed.

@@ -12,5 +12,5 @@ Found by a model-run test of access and limits.
   bundles filled the memory in flight. The prefetches of a shard now share one limit, which includes the unfinished ones.
 - **Result.** Another tenant's slowest commit took 76 ms, 157 ms with the load on 100 databases, and 166 to 226 ms on 1,000. One run each, on a busy machine.
 - **Cost.** See the decision. While fetched rows fill their share, a bundle fetches its large values only at its evaluation.
-- **Regression tests.** `turn_evaluates_few_maximal_patches_whether_or_not_they_commit`, `documents_of_waiting_bundles_leave_memory_for_other_databases` and the rest of
+- **Regression tests.** `turn_evaluates_few_maximal_patches_whether_or_not_they_commit`, `deferred_bundles_fetch_their_documents_one_after_another`, `documents_of_waiting_bundles_leave_memory_for_other_databases` and the rest of
   `bounded_turns.rs`; `deep_pointer_scans_a_document_a_few_times`.

@@ -252,11 +252,11 @@ fn lookups_share_the_filtering_of_an_unapplied_outcome_and_filter_a_stored_one_i
     assert_eq!(count_remaining_entries(&host.replies[&token]), 150);
 }
 
-#[test]
-fn documents_of_waiting_bundles_leave_memory_for_other_databases() {
+/// Requires that patches of 100 databases with a large document each stay below `max_used_bytes` in flight.
+fn assert_bounded_documents(max_in_flight_bytes: usize, max_used_bytes: usize) {
     let value = Value::Json(format!("[0,\"{}\"]", "x".repeat(MAX_VALUE_BYTES - 6)).into());
     let mut host = start_loaded_host(100, &[vec![Mutation::Set { key: key!["map"], value, expiry: None }]]);
-    host.budget = NodeBudget::with_limits(16 << 20, 1 << 30);
+    host.budget = NodeBudget::with_limits(max_in_flight_bytes, 1 << 30);
     host.change_epoch(0);
     let patch = Mutation::Patch {
         key: key!["map"],
@@ -265,9 +265,48 @@ fn documents_of_waiting_bundles_leave_memory_for_other_databases() {
     iter_databases(100).for_each(|database| _ = host.send_mutations(database, vec![patch.clone()]));
     while host.replies.len() < 100 {
         host.run_turn();
-        assert!(host.budget.get_in_flight_bytes() < 8 << 20, "{:?}", host.pipeline.get_metrics());
+        assert!(host.budget.get_in_flight_bytes() < max_used_bytes, "{:?}", host.pipeline.get_metrics());
         host.write_entries(host.committed.len());
         host.report_applied_entries();
+    }
+}
+
+#[test]
+fn deferred_bundles_fetch_their_documents_one_after_another() {
+    // Without free memory a prefetch omits the values.
+    assert_bounded_documents(3 << 20, 3 << 20);
+}
+
+#[test]
+fn documents_of_waiting_bundles_leave_memory_for_other_databases() {
+    assert_bounded_documents(16 << 20, 8 << 20);
+}
+
+#[test]
+fn counting_reads_copy_a_bounded_number_of_unapplied_rows_in_a_turn() {
+    let mut host = start_loaded_host(1, &[]);
+    for first_index in (0..5000_u32).step_by(1000) {
+        let writes = (first_index..first_index + 1000).map(|index| build_set(key!["row", index], 1, None));
+        host.send_mutations(DATABASE, writes.collect());
+    }
+    while host.replies.len() < 5 {
+        host.run_turn();
+    }
+    let range = KeyRange::from_prefix(&key!["row"]);
+    let count = RangeRead { range, limit: MAX_RANGE_KEY_COUNT, reverse: false, count_only: true };
+    let read = Operation::Read(ReadRequest { ranges: vec![count; 20], ..ReadRequest::default() });
+    let tokens = [(); 3].map(|()| host.send_request(DATABASE, read.clone()));
+    for _ in 0..20 {
+        let earlier_row_count = host.pipeline.get_metrics().scanned_row_count;
+        host.run_turn();
+        let row_count = host.pipeline.get_metrics().scanned_row_count - earlier_row_count;
+        assert!(row_count < 10_000, "a turn visited {row_count} rows");
+    }
+    assert!(host.pipeline.is_apply_urgent());
+    host.run_until_idle();
+    for token in tokens {
+        let ranges = &host.replies[&token].as_ref().unwrap().get_read().unwrap().ranges;
+        assert!(ranges.len() == 20 && ranges.iter().all(|range| range.count == 5000));
     }
 }
 
