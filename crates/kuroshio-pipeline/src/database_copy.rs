@@ -39,6 +39,11 @@ impl DatabaseCopy {
         }
     }
 
+    /// Returns a lower bound of the memory that `entry` takes in a copy.
+    pub fn estimate_row_bytes(entry: &Entry) -> usize {
+        RowLayer::ROW_OVERHEAD_BYTES + entry.key.len() + entry.value.get_size_bytes()
+    }
+
     /// Adds an `entry` that a read has returned.
     pub fn insert_entry(&mut self, entry: &Entry) {
         self.write_row(&self.key_space.build_key(Section::Rows, &entry.key), Some(entry.into()));

@@ -22,14 +22,24 @@ pub(crate) fn plan_first_page() -> RangeRead {
     build_page(KeyRange::from_prefix(&Key::default()), FIRST_PAGE_ROW_COUNT, false)
 }
 
+/// Returns the rows of the page after one with `entries`.
+fn plan_row_count(entries: &[Entry]) -> usize {
+    let size_bytes: usize = entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum();
+    (PAGE_BYTES * entries.len() / size_bytes.max(1)).min(PAGE_GROWTH_FACTOR * entries.len())
+}
+
+/// Returns the read that continues with the `remainder` of a page with `entries`.
+pub(crate) fn plan_next_page(entries: &[Entry], remainder: KeyRange) -> RangeRead {
+    build_page(remainder, plan_row_count(entries), false)
+}
+
 /// Returns the reads that cover the `remainder` of a page with `entries`, while `other_page_count` pages are in flight.
 pub(crate) fn plan_next_pages(
     entries: &[Entry],
     remainder: KeyRange,
     other_page_count: usize,
 ) -> Vec<RangeRead> {
-    let size_bytes: usize = entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum();
-    let row_count = (PAGE_BYTES * entries.len() / size_bytes.max(1)).min(PAGE_GROWTH_FACTOR * entries.len());
+    let row_count = plan_row_count(entries);
     match find_midpoint(&remainder).filter(|_| other_page_count + 2 <= MAX_CONCURRENT_PAGE_COUNT) {
         Some(midpoint) => vec![
             // The store reads ahead only in a forward scan.

@@ -13,6 +13,7 @@ use futures::future::{BoxFuture, FutureExt, poll_fn};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use kuroshio_catalog::Incarnation;
 use kuroshio_feed::{FeedHub, FeedId, FeedReader, SharedEvent};
+use kuroshio_pipeline::DatabaseCopy;
 use kuroshio_proto::{
     Consistency, Entry, FeedPosition, FencedRoute, Operation, OperationResult, RangeRead, RangeResult,
     ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
@@ -21,7 +22,7 @@ use kuroshio_routing::{CallerMemory, ClusterClient, Submission, create_oneshot_s
 use parking_lot::Mutex;
 
 use crate::history::History;
-use crate::page_plan::{plan_first_page, plan_next_pages};
+use crate::page_plan::{plan_first_page, plan_next_page, plan_next_pages};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -90,6 +91,27 @@ impl Upstream {
                 call = upstream.call_operation(&operation);
             }
         }
+    }
+
+    /// Reads the rows without keeping them, one page at a time, until they end or exceed `free_bytes`. A load that fails
+    /// would meanwhile take the memory of the caches and of other copies.
+    async fn require_fitting_rows(&self, mut free_bytes: usize) -> Result<(), CopyError> {
+        let mut next_page = Some(plan_first_page());
+        while let Some(page) = next_page {
+            let request = ReadRequest {
+                ranges: vec![page],
+                consistency: Consistency::Eventual,
+                ..ReadRequest::default()
+            };
+            let Response::Read(mut response) = self.repeat_operation(Operation::Read(request)).await? else {
+                return Err(CopyError::Superseded);
+            };
+            let RangeResult { entries, remainder, .. } = response.ranges.remove(0);
+            let size_bytes = entries.iter().map(DatabaseCopy::estimate_row_bytes).sum();
+            free_bytes = free_bytes.checked_sub(size_bytes).ok_or(CopyError::OutOfMemory)?;
+            next_page = remainder.map(|range| plan_next_page(&entries, range));
+        }
+        Ok(())
     }
 }
 
@@ -177,7 +199,8 @@ impl Source {
         if let Response::Database(status) = upstream.repeat_operation(Operation::Describe).await?
             && status.size_bytes > free_bytes as u64
         {
-            return Err(CopyError::OutOfMemory);
+            // `size_bytes` includes the records of string ids, which a copy does not load.
+            upstream.require_fitting_rows(free_bytes).await?;
         }
         let Response::ReadIndex(index) =
             upstream.repeat_operation(Operation::ReadIndex { known_fence_checksum: 0 }).await?

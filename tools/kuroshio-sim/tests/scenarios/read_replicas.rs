@@ -267,6 +267,21 @@ fn database_that_outgrows_the_memory_is_left_to_its_voters() {
     scenario.finish();
 }
 
+#[test]
+fn records_of_string_ids_do_not_count_toward_the_size_of_a_copy() {
+    let mut scenario = start_scenario(|setup| setup.config.max_cache_bytes = 100_000);
+    let route = scenario.client.get_route();
+    for index in 0..600 {
+        let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["orders"], 1)] };
+        let commit = Operation::new_commit(format!("{index:0128}").parse().unwrap(), bundle);
+        expect_commit(scenario.call_operation(GATEWAY, &commit));
+    }
+    let status = call_unrecorded(&mut scenario, route, Operation::Describe);
+    assert!(matches!(&status, Ok(Response::Database(status)) if status.size_bytes > 100_000), "{status:?}");
+    assert_eq!(read_replica_gold(&mut scenario), 1);
+    scenario.finish();
+}
+
 /// Shows journal/bugs/open/sudden-reads-are-refused.md.
 #[test]
 #[should_panic(expected = "reads were refused while the read replicas loaded")]
