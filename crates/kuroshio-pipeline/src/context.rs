@@ -8,7 +8,7 @@ use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
-use crate::database::ProgressClock;
+use crate::database::{ProgressClock, PurgeSchedule};
 use crate::disk_share::DiskShare;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
@@ -57,8 +57,7 @@ pub(crate) struct Context {
     /// Likewise, the overlays of deleted and moved databases.
     pub released_overlays: Vec<Overlay>,
     pub schedule: Schedule,
-    /// The monotonic time up to which the runs of purges are reserved.
-    pub next_purge_us: u64,
+    pub purge_schedule: PurgeSchedule,
     pub early_trims: EarlyTrims,
     pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
     pub ready_jobs: VecDeque<PipelineJob>,

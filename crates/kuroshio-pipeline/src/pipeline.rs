@@ -103,7 +103,7 @@ impl Pipeline {
             schedule: Schedule::default(),
             progress_clock: Default::default(),
             work: Default::default(),
-            next_purge_us: 0,
+            purge_schedule: Default::default(),
             early_trims: Default::default(),
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),

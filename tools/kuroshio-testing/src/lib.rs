@@ -1,8 +1,12 @@
-//! Waiting for a condition in tests that run in real time.
+//! Waiting for a condition in tests that run in real time, and counting allocations.
+
+mod allocator;
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+
+pub use self::allocator::CountingAllocator;
 
 /// Generous, because tests share the machine.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

@@ -30,7 +30,7 @@ use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::deferred_lookups::{DeferredLookup, DeferredLookups};
 use self::expansion::ExpansionState;
 use self::moves::MoveState;
-use self::purges::PurgePacing;
+pub(crate) use self::purges::PurgeSchedule;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
 use self::uploads::UploadJob;
@@ -47,8 +47,8 @@ use crate::requests::{RequestTable, UnfilteredReply};
 use crate::sequencer::{Input, Sequencer};
 use crate::{DatabaseLoad, DatabaseUsage};
 
-/// The memory of an idle database without rows.
-const DATABASE_OVERHEAD_BYTES: usize = 4096;
+/// The memory of an idle database without rows, with the capacity that its queues keep.
+const DATABASE_OVERHEAD_BYTES: usize = 8192;
 /// Under memory pressure, the time after its last use at which a slice of recent ids is dropped.
 const PRESSURE_SLICE_IDLE_US: u64 = 500_000;
 /// The interval at which a database with overdue keys tests whether their removal is still paused.
@@ -108,7 +108,6 @@ pub(crate) struct Database {
     /// The deadlines that were written during the latest maintenance run.
     written_deadline_count: usize,
     expiry_grants: VecDeque<ExpiryGrant>,
-    purge_pacing: PurgePacing,
     move_state: Option<Box<MoveState>>,
     /// Whether the database is in `Context::databases_awaiting_apply`.
     awaits_apply: bool,
@@ -159,7 +158,6 @@ impl Database {
             has_expiry_backlog: false,
             written_deadline_count: 0,
             expiry_grants: VecDeque::new(),
-            purge_pacing: PurgePacing::default(),
             move_state: None,
             awaits_apply: false,
             in_flight_bytes: 0,
@@ -258,7 +256,6 @@ impl Database {
             && !self.is_ready
             && self.overlay.is_empty()
             && self.in_flight_bytes == 0
-            && self.purge_pacing.start_us.is_none()
             && !self.tasks.has_jobs()
             && self.evaluated_batches.is_empty()
             && !self.has_queued_work();
@@ -373,9 +370,9 @@ impl Database {
         }
     }
 
-    /// An active maintenance run schedules the next one when its batch is applied.
+    /// An active maintenance run schedules the next one when its batch is applied, and a load when it is complete.
     fn schedule_maintenance(&mut self, context: &mut Context) {
-        if self.maintenance_floors.is_some() {
+        if self.maintenance_floors.is_some() || self.load_state != LoadState::Loaded {
             return;
         }
         self.reserve_purge_run(context);
@@ -395,8 +392,12 @@ impl Database {
     }
 
     fn account_cache(&mut self, context: &mut Context) {
-        let size_bytes =
-            DATABASE_OVERHEAD_BYTES + self.overlay.get_memory_bytes() + self.recent_ids.get_memory_bytes();
+        let descriptor_sizes =
+            [&self.evaluated, &self.committed, &self.applied].map(Descriptor::measure_lists);
+        let size_bytes = DATABASE_OVERHEAD_BYTES
+            + descriptor_sizes.iter().sum::<usize>()
+            + self.overlay.get_memory_bytes()
+            + self.recent_ids.get_memory_bytes();
         context.budget.cache.own_bytes += size_bytes;
         release_bytes(
             &mut context.budget.cache.own_bytes,

@@ -1,8 +1,9 @@
 //! Begins the purges and erasures of a database, indexes the later writes into purged ranges, and paces their maintenance runs.
 
+use foldhash::HashMap;
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::transfer::{ERASURE_KEY, build_purge_key};
-use kuroshio_proto::{Bundle, Key, codec};
+use kuroshio_proto::{Bundle, DatabaseId, Key, codec};
 
 use super::{Database, PAUSED_EXPIRY_INTERVAL_MS};
 use crate::context::Context;
@@ -20,11 +21,19 @@ const MAX_RUN_ROW_COUNT: usize = 4 * EXPIRY_BUNDLE_KEY_COUNT;
 
 /// A database's reservation of a part of its shard's rate.
 #[derive(Default)]
-pub(super) struct PurgePacing {
+struct PurgePacing {
     /// The time at which the next run may start, once it is reserved.
-    pub start_us: Option<u64>,
+    start_us: Option<u64>,
     /// The rows of the next run. It doubles with each one, so that small purges reserve little.
     row_count: usize,
+}
+
+/// The reservations of the databases with unfinished purges or erasures. A database keeps its own while it is unloaded.
+#[derive(Default)]
+pub(crate) struct PurgeSchedule {
+    pacings: HashMap<DatabaseId, PurgePacing>,
+    /// The monotonic time up to which runs are reserved.
+    next_start_us: u64,
 }
 
 /// Adds the purges and erasures of `bundle`, which has committed as `sequence`, to `contents` and to the next event of `resolved`.
@@ -74,39 +83,39 @@ pub(super) fn index_writes(
 
 impl Database {
     /// Reserves the next run of an unfinished purge or erasure. The databases of a shard take turns.
-    pub(super) fn reserve_purge_run(&mut self, context: &mut Context) {
-        let pacing = &mut self.purge_pacing;
+    pub(super) fn reserve_purge_run(&self, context: &mut Context) {
+        let schedule = &mut context.purge_schedule;
         if !self.applied.contents.has_background_ranges() {
-            *pacing = PurgePacing::default();
-        } else if pacing.start_us.is_none() {
+            schedule.pacings.remove(&self.id);
+            return;
+        }
+        let pacing = schedule.pacings.entry(self.id).or_default();
+        if pacing.start_us.is_none() {
             pacing.row_count = (2 * pacing.row_count).clamp(EXPIRY_BUNDLE_KEY_COUNT, MAX_RUN_ROW_COUNT);
-            let start_us = *pacing.start_us.insert(context.next_purge_us.max(context.now.monotonic_us));
-            context.next_purge_us = start_us + pacing.row_count as u64 * ROW_INTERVAL_US;
+            let start_us = *pacing.start_us.insert(schedule.next_start_us.max(context.now.monotonic_us));
+            schedule.next_start_us = start_us + pacing.row_count as u64 * ROW_INTERVAL_US;
         }
     }
 
     /// Returns the quorum time at which the next run of a purge is due, which is 0 if it can start now.
     pub(super) fn get_purge_time_ms(&self, context: &Context) -> u64 {
+        let start_us = context.purge_schedule.pacings.get(&self.id).and_then(|pacing| pacing.start_us);
         let wait_ms = match context.has_disk_space(self.id, DiskPriority::Delete) {
-            true => self
-                .purge_pacing
-                .start_us
-                .unwrap_or(0)
-                .saturating_sub(context.now.monotonic_us)
-                .div_ceil(1000),
+            true => start_us.unwrap_or(0).saturating_sub(context.now.monotonic_us).div_ceil(1000),
             false => PAUSED_EXPIRY_INTERVAL_MS,
         };
         if wait_ms == 0 { 0 } else { context.quorum_time.estimate_ms + wait_ms }
     }
 
     /// Returns the number of rows of purges that the maintenance run which starts now may visit.
-    pub(super) fn start_purge_run(&mut self, context: &Context) -> usize {
+    pub(super) fn start_purge_run(&self, context: &mut Context) -> usize {
         if self.get_purge_time_ms(context) > 0 {
             return 0;
         }
         // A started run is always completed, so it is small on a full disk.
-        match self.purge_pacing.start_us.take() {
-            Some(_) if context.has_disk_space(self.id, DiskPriority::Growth) => self.purge_pacing.row_count,
+        let pacing = context.purge_schedule.pacings.get_mut(&self.id);
+        match pacing.and_then(|pacing| pacing.start_us.take().map(|_| pacing.row_count)) {
+            Some(row_count) if context.has_disk_space(self.id, DiskPriority::Growth) => row_count,
             _ => EXPIRY_BUNDLE_KEY_COUNT,
         }
     }

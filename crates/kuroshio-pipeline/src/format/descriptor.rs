@@ -244,6 +244,17 @@ pub(crate) struct Descriptor {
 }
 
 impl Descriptor {
+    /// Returns about the memory of the lists and keys that the descriptor owns.
+    pub fn measure_lists(&self) -> usize {
+        /// A list element, its own list of ranges, and the allocations of its bounds.
+        const BACKGROUND_RANGE_BYTES: usize = 256;
+        let Contents { purges, erasure_queue, .. } = &self.contents;
+        (purges.get_purges().len() + erasure_queue.erasures.len()) * BACKGROUND_RANGE_BYTES
+            + purges.measure_keys()
+            + erasure_queue.measure_keys()
+            + size_of_val(&self.header.lineage.commits[..])
+    }
+
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         let (lineage, export_history) = (&self.header.lineage, &self.contents.export_history);
         if *lineage == Lineage::default() && export_history.is_empty() {

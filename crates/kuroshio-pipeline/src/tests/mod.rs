@@ -1,6 +1,7 @@
 //! Tests of the whole pipeline, driven by a host whose every step the test controls.
 
 mod accepted_losses;
+mod allocations;
 mod backlog;
 mod bounded_memory;
 mod bounded_output;
