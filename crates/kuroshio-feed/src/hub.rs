@@ -1,6 +1,7 @@
 //! The feeds that one node follows.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -11,7 +12,7 @@ use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
-use kuroshio_budget::ByteBudget;
+use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_catalog::Topology;
 use kuroshio_proto::{FeedPosition, MessagePriority, NodeId, Route, codec};
 use kuroshio_routing::ClusterClient;
@@ -23,6 +24,9 @@ use crate::backlog::Backlog;
 use crate::message::Header;
 use crate::task::run_feed;
 use crate::window::EventWindow;
+
+/// The memory of a feed without events: its window, its task, and its poll in the router.
+pub const FEED_TASK_BYTES: usize = 4096;
 
 /// Identifies the feed of one database at one location.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,6 +82,8 @@ pub struct FeedMemory {
     pub windows: Arc<ByteBudget>,
     /// The pages that are expected, unsent, or wait for an earlier one.
     pub pages: Arc<ByteBudget>,
+    /// The tasks of the feeds, at [`FEED_TASK_BYTES`] each.
+    pub tasks: Arc<ByteBudget>,
 }
 
 /// Counters since the start.
@@ -148,22 +154,52 @@ impl FeedHub {
     }
 
     /// Returns a reader of the feed `id`. If this node does not follow it yet, it starts at `after`, which should be recent.
+    /// It may exceed the budget of tasks, so the caller must bound the number of its feeds.
     pub fn follow_feed(self: &Arc<Self>, id: FeedId, after: FeedPosition) -> FeedReader {
         let start_feed = || {
-            let (inbox, messages) = mpsc::unbounded();
-            let feed = Arc::new(SharedFeed {
-                id,
-                window: Mutex::new(EventWindow::new(after, self.memory.windows.create_reservation(None))),
-                is_busy: AtomicBool::new(false),
-                has_new_reader: AtomicBool::new(true),
-                has_urgent_reader: AtomicBool::new(false),
-                confirmed_end: Default::default(),
-                inbox,
-            });
-            self.host.spawn_task(run_feed(self.clone(), feed.clone(), messages).boxed());
-            feed
+            let mut reservation = self.memory.tasks.create_reservation(None);
+            reservation.force_bytes(FEED_TASK_BYTES);
+            self.start_feed(id, after, reservation)
         };
         self.create_reader(self.feeds.lock().entry(id).or_insert_with(start_feed))
+    }
+
+    /// Like [`Self::follow_feed`], but returns `None` if a new feed does not fit into the share of `holder` at `priority`.
+    pub fn try_follow_feed(
+        self: &Arc<Self>,
+        id: FeedId,
+        after: FeedPosition,
+        holder: Option<u64>,
+        priority: MemoryPriority,
+    ) -> Option<FeedReader> {
+        match self.feeds.lock().entry(id) {
+            Entry::Occupied(entry) => Some(self.create_reader(entry.get())),
+            Entry::Vacant(entry) => {
+                let mut reservation = self.memory.tasks.create_reservation(holder);
+                reservation.add_bytes_within(FEED_TASK_BYTES, priority).ok()?;
+                Some(self.create_reader(entry.insert(self.start_feed(id, after, reservation))))
+            }
+        }
+    }
+
+    fn start_feed(
+        self: &Arc<Self>,
+        id: FeedId,
+        after: FeedPosition,
+        reservation: Reservation,
+    ) -> Arc<SharedFeed> {
+        let (inbox, messages) = mpsc::unbounded();
+        let feed = Arc::new(SharedFeed {
+            id,
+            window: Mutex::new(EventWindow::new(after, self.memory.windows.create_reservation(None))),
+            is_busy: AtomicBool::new(false),
+            has_new_reader: AtomicBool::new(true),
+            has_urgent_reader: AtomicBool::new(false),
+            confirmed_end: Default::default(),
+            inbox,
+        });
+        self.host.spawn_task(run_feed(self.clone(), feed.clone(), messages, reservation).boxed());
+        feed
     }
 
     fn create_reader(self: &Arc<Self>, feed: &Arc<SharedFeed>) -> FeedReader {
@@ -175,7 +211,8 @@ impl FeedHub {
     pub fn handle_message(self: &Arc<Self>, sender: NodeId, message: Bytes) {
         let Ok(((id, header), payload)) = codec::decode_prefix(&message) else { return };
         let reader = match header {
-            Header::Subscribe { after, .. } => Some(self.follow_feed(id, after)),
+            // A child that gets no pages polls the shard.
+            Header::Subscribe { after, .. } => self.try_follow_feed(id, after, None, MemoryPriority::Small),
             Header::Unsubscribe { .. } | Header::Page { .. } => None,
         };
         if let Some(feed) = reader.map(|reader| reader.feed).or_else(|| self.feeds.lock().get(&id).cloned()) {

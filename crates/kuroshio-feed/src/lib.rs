@@ -22,7 +22,7 @@ mod upstream;
 mod window;
 
 pub use event::{Encoding, EventPage, SharedEvent};
-pub use hub::{FeedConfig, FeedHost, FeedHub, FeedId, FeedMemory, FeedMetrics};
+pub use hub::{FEED_TASK_BYTES, FeedConfig, FeedHost, FeedHub, FeedId, FeedMemory, FeedMetrics};
 pub use reader::FeedReader;
 pub use shard_poll::PAGE_EVENT_COUNT;
 pub use tree::list_parents;

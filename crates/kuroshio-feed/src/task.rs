@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc::UnboundedReceiver;
-use futures::future::{Fuse, FusedFuture};
+use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::{FutureExt, StreamExt, select_biased};
-use kuroshio_proto::{NodeId, RequestError};
+use kuroshio_budget::Reservation;
+use kuroshio_proto::{ChangesResponse, FeedPosition, NodeId, RequestError};
 
 use crate::downstream::Downstream;
 use crate::hub::SharedFeed;
@@ -25,16 +26,28 @@ const BUSY_LINGER_US: u64 = 2_000_000;
 const OWN_REFERENCE_COUNT: usize = 2;
 
 type Inbox = UnboundedReceiver<(NodeId, Header, Bytes)>;
+/// Returns its start and its result.
+type ShardPoll = Fuse<BoxFuture<'static, (FeedPosition, Result<ChangesResponse, RequestError>)>>;
 
-pub(crate) async fn run_feed(hub: Arc<FeedHub>, feed: Arc<SharedFeed>, inbox: Inbox) {
-    let mut upstream = Upstream::new(hub.read_clock_us());
+pub(crate) async fn run_feed(
+    hub: Arc<FeedHub>,
+    feed: Arc<SharedFeed>,
+    inbox: Inbox,
+    _reservation: Reservation,
+) {
+    let (mut upstream, mut poll) = (Upstream::new(hub.read_clock_us()), Fuse::terminated());
     let reader = FeedReader { hub, feed };
-    if let Err(failure) = follow_sources(&reader, &mut upstream, inbox).await {
+    if let Err(failure) = follow_sources(&reader, &mut upstream, &mut poll, inbox).await {
         let mut wakeups = Wakeups::default();
         reader.hub.feeds.lock().remove(&reader.feed.id);
         reader.feed.window.lock().record_failure(failure, &mut wakeups);
     }
     upstream.end_subscription(&reader);
+    drop((reader, upstream));
+    // The router keeps a poll until its answer, even if the caller has gone.
+    if !poll.is_terminated() {
+        _ = poll.await;
+    }
 }
 
 fn has_reader(feed: &Arc<SharedFeed>) -> bool {
@@ -50,10 +63,11 @@ fn remove_unused_feed(FeedReader { hub, feed }: &FeedReader) -> bool {
 async fn follow_sources(
     reader: &FeedReader,
     upstream: &mut Upstream,
+    mut poll: &mut ShardPoll,
     mut inbox: Inbox,
 ) -> Result<(), RequestError> {
     let FeedReader { hub, feed } = reader;
-    let (mut downstream, mut poll, mut used_us) = (Downstream::default(), Fuse::terminated(), 0);
+    let (mut downstream, mut used_us) = (Downstream::default(), 0);
     loop {
         let now_us = hub.read_clock_us();
         feed.window.lock().drop_expired_events(now_us);
@@ -69,11 +83,8 @@ async fn follow_sources(
         if poll.is_terminated() && upstream.get_poll_time_us() <= now_us {
             let request = upstream.start_poll(now_us, reader);
             let start = request.get_position().expect("a window has an end");
-            poll = hub
-                .poll_shard(feed.id, request, upstream.has_large_pages)
-                .map(move |result| (start, result))
-                .boxed()
-                .fuse();
+            let (hub, id, is_large) = (hub.clone(), feed.id, upstream.has_large_pages);
+            *poll = async move { (start, hub.poll_shard(id, request, is_large).await) }.boxed().fuse();
         }
         // The timer of a busy feed is its renewal, so that it does not wake for each event.
         let wakeup_us = renewal_us.or_else(|| feed.window.lock().get_expiry_us());

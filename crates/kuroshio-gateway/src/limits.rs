@@ -12,6 +12,8 @@ const MIN_STREAM_PAGE_BUDGET_BYTES: usize = 24 << 20;
 const MIN_OPEN_REQUEST_BUDGET_BYTES: usize = 32 << 20;
 /// Holds a full page of the feed with its encodings.
 const MIN_FEED_TAIL_BUDGET_BYTES: usize = 16 << 20;
+/// Holds 2,000 feeds, whose polls leave most of the smallest router to other requests.
+const MIN_FEED_TASK_BUDGET_BYTES: usize = 8 << 20;
 const ANONYMOUS_BUDGET_BYTES: usize = 4 << 20;
 
 /// The memory budgets of one gateway.
@@ -23,6 +25,10 @@ pub struct GatewayMemory {
     pub stream_pages: Arc<ByteBudget>,
     /// The feed events that subscribers share. Further subscribers read from the shards.
     pub feed_tails: Arc<ByteBudget>,
+    /// The pages that the node polls for its tails and read replicas, or relays. No client can hold them.
+    pub feed_pages: Arc<ByteBudget>,
+    /// The tasks and polls of the tails. Subscribers of further feeds poll the shards.
+    pub feed_tasks: Arc<ByteBudget>,
     /// The heads, tasks, unread input and other unsent replies of open requests. Further requests are refused.
     pub open_requests: Arc<ByteBudget>,
     /// The same for event streams, watches and feed polls, which can stay open indefinitely.
@@ -32,9 +38,10 @@ pub struct GatewayMemory {
 }
 
 impl GatewayMemory {
-    /// Gives `stream_pages`, `open_requests` and `feed_requests` half of `max_in_flight_bytes` each, and `feed_tails` a quarter.
+    /// Gives `open_requests` and `feed_requests` half of `max_in_flight_bytes` each, `stream_pages` and `feed_tails` a quarter
+    /// each, and `feed_pages` and `feed_tasks` a quarter together.
     pub fn new(max_in_flight_bytes: usize) -> Self {
-        let stream_page_bytes = (max_in_flight_bytes / 2).max(MIN_STREAM_PAGE_BUDGET_BYTES);
+        let stream_page_bytes = (max_in_flight_bytes / 4).max(MIN_STREAM_PAGE_BUDGET_BYTES);
         let open_request_bytes = (max_in_flight_bytes / 2).max(MIN_OPEN_REQUEST_BUDGET_BYTES);
         Self {
             in_flight: ByteBudget::new("the gateway's requests and results", max_in_flight_bytes),
@@ -42,6 +49,14 @@ impl GatewayMemory {
             feed_tails: ByteBudget::new(
                 "the gateway's feed tails",
                 (max_in_flight_bytes / 4).max(MIN_FEED_TAIL_BUDGET_BYTES),
+            ),
+            feed_pages: ByteBudget::new(
+                "the node's polled and relayed feed pages",
+                (max_in_flight_bytes / 16 * 3).max(MIN_STREAM_PAGE_BUDGET_BYTES),
+            ),
+            feed_tasks: ByteBudget::new(
+                "the node's feed tasks",
+                (max_in_flight_bytes / 16).max(MIN_FEED_TASK_BUDGET_BYTES),
             ),
             open_requests: ByteBudget::new("the gateway's open requests", open_request_bytes),
             feed_requests: ByteBudget::new("the gateway's open feed requests", open_request_bytes),
@@ -54,7 +69,11 @@ impl GatewayMemory {
 
     /// Returns the budgets that the node's [`FeedHub`] uses.
     pub fn share_feed_memory(&self) -> FeedMemory {
-        FeedMemory { windows: self.feed_tails.clone(), pages: self.stream_pages.clone() }
+        FeedMemory {
+            windows: self.feed_tails.clone(),
+            pages: self.feed_pages.clone(),
+            tasks: self.feed_tasks.clone(),
+        }
     }
 
     /// Returns the sum of all reservations.
@@ -63,6 +82,8 @@ impl GatewayMemory {
             &self.in_flight,
             &self.stream_pages,
             &self.feed_tails,
+            &self.feed_pages,
+            &self.feed_tasks,
             &self.open_requests,
             &self.feed_requests,
             &self.anonymous_requests,
@@ -82,6 +103,8 @@ pub struct GatewayLimits {
     pub max_database_count: usize,
     /// The time after which a request that no shard has answered is `unknown`.
     pub request_timeout: Duration,
+    /// The time for which the client of a stream may accept none of a page, while other streams need its memory.
+    pub stream_stall_timeout: Duration,
     /// The time for which a shutdown waits for requests in flight. It waits longer for administrative changes.
     pub shutdown_timeout: Duration,
 }
@@ -93,6 +116,7 @@ impl Default for GatewayLimits {
             max_connection_count: 100_000,
             max_database_count: 200_000,
             request_timeout: Duration::from_secs(10),
+            stream_stall_timeout: Duration::from_secs(2),
             shutdown_timeout: Duration::from_secs(3),
         }
     }

@@ -1,6 +1,8 @@
 //! Bundles: the request id, checks and mutations of a commit.
 
-use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT, MAX_PATCH_OPERATION_COUNT};
+use kuroshio_proto::limits::{
+    MAX_BUNDLE_BYTES, MAX_CHECK_COUNT, MAX_MUTATION_COUNT, MAX_PATCH_OPERATION_COUNT,
+};
 use kuroshio_proto::{
     Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, ReadRequest, RequestId,
 };
@@ -12,7 +14,7 @@ use crate::{Element, FromJson, Object};
 const MUTATION_NAMES: &str = "set, delete, delete_range, purge_range, erase, add, min, max, push, pop, claim, patch, \
                               set_score or remove_score";
 
-/// The body of a commit. Parsing leaves `Bundle::validate_limits` to the caller.
+/// The body of a commit. The caller must still call `Bundle::validate_limits`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CommitRequest {
     /// The HTTP API requires it; the command-line program generates a missing one.
@@ -28,13 +30,27 @@ impl FromJson for CommitRequest {
         let object = element.parse_object(&["request_id", "checks", "mutations", "read"])?;
         Ok(Self {
             request_id: object.parse_optional("request_id")?,
-            bundle: Bundle {
-                checks: parse_list(object.find_field("checks"), MAX_CHECK_COUNT)?,
-                mutations: parse_list(object.find_field("mutations"), MAX_MUTATION_COUNT)?,
-            },
+            bundle: parse_bundle(&object)?,
             read: object.find_field("read").map(parse_commit_read).transpose()?,
         })
     }
+}
+
+/// Stops once the mutations are far beyond the limits of a bundle, whose totals do not follow from those of each mutation.
+fn parse_bundle(object: &Object) -> Result<Bundle, InvalidRequest> {
+    let checks = parse_list(object.find_field("checks"), MAX_CHECK_COUNT)?;
+    let (mut bundle, mut size_bytes) = (Bundle { checks, mutations: Vec::new() }, 0);
+    let Some(mutations) = object.find_field("mutations") else { return Ok(bundle) };
+    mutations.visit_elements(MAX_MUTATION_COUNT, |element| {
+        element.append_to(&mut bundle.mutations)?;
+        let mutation = bundle.mutations.last().expect("append_to has added one");
+        size_bytes += mutation.get_footprint().request_bytes;
+        if let Mutation::Patch { operations, .. } = mutation {
+            size_bytes += size_of_val(&operations[..]);
+        }
+        if size_bytes > 2 * MAX_BUNDLE_BYTES { bundle.validate_limits() } else { Ok(()) }
+    })?;
+    Ok(bundle)
 }
 
 fn parse_commit_read(element: Element) -> Result<ReadRequest, InvalidRequest> {

@@ -24,7 +24,7 @@ impl FromJson for Key {
             }
             Ok(())
         })?;
-        Ok(Self(encoded_key.into()))
+        Ok(Self(encoded_key.into_boxed_slice().into()))
     }
 }
 

@@ -26,7 +26,7 @@ pub use feed::write_event_part;
 pub use masked_json::MaskedJson;
 pub use outcome::CommitReply;
 pub use read::{DEFAULT_RANGE_LIMIT, ReadReply};
-pub use reader::{Element, FromJson, Object, parse_json};
+pub use reader::{Element, FromJson, MemoryMeter, Object, parse_json, parse_metered_json};
 pub use writer::{ObjectWriter, ToJson, convert_to_exact_json, format_json, write_array, write_object};
 
 /// The largest integer that every JSON implementation represents exactly: 2^53 - 1.

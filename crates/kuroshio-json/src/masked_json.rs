@@ -4,6 +4,9 @@
 
 use std::borrow::Cow;
 
+/// Each spelling of `$`, and its replacement.
+const MASKS: [(&str, &str); 2] = [("$", "#"), (r"\u0024", r"\u0023")];
+
 /// A JSON text with `#` in place of each `$`, so that its syntax and offsets are those of the original.
 pub struct MaskedJson<'a> {
     original: &'a str,
@@ -14,12 +17,16 @@ impl<'a> MaskedJson<'a> {
     /// Copies `original` only if it has a `$`.
     pub fn new(original: &'a str) -> Self {
         let mut masked = Cow::Borrowed(original);
-        for (spelling, replacement) in [("$", "#"), (r"\u0024", r"\u0023")] {
+        for (spelling, replacement) in MASKS {
             if masked.contains(spelling) {
                 masked = masked.replace(spelling, replacement).into();
             }
         }
         Self { original, masked }
+    }
+
+    pub(crate) fn needs_copy(original: &str) -> bool {
+        MASKS.iter().any(|(spelling, _)| original.contains(spelling))
     }
 
     /// Returns the text to parse.

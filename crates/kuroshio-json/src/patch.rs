@@ -6,7 +6,8 @@ use crate::{Element, FromJson};
 
 impl FromJson for JsonText {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        element.text.parse().map_err(|error| element.locate_error(error))
+        let text: Self = element.text.parse().map_err(|error| element.locate_error(error))?;
+        element.reserve_canonical_text(text.as_str().len()).map(|()| text)
     }
 }
 

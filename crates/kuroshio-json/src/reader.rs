@@ -11,6 +11,7 @@ use std::fmt::{self, Display};
 
 use kuroshio_proto::{InvalidRequest, canonicalize_json_number};
 
+use crate::MaskedJson;
 use crate::split::{Member, Text, split_object, visit_array};
 
 /// A type that has a JSON form in requests.
@@ -19,12 +20,25 @@ pub trait FromJson: Sized {
     fn from_json(element: Element) -> Result<Self, InvalidRequest>;
 }
 
+/// Takes the size of each allocation that the size of the text does not bound. Parsing fails once it returns `false`.
+pub type MemoryMeter<'a> = &'a dyn Fn(usize) -> bool;
+
+/// The allocations of the key and the value of a list element, besides their bytes.
+const ELEMENT_OVERHEAD_BYTES: usize = 48;
+/// The size of an array up to which its masked copy is not metered.
+const MAX_UNMETERED_COPY_BYTES: usize = 16 << 10;
+
 /// Parses a whole UTF-8 document, which may start with a byte-order mark.
 pub fn parse_json<T: FromJson>(document: &[u8]) -> Result<T, InvalidRequest> {
+    parse_metered_json(document, &|_| true)
+}
+
+/// Like [`parse_json`], within the memory that `meter` grants.
+pub fn parse_metered_json<T: FromJson>(document: &[u8], meter: MemoryMeter) -> Result<T, InvalidRequest> {
     let text = str::from_utf8(document)
         .map_err(|error| describe_form_error(format!("the document is not UTF-8: {error}")))?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text).trim_ascii();
-    T::from_json(Element { text, members: None, path: Path::Root })
+    T::from_json(Element { text, members: None, path: Path::Root, meter })
 }
 
 fn describe_form_error(message: String) -> InvalidRequest {
@@ -57,11 +71,22 @@ pub struct Element<'a> {
     /// See [`Member::members`].
     members: Option<&'a [Member<'a>]>,
     path: Path<'a>,
+    meter: MemoryMeter<'a>,
 }
 
 impl<'a> Element<'a> {
-    fn from_member(member: &'a Member<'a>, path: Path<'a>) -> Self {
-        Self { text: member.text, members: member.members.as_deref(), path }
+    fn from_member(member: &'a Member<'a>, path: Path<'a>, meter: MemoryMeter<'a>) -> Self {
+        Self { text: member.text, members: member.members.as_deref(), path, meter }
+    }
+
+    fn reserve_bytes(&self, size_bytes: usize) -> Result<(), InvalidRequest> {
+        let describe_refusal = || describe_form_error(format!("{} exceeds the free memory", self.path));
+        (self.meter)(size_bytes).then_some(()).ok_or_else(describe_refusal)
+    }
+
+    /// Meters the `canonical_bytes` of this JSON value, as far as they exceed its text.
+    pub(crate) fn reserve_canonical_text(&self, canonical_bytes: usize) -> Result<(), InvalidRequest> {
+        self.reserve_bytes(canonical_bytes.saturating_sub(self.text.len()))
     }
 
     /// Returns this element as a document of its own, so that the paths in errors start at it.
@@ -115,7 +140,7 @@ impl<'a> Element<'a> {
             Some(members) => members.into(),
             None => split_object(self.text).map_err(|error| self.describe_syntax_error(error))?.into(),
         };
-        Ok(Object { fields, path: self.path })
+        Ok(Object { fields, path: self.path, meter: self.meter })
     }
 
     /// Calls `visit_element` for each element of an array of at most `max_count` elements.
@@ -134,8 +159,11 @@ impl<'a> Element<'a> {
                     self.path
                 )));
             }
-            visit_element(Element::from_member(member, Path::Index(&self.path, index)))
+            visit_element(Element::from_member(member, Path::Index(&self.path, index), self.meter))
         };
+        if self.text.len() > MAX_UNMETERED_COPY_BYTES && MaskedJson::needs_copy(self.text) {
+            self.reserve_bytes(self.text.len())?;
+        }
         match self.members {
             Some(members) => members.iter().enumerate().try_for_each(visit_member),
             None => visit_array(self.text, &mut visit_member)
@@ -146,8 +174,17 @@ impl<'a> Element<'a> {
     /// Converts each element of an array of at most `max_count` elements.
     pub fn parse_array<T: FromJson>(&self, max_count: usize) -> Result<Vec<T>, InvalidRequest> {
         let mut elements = Vec::new();
-        self.visit_elements(max_count, |element| T::from_json(element).map(|value| elements.push(value)))?;
+        self.visit_elements(max_count, |element| element.append_to(&mut elements))?;
         Ok(elements)
+    }
+
+    /// Converts this element of an array, and appends it to the earlier `elements`.
+    pub(crate) fn append_to<T: FromJson>(self, elements: &mut Vec<T>) -> Result<(), InvalidRequest> {
+        let added_count = if elements.len() == elements.capacity() { elements.len().max(2) } else { 0 };
+        self.reserve_bytes(added_count * size_of::<T>() + ELEMENT_OVERHEAD_BYTES)?;
+        elements.reserve_exact(added_count);
+        elements.push(T::from_json(self)?);
+        Ok(())
     }
 }
 
@@ -156,6 +193,7 @@ impl<'a> Element<'a> {
 pub struct Object<'a> {
     fields: Cow<'a, [Member<'a>]>,
     path: Path<'a>,
+    meter: MemoryMeter<'a>,
 }
 
 impl Object<'_> {
@@ -183,7 +221,10 @@ impl Object<'_> {
     /// Returns the name and value of the only field.
     pub(crate) fn get_only_field(&self) -> Result<(&str, Element<'_>), InvalidRequest> {
         match &self.fields[..] {
-            [field] => Ok((&field.name, Element::from_member(field, Path::Field(&self.path, &field.name)))),
+            [field] => Ok((
+                &field.name,
+                Element::from_member(field, Path::Field(&self.path, &field.name), self.meter),
+            )),
             fields => Err(self.describe_error(format!("has {} fields, expected exactly 1", fields.len()))),
         }
     }
@@ -191,7 +232,7 @@ impl Object<'_> {
     /// Returns the field `name`, even if it is `null`.
     pub fn find_field(&self, name: &str) -> Option<Element<'_>> {
         let field = self.fields.iter().find(|field| field.name == name)?;
-        Some(Element::from_member(field, Path::Field(&self.path, &field.name)))
+        Some(Element::from_member(field, Path::Field(&self.path, &field.name), self.meter))
     }
 
     /// Returns the field `name`, which is required.

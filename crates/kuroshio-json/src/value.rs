@@ -24,7 +24,9 @@ impl FromJson for Value {
             ("int", content) => i64::from_json(content).map(Self::Int),
             ("string", content) => String::from_json(content).map(|text| Self::String(text.into())),
             ("json", content) => {
-                Self::from_json_text(content.text).map_err(|error| content.locate_error(error))
+                let value =
+                    Self::from_json_text(content.text).map_err(|error| content.locate_error(error))?;
+                content.reserve_canonical_text(value.get_size_bytes()).map(|()| value)
             }
             ("bytes", content) => parse_base64(content).map(|bytes| Self::Bytes(bytes.into())),
             (_, content) => parse_base64(content).map(|bytes| Self::V8(bytes.into())),

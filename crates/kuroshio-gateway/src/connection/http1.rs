@@ -1,6 +1,7 @@
 //! One HTTP/1.1 connection.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -19,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::{Protocol, is_feed_route};
 use super::incomplete_head::{HeadReader, HeadState, IncompleteHead};
+use super::stall_monitor::monitor_stream;
 use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
 
 /// The size of a request head, and of the read buffer, which a connection keeps.
@@ -39,6 +41,7 @@ pub async fn serve_http1(
         body_guard: Arc::default(),
     }));
     let stream = tokio::io::join(HeadReader::new(reader, state.clone()), writer);
+    let stall = Mutex::new(None);
     let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
         slot.attach_to_request(request.extensions_mut());
         let open_call = (request.extensions().get::<Arc<ConnectionSlot>>())
@@ -53,7 +56,7 @@ pub async fn serve_http1(
             }
             Err(refusal) => Err((handler.build_refusal)(Protocol::from_head(&head), refusal)),
         };
-        let (shutdown, state) = (&shutdown, &state);
+        let (shutdown, state, stall) = (&shutdown, &state, &stall);
         async move {
             let is_admitted = admission.is_ok();
             let mut response = match admission {
@@ -64,6 +67,7 @@ pub async fn serve_http1(
                 Err(refusal) => refusal,
             };
             drop(open_call);
+            *stall.lock() = monitor_stream(&mut response);
             if shutdown.is_cancelled() || !is_admitted {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -76,6 +80,10 @@ pub async fn serve_http1(
     tokio::select! {
         biased;
         result = connection.as_mut() => return result,
+        // It follows `connection`, which sets `stall`.
+        () = poll_fn(|context| stall.lock().as_mut().map_or(Poll::Pending, |stall| stall.as_mut().poll(context))) => {
+            return Ok(());
+        }
         () = wait_for_grace_period(&shutdown) => connection.as_mut().graceful_shutdown(),
     }
     connection.await

@@ -13,6 +13,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Request, Response};
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use h2::server::{Connection, SendResponse};
 use h2::{Reason, RecvStream, SendStream};
 use http_body::{Body as _, Frame};
@@ -27,6 +28,7 @@ use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
 use super::request_body::split_body;
+use super::stall_monitor::monitor_stream;
 use super::stream_table::{StreamTable, TableEntry};
 use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT, SendWindow};
 
@@ -225,10 +227,10 @@ async fn send_response(
     mut entry: TableEntry,
     response: impl Future<Output = Response<Body>>,
 ) -> Result<(), h2::Error> {
-    let (mut head, body) = tokio::select! {
+    let (stall, (mut head, body)) = tokio::select! {
         biased;
         _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
-        response = response => response.into_parts(),
+        mut response = response => (monitor_stream(&mut response), response.into_parts()),
     };
     let is_complete = body.is_end_stream();
     if let Some(length) = body.size_hint().exact() {
@@ -238,7 +240,11 @@ async fn send_response(
     if is_complete {
         return Ok(());
     }
-    let result = send_body(&mut stream, &mut entry, body).await;
+    let result = tokio::select! {
+        biased;
+        result = send_body(&mut stream, &mut entry, body) => result,
+        Some(()) = OptionFuture::from(stall) => Err(reset_stalled_stream(&mut stream)),
+    };
     entry.close_stream(stream);
     result
 }
@@ -289,11 +295,15 @@ async fn send_data(
             stream.send_data(data.split_to(capacity), false)?;
         }
         let Ok(result) = Box::pin(timeout(STALL_TIMEOUT, wait_for_capacity(stream))).await else {
-            stream.send_reset(Reason::ENHANCE_YOUR_CALM);
-            return Err(Reason::ENHANCE_YOUR_CALM.into());
+            return Err(reset_stalled_stream(stream));
         };
         result?;
     }
+}
+
+fn reset_stalled_stream(stream: &mut SendStream<Bytes>) -> h2::Error {
+    stream.send_reset(Reason::ENHANCE_YOUR_CALM);
+    Reason::ENHANCE_YOUR_CALM.into()
 }
 
 async fn wait_for_capacity(stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> {

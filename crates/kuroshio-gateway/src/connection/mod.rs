@@ -19,6 +19,7 @@ mod pseudo_table;
 mod refusal_pacer;
 mod request_body;
 mod send_window;
+mod stall_monitor;
 mod stream_table;
 
 use std::io;
@@ -45,6 +46,7 @@ pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
 pub use self::padding::StreamFormat;
 pub use self::send_window::SendWindow;
+pub use self::stall_monitor::StallPolicy;
 use crate::connection_slots::{ConnectionSlot, SlotTable};
 use crate::limits::GatewayLimits;
 

@@ -232,13 +232,17 @@ impl Kuroshio for GrpcApi {
         let shutdown = self.get_shutdown_token(&request);
         let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
+            let stall_policy = self.0.create_stall_policy(&session);
             let (first_page, subscription) = self.0.open_subscription(session, &name, changes).await?;
             let later_pages = stream::try_unfold(subscription, |mut subscription| async move {
                 let Some(page) = subscription.receive_page().await else { return Ok(None) };
                 Ok(Some((encode_page(page.map_err(convert_to_status)?).await, subscription)))
             })
             .take_until(shutdown.cancelled_owned());
-            Ok(reply_with_stream(stream::iter([Ok(encode_page(first_page).await)]).chain(later_pages)))
+            let mut response =
+                reply_with_stream(stream::iter([Ok(encode_page(first_page).await)]).chain(later_pages));
+            response.extensions_mut().insert(stall_policy);
+            Ok(response)
         });
         response.await.map(Response::into_inner)
     }

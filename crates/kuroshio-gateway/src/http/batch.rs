@@ -1,6 +1,7 @@
 //! The batch route: independent calls as lines of JSON, whose replies are streamed in the order of their completion.
 //! It is an [`Exchange`] with a single batch of requests.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::{Ready, ready};
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use kuroshio_grpc::DatabaseOperation;
 use kuroshio_json::{
-    CommitReply, CommitRequest, Element, ErrorReply, FromJson, ReadReply, ToJson, parse_json, write_object,
+    CommitReply, CommitRequest, Element, ErrorReply, FromJson, MemoryMeter, ReadReply, ToJson,
+    parse_metered_json, write_object,
 };
 use kuroshio_proto::{
     InvalidRequest, Operation, RangeRead, ReadRequest, RequestError, Response, Unknown, UnknownReason, codec,
@@ -29,8 +31,8 @@ use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::connection::{StreamFormat, UNBUFFERED_HEADER};
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
-    MIN_REPLY_BYTES, ReplyQueue, Reservation, Service, Session, check_escape_bytes, convert_result,
-    describe_discarded_result, reserve_escapes, take_large_entries,
+    MIN_REPLY_BYTES, ParsedBody, ReplyQueue, Reservation, Service, Session, check_escape_bytes,
+    convert_result, describe_discarded_result, reserve_escapes, take_large_entries,
 };
 
 const MAX_CALL_COUNT: usize = 1024;
@@ -56,14 +58,20 @@ pub async fn run_batch(
 ) -> HttpResult {
     session.can_pause_upload = false;
     // An invalid batch says nothing about its bundles, which may have committed through another request.
-    let ((calls, writer), mut reservation) =
+    let ParsedBody { value: (calls, writer), mut reservation, mut excess_reservation } =
         parse_body(&service, &session, body, MAX_BATCH_BYTES, parse_batch)
             .await
             .map_err(HttpError::into_unknown)?;
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
+    let reserve_call = |(call, size_bytes): (Call, usize)| ReservedCall {
+        call,
+        _reservation: excess_reservation.split_off(size_bytes.min(excess_reservation.get_size_bytes())),
+    };
+    let calls = calls.into_iter().map(reserve_call).collect();
+    drop(excess_reservation);
     let shutdown = service.shutdown.clone();
-    let mut exchange = Exchange::<Call>::new(
+    let mut exchange = Exchange::<ReservedCall>::new(
         service,
         session,
         stream::iter([Ok(CallBatch { calls, timeout: None })]).boxed(),
@@ -98,11 +106,17 @@ pub async fn run_batch(
     Ok(response)
 }
 
-impl EncodedCall for Call {
+/// A call with its part of the memory of the parsed batch, which it holds until the exchange takes it.
+struct ReservedCall {
+    call: Call,
+    _reservation: Reservation,
+}
+
+impl EncodedCall for ReservedCall {
     type Error = Unknown;
 
     fn decode_call(self) -> Result<Call, Unknown> {
-        Ok(self)
+        Ok(self.call)
     }
 
     fn convert_refusal(refusal: Unknown) -> Unknown {
@@ -153,8 +167,11 @@ fn parse_read(body: Element) -> Result<Operation, InvalidRequest> {
     Ok(Operation::Read(request))
 }
 
-/// Returns at least one call. The tag of each is its index.
-fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidRequest> {
+/// Returns at least one call, each with its metered size. The tag of each is its index.
+fn parse_batch(
+    content: &[u8],
+    meter: MemoryMeter,
+) -> Result<(Vec<(Call, usize)>, ReplyWriter), InvalidRequest> {
     let text = str::from_utf8(content)
         .map_err(|error| InvalidRequest::new(format!("the batch is not UTF-8: {error}")))?;
     let (mut calls, mut unanswered_ranges) = (Vec::new(), Vec::new());
@@ -165,12 +182,20 @@ fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidReques
                 "the batch has more than {MAX_CALL_COUNT} calls"
             )));
         }
-        let RequestLine(request) = parse_json(line.as_bytes())
+        let call_bytes = Cell::new(0);
+        let meter = |size_bytes| {
+            call_bytes.set(call_bytes.get() + size_bytes);
+            meter(size_bytes)
+        };
+        let RequestLine(request) = parse_metered_json(line.as_bytes(), &meter)
             .map_err(|error| InvalidRequest::new(format!("line {line_number}: {}", error.message)))?;
         let read = request.as_ref().ok().and_then(|request| request.operation.get_read());
         let ranges = read.map(|read| read.ranges.clone()).unwrap_or_default();
+        if !meter(2 * size_of::<Call>() + size_of_val(&*ranges)) {
+            return Err(InvalidRequest::new(format!("line {line_number} exceeds the free memory")));
+        }
         let encoded_bytes = line.len() + size_of_val(&*ranges) + codec::measure_encoding(&ranges);
-        calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request });
+        calls.push((Call { client_tag: calls.len() as u64, encoded_bytes, request }, call_bytes.get()));
         unanswered_ranges.push(Some(ranges));
     }
     if calls.is_empty() {
@@ -187,7 +212,7 @@ struct ReplyWriter {
 impl ReplyWriter {
     /// Returns the memory that a batch holds until its last reply.
     fn get_size_bytes(&self) -> usize {
-        size_of::<Exchange<Call>>() + size_of_val(&*self.unanswered_ranges)
+        size_of::<Exchange<ReservedCall>>() + size_of_val(&*self.unanswered_ranges)
     }
 
     fn refuse_unanswered(&self, refusal: &Unknown) -> Vec<Reply> {

@@ -81,11 +81,12 @@ pub async fn get_changes(
     let request = ChangesRequest { prefix, filter, ..ChangesRequest::default() };
     let request = after.into_iter().fold(request, ChangesRequest::with_position);
     if is_stream {
+        let stall_policy = Extension(service.create_stall_policy(&session));
         let (first_page, subscription) = service.open_subscription(session, &name, request).await?;
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
         let known_sequence = after.filter(|_| last_event_id.is_none()).map(|position| position.sequence);
         let body = stream_events(first_page, known_sequence, subscription, window, version).await;
-        return Ok((headers, body).into_response());
+        return Ok((headers, stall_policy, body).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
     let wait_ms = parameters.wait_ms.unwrap_or(0);

@@ -22,7 +22,7 @@ use super::reply::{
     reply_with_json, reply_with_text, reply_within_budget,
 };
 use crate::service::{
-    Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
+    ParsedBody, Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
     reserve_escapes, take_large_entries,
 };
 
@@ -69,13 +69,15 @@ pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let route = database.route;
-    let (form, reservation) = read_json::<Form>(&service, &session, body).await?;
+    let ParsedBody { value: form, reservation, excess_reservation } =
+        read_json::<Form>(&service, &session, body).await?;
     let CommitRequest { request_id, bundle, read } = form.into();
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
     let operation = Operation::new_commit_with_read(request_id, bundle, read);
     let excess_bytes = measure_commit_excess(&operation, get_body_bytes(&reservation));
     let _decoded_charge = service.charge_decoded_commit(&session, route, excess_bytes)?;
+    drop(excess_reservation);
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
     service
         .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
@@ -128,7 +130,7 @@ pub async fn cancel_request(
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let route = database.route;
-    let (request, reservation) =
+    let ParsedBody { value: request, reservation, .. } =
         read_json::<OutcomeRequest>(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
     let operation = Operation::Cancel(request.parse_id()?);
@@ -177,7 +179,9 @@ pub async fn read_entries(
 ) -> HttpResult {
     let binding = Binding::for_query(incarnation);
     let database = service.resolve_bound_database(&session, &name, Access::Read, binding).await?;
-    let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
+    // `read_entries` reserves the lists of the request.
+    let ParsedBody { value: request, mut reservation, .. } =
+        read_json::<ReadRequest>(&service, &session, body).await?;
     let _charge = service.charge_database(&session, database.route, get_body_bytes(&reservation))?;
     let ranges = request.ranges.clone();
     let mut response = service.read_entries(&session, &database, request, &mut reservation).await?;

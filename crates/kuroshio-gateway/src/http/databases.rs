@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters, read_json};
 use super::reply::{HttpResult, reply_with_confirmation, reply_with_object};
-use crate::service::{Service, Session};
+use crate::service::{ParsedBody, Service, Session};
 
 /// The fields of a definition. The body of a `PUT` has all but the first three, which are in its URL.
 const DEFINITION_FIELDS: &[&str] = &[
@@ -119,7 +119,11 @@ pub async fn put_database(
     QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
 ) -> HttpResult {
-    let (UnnamedDefinition(definition), _reservation) = read_json(&service, &session, body).await?;
+    let ParsedBody {
+        value: UnnamedDefinition(definition),
+        reservation: _reservation,
+        excess_reservation: _excess,
+    } = read_json(&service, &session, body).await?;
     let definition = DatabaseDefinition { name, revision, incarnation, ..definition };
     let is_created = service.create_databases(&session, vec![definition.clone()]).await? == [true];
     let response = reply_with_object(|object| {
@@ -135,7 +139,11 @@ pub async fn create_databases(
     session: Session,
     body: Body,
 ) -> HttpResult {
-    let (BulkDefinition(definitions), _reservation) = read_json(&service, &session, body).await?;
+    let ParsedBody {
+        value: BulkDefinition(definitions),
+        reservation: _reservation,
+        excess_reservation: _excess,
+    } = read_json(&service, &session, body).await?;
     let created =
         service.create_databases(&session, definitions.into_iter().map(|named| named.0).collect()).await?;
     Ok(reply_with_object(|object| object.add_field("created", &created)))
@@ -180,7 +188,8 @@ pub async fn move_database(
     QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
 ) -> HttpResult {
-    let (Placement(placement), _reservation) = read_json(&service, &session, body).await?;
+    let ParsedBody { value: Placement(placement), reservation: _reservation, excess_reservation: _excess } =
+        read_json(&service, &session, body).await?;
     service
         .move_database(&session, &name, &placement.home_region, placement.survive, revision, incarnation)
         .await?;

@@ -7,16 +7,13 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::header::CONTENT_ENCODING;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
-use kuroshio_json::{FromJson, parse_json};
-use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
+use kuroshio_json::{FromJson, parse_metered_json};
+use kuroshio_proto::InvalidRequest;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::reply::HttpError;
-use crate::service::{MAX_BODY_BYTES, Reservation, Service, Session};
-
-/// A larger body can take milliseconds to parse, which would delay the other tasks of the thread.
-const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
+use crate::service::{BodyParser, MAX_BODY_BYTES, ParsedBody, Service, Session};
 
 impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = HttpError;
@@ -92,13 +89,13 @@ pub fn require_empty_query(uri: &Uri) -> Result<(), HttpError> {
     Err(HttpError::from(InvalidRequest::new(message)).into_unknown())
 }
 
-/// Reads and parses `body`, whatever its content type. The caller holds the reservation until it has answered.
+/// Reads and parses `body`, whatever its content type.
 pub async fn read_json<T: FromJson + Send + 'static>(
     service: &Service,
     session: &Session,
     body: Body,
-) -> Result<(T, Reservation), HttpError> {
-    parse_body(service, session, body, MAX_BODY_BYTES, parse_json).await
+) -> Result<ParsedBody<T>, HttpError> {
+    parse_body(service, session, body, MAX_BODY_BYTES, parse_metered_json).await
 }
 
 /// Like [`read_json`], for a body of at most `max_bytes` in the format that `parse_format` accepts.
@@ -107,20 +104,12 @@ pub async fn parse_body<T: Send + 'static>(
     session: &Session,
     body: Body,
     max_bytes: usize,
-    parse_format: fn(&[u8]) -> Result<T, InvalidRequest>,
-) -> Result<(T, Reservation), HttpError> {
+    parse_format: BodyParser<T>,
+) -> Result<ParsedBody<T>, HttpError> {
     // The size of a body depends on its spelling, so a shorter copy of the same bundle can commit.
-    let (content, reservation) = service
+    let content = service
         .read_limited_body(session, body, max_bytes)
         .await
         .map_err(|error| HttpError::from(error).into_unknown())?;
-    if content.len() <= MAX_INLINE_BODY_BYTES {
-        return Ok((parse_format(&content)?, reservation));
-    }
-    // The task holds the reservation, because it continues even if the client disconnects.
-    let parse_content = move || Ok((parse_format(&content)?, reservation));
-    let result = tokio::task::spawn_blocking(parse_content).await;
-    result.map_err(|error| {
-        Unknown::new(UnknownReason::Unavailable, format!("parsing was interrupted: {error}"))
-    })?
+    Ok(service.parse_content(session, content, parse_format).await?)
 }

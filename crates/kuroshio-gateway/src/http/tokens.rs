@@ -12,7 +12,7 @@ use kuroshio_proto::InvalidRequest;
 
 use super::extract::{PathParameters, read_json};
 use super::reply::{HttpError, HttpResult, reply_with_confirmation, reply_with_object};
-use crate::service::{Service, Session};
+use crate::service::{ParsedBody, Service, Session};
 
 struct TokenRequest {
     id: Option<String>,
@@ -76,7 +76,11 @@ fn describe_missing_token(id: &str) -> HttpError {
 
 pub async fn create_token(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let (TokenRequest { id, definition }, _reservation) = read_json(&service, &session, body).await?;
+    let ParsedBody {
+        value: TokenRequest { id, definition },
+        reservation: _reservation,
+        excess_reservation: _excess,
+    } = read_json(&service, &session, body).await?;
     let issued =
         service.perform_change(&session, service.catalog.create_token(id.as_deref(), definition)).await?;
     Ok((StatusCode::CREATED, reply_with_object(|object| add_issued_token_fields(object, &issued)))

@@ -13,6 +13,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::CONTENT_TYPE;
@@ -86,6 +87,7 @@ pub(super) async fn watch_keys(
     let pad_frame = move |frame| StreamFormat::KvWatch.pad_chunk(version, frame);
     let first_frame = pad_frame(watcher.encode_frame(reservation).await?);
     let filter = FeedFilter::new(watcher.keys.clone(), Vec::new(), true).with_purges();
+    let stall_policy = Extension(service.create_stall_policy(&session));
     let subscription = PageStream::new(&service, session, &name, watcher.read_position, filter);
     let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
     // A client starts a watch only for a consumer that waits, so the first frame needs no admission.
@@ -99,7 +101,7 @@ pub(super) async fn watch_keys(
         })
         .take_until(retirement.cancelled_owned());
     let body = Body::from_stream(stream::iter([first_frame]).chain(later_frames).map(Ok::<_, Infallible>));
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], stall_policy, body).into_response())
 }
 
 enum KeyState {

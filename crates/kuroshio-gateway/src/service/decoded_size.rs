@@ -56,6 +56,17 @@ impl Service {
         charge_bytes(|| self.create_reservation(session), route, excess_bytes, priority)
     }
 
+    /// Reserves the lists of `request` until its database is resolved, and [`Self::charge_decoded_read`] takes over.
+    pub(super) fn reserve_unresolved_read(
+        &self,
+        session: &Session,
+        request: &ReadRequest,
+    ) -> Result<Reservation, Unknown> {
+        let mut reservation = self.create_request_reservation(session);
+        reservation.resize_by_size_class(measure_read_lists(request).saturating_sub(MAX_UNRESERVED_BYTES))?;
+        Ok(reservation)
+    }
+
     /// Reserves the lists of `request` as an open request, because the budget of requests must have room for its result.
     pub(super) fn charge_decoded_read(
         &self,

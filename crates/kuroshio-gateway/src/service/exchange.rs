@@ -141,7 +141,8 @@ enum Dispatch {
     Routed(ShardRequest),
     /// Routed with `max_result_bytes`.
     LimitedRead(ShardRequest),
-    Read(Box<(String, Binding, ReadRequest)>),
+    /// With the reservation of its lists.
+    Read(Box<(String, Binding, ReadRequest, Reservation)>),
     /// A commit that may retry a write of KV Connect, and then needs a second submission.
     KvCommit(Box<(FencedRoute, Operation)>),
     Unresolved(Box<DatabaseOperation>),
@@ -377,7 +378,10 @@ impl<C: EncodedCall> Exchange<C> {
                 let operation = build_read_operation(catalog, &record, read);
                 Dispatch::LimitedRead(build_read_request(record.route, operation))
             }
-            (Operation::Read(read), _) => Dispatch::Read(Box::new((database, binding, read))),
+            (Operation::Read(read), _) => {
+                let reservation = self.service.reserve_unresolved_read(&self.session, &read)?;
+                Dispatch::Read(Box::new((database, binding, read, reservation)))
+            }
             (operation, Some(record)) if has_request_id_check(&operation) => {
                 Dispatch::KvCommit(Box::new((record.route, operation)))
             }
@@ -455,7 +459,7 @@ impl<C: EncodedCall> Exchange<C> {
     fn spawn_read(
         &mut self,
         tag: u64,
-        (name, binding, request): (String, Binding, ReadRequest),
+        (name, binding, request, list_reservation): (String, Binding, ReadRequest, Reservation),
         timeout: Duration,
     ) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
@@ -465,6 +469,7 @@ impl<C: EncodedCall> Exchange<C> {
                 .resolve_bound_database(&session, &name, Access::Read, binding)
                 .await
                 .and_then(|database| {
+                    drop(list_reservation);
                     Ok((database, service.charge_decoded_read(&session, database.route, &request)?))
                 });
             let (database, _charge) = match admission {

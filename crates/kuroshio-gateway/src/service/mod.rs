@@ -17,6 +17,7 @@ pub(crate) mod exchange;
 mod message_parts;
 mod outcome;
 mod page_stream;
+mod parsing;
 pub mod query;
 mod reply_queue;
 mod route_changes;
@@ -49,6 +50,7 @@ pub(crate) use self::decoding_limiter::StreamLimiter;
 pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
 pub(crate) use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
 pub use self::page_stream::PageStream;
+pub(crate) use self::parsing::{BodyParser, ParsedBody};
 pub(crate) use self::reply_queue::{MIN_REPLY_BYTES, ReplyQueue};
 pub use self::session::Session;
 pub(crate) use self::shortage::describe_discarded_result;
@@ -68,6 +70,7 @@ pub struct Service {
     /// The administrative changes in flight. A shutdown closes it, and waits for them.
     pub(crate) changes: TaskTracker,
     memory: GatewayMemory,
+    stream_stall_timeout: Duration,
     max_database_count: usize,
     name_scan_lock: tokio::sync::Mutex<()>,
     token_hasher: RandomState,
@@ -90,6 +93,7 @@ impl Service {
             shutdown: CancellationToken::new(),
             changes: TaskTracker::new(),
             memory: limits.memory.clone(),
+            stream_stall_timeout: limits.stream_stall_timeout,
             max_database_count: limits.max_database_count,
             name_scan_lock: Default::default(),
             token_hasher: RandomState::new(),

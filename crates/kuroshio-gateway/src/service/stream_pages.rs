@@ -13,7 +13,8 @@ use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, RequestError, Response};
 
 use super::query::{QueryAttempts, build_changes_operation, compute_result_bound_bytes, fit_reservation};
-use super::{FeedPage, Service, describe_unexpected_response};
+use super::{FeedPage, Service, Session, describe_unexpected_response};
+use crate::connection::StallPolicy;
 
 /// A page of several events takes at most 1/16 of the memory that its token may still reserve.
 const PAGE_DIVISOR: usize = 16;
@@ -23,6 +24,16 @@ const MIN_PAGE_BYTES: usize = 32 << 10;
 /// Returns the size at which a page ends that `reservation` will hold.
 pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
     MIN_PAGE_BYTES.max((reservation.get_free_bulk_bytes() + reservation.get_size_bytes()) / PAGE_DIVISOR)
+}
+
+impl Service {
+    /// Returns the extension of the response to an event stream or a watch of `session`.
+    pub fn create_stall_policy(&self, session: &Session) -> StallPolicy {
+        StallPolicy {
+            share: Arc::new(self.create_stream_reservation(session)),
+            timeout: self.stream_stall_timeout,
+        }
+    }
 }
 
 /// Returns the first of `events`, and the following ones that fit in `max_page_bytes`.

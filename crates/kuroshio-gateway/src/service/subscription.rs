@@ -7,12 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use kuroshio_budget::MemoryPriority;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
-use kuroshio_feed::{EventPage, FeedId, FeedReader, PAGE_EVENT_COUNT, SharedEvent};
+use kuroshio_feed::{EventPage, FEED_TASK_BYTES, FeedId, FeedReader, PAGE_EVENT_COUNT, SharedEvent};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason,
 };
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::route_changes::follow_route_changes;
@@ -76,6 +79,22 @@ pub(super) struct Subscription {
     pager: Option<StreamPager>,
     /// The start of the first of a stream's consecutive fetches that reached no leader.
     pub(super) outage_start_time: Option<Instant>,
+}
+
+/// The router keeps the poll of a subscriber that has gone, so the token keeps a part of the request's memory until `deadline`.
+struct PollGuard {
+    /// An empty reservation, or `None` once the poll has ended.
+    share: Option<Reservation>,
+    deadline: Instant,
+}
+
+impl Drop for PollGuard {
+    fn drop(&mut self) {
+        if let (Some(mut reservation), Ok(runtime)) = (self.share.take(), Handle::try_current()) {
+            reservation.force_bytes(FEED_TASK_BYTES);
+            runtime.spawn(sleep_until(self.deadline).map(|()| drop(reservation)));
+        }
+    }
 }
 
 impl Service {
@@ -326,13 +345,21 @@ impl Subscription {
                     Some(page) => page,
                     None => self.fetch_page(0).await?,
                 };
-                let join_tail = || self.service.feeds.follow_feed(get_feed_id(&database), page.position);
+                let join_tail = |priority| {
+                    let (feed, holder) = (get_feed_id(&database), self.session.holder);
+                    self.service.feeds.try_follow_feed(feed, page.position, holder, priority)
+                };
                 if page.position.sequence > self.after.sequence {
                     // On a busy database no page is empty, so a short page also means "caught up".
-                    self.tail = is_short.then(join_tail).or(self.tail.take());
+                    self.tail =
+                        is_short.then(|| join_tail(MemoryPriority::Medium)).flatten().or(self.tail.take());
                     return Ok(page);
                 }
-                join_tail()
+                // Idle feeds leave memory to those with events, and to relays.
+                let Some(tail) = join_tail(MemoryPriority::Bulk) else {
+                    return self.wait_at_shard(deadline).await;
+                };
+                tail
             }
         };
         self.tail = Some(tail.clone());
@@ -352,11 +379,18 @@ impl Subscription {
         match page.filter(|page| self.is_shared_page_usable(tail.get_id(), page)) {
             Some(page) => self.reserve_page(page).await,
             // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
-            None => {
-                let wait_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u32;
-                Ok(self.fetch_page(wait_ms).await?.0)
-            }
+            None => self.wait_at_shard(deadline).await,
         }
+    }
+
+    /// Returns the next page from a poll of this subscriber alone.
+    async fn wait_at_shard(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+        let mut guard =
+            PollGuard { share: Some(self.service.create_feed_reservation(&self.session)), deadline };
+        let result =
+            self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await;
+        guard.share = None;
+        Ok(result?.0)
     }
 
     /// Returns the next page from the shard, and whether it ends at the end of the feed.
@@ -425,7 +459,10 @@ impl Subscription {
     ) -> Result<FeedPage, RequestError> {
         let mut page = FeedPage { events, position, ..self.build_empty_page() };
         let size_bytes = page.get_size_bytes();
-        self.service.reserve_result(&mut page.reservation, size_bytes).await?;
+        // A page of one event cannot shrink, and the slow streams of other tokens may have taken all bulk memory.
+        if self.pager.is_none() || page.events.len() > 1 || page.reservation.resize_to(size_bytes).is_err() {
+            self.service.reserve_result(&mut page.reservation, size_bytes).await?;
+        }
         Ok(page)
     }
 

@@ -8,7 +8,9 @@ use kuroshio_catalog::{
     Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec, TokenHash,
 };
 use kuroshio_feed::{FeedConfig, FeedHost, FeedHub};
-use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};
+use kuroshio_gateway::{
+    GatewayContext, GatewayLimits, GatewayMemory, KvWritePolicy, NodeInspector, serve_clients,
+};
 use kuroshio_proto::{DiskId, NodeId, Operation, ProtocolVersion, RegionId};
 pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use reqwest::{Client, Method, RequestBuilder};
@@ -193,6 +195,11 @@ fn build_direct_http1_client(address: SocketAddr) -> Client {
 /// Returns a client with the signature of `Deno.openKv`, whose writes need no request id.
 pub fn build_direct_http2_client() -> Client {
     Client::builder().no_proxy().http2_prior_knowledge().user_agent("Deno/2").build().unwrap()
+}
+
+/// Returns limits under which unread streams keep their pages, so that admission alone must keep `memory` within its bounds.
+pub fn build_retaining_limits(memory: &GatewayMemory) -> GatewayLimits {
+    GatewayLimits { memory: memory.clone(), stream_stall_timeout: WAIT_TIMEOUT, ..GatewayLimits::default() }
 }
 
 pub fn get_token_id(token: &str) -> &str {

@@ -9,6 +9,7 @@ mod deferred_outcomes;
 mod delayed_input;
 mod exchange_limits;
 mod feed;
+mod feed_memory;
 mod feed_text;
 mod finality;
 mod finalization;

@@ -12,7 +12,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::grpc::{Fixture, authorize_request, build_read, get_reason};
-use crate::harness::{ADMIN_TOKEN, wait_until};
+use crate::harness::{ADMIN_TOKEN, build_retaining_limits, wait_until};
 
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 const VALUE_BYTES: usize = 64 << 10;
@@ -21,7 +21,7 @@ const KEY_COUNT: usize = 64;
 
 async fn start_fixture() -> (Fixture, GatewayMemory) {
     let memory = GatewayMemory::new(MAX_IN_FLIGHT_BYTES);
-    let fixture = Fixture::start(GatewayLimits { memory: memory.clone(), ..GatewayLimits::default() }).await;
+    let fixture = Fixture::start(build_retaining_limits(&memory)).await;
     write_value(&fixture).await;
     (fixture, memory)
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
-use kuroshio_gateway::{GatewayLimits, GatewayMemory};
+use kuroshio_gateway::GatewayMemory;
 use reqwest::Method;
 use serde_json::json;
 use tokio::net::TcpStream;
@@ -13,8 +13,7 @@ use crate::harness::*;
 
 pub async fn start_gateway() -> (TestGateway, GatewayMemory) {
     let memory = GatewayMemory::new(24 << 20);
-    let limits = GatewayLimits { memory: memory.clone(), ..GatewayLimits::default() };
-    (TestGateway::start_with(limits, None).await, memory)
+    (TestGateway::start_with(build_retaining_limits(&memory), None).await, memory)
 }
 
 /// An HTTP/2 connection that accepts `window_bytes` of each response body.
