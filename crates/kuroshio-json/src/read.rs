@@ -7,7 +7,7 @@ use kuroshio_proto::limits::{
     MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT, MAX_READ_RANK_COUNT,
 };
 use kuroshio_proto::{
-    Consistency, InvalidRequest, KeyRange, RangeRead, RangeResult, ReadRequest, ReadResponse, codec,
+    Consistency, InvalidRequest, KeyRange, RangeRead, RangeResult, RankRead, ReadRequest, ReadResponse, codec,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,7 +16,7 @@ use crate::key::parse_range_fields;
 use crate::reader::parse_list;
 use crate::{Element, FromJson, ToJson, write_array, write_object};
 
-/// The `limit` of a range that has none. It is lower in a read with more than 10 ranges.
+/// The `limit` of a range that has none. It is lower in a read that could otherwise list too many entries.
 pub const DEFAULT_RANGE_LIMIT: u32 = 1000;
 const OPAQUE_FORMAT_VERSION: u8 = 1;
 
@@ -75,11 +75,23 @@ impl FromJson for Consistency {
     }
 }
 
+/// Divides the entries that the explicit limits and `ranks` leave among the other ranges of `forms`.
+fn compute_default_limit(forms: &[RangeForm], ranks: &[RankRead]) -> u32 {
+    let limits = forms.iter().filter(|form| !form.count_only).map(|form| form.limit);
+    let explicit_count = limits.clone().flatten().map(|limit| limit as usize).sum::<usize>()
+        + ranks.iter().map(RankRead::count_max_members).sum::<usize>();
+    let max_count = MAX_READ_ENTRY_COUNT as usize;
+    let remaining_share =
+        max_count.saturating_sub(explicit_count) / limits.filter(Option::is_none).count().max(1);
+    (remaining_share.min(max_count / forms.len().max(1)) as u32).clamp(1, DEFAULT_RANGE_LIMIT)
+}
+
 impl FromJson for ReadRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
         let object = element.parse_object(&["keys", "ranges", "ranks", "consistency", "min_sequence"])?;
         let forms: Vec<RangeForm> = parse_list(object.find_non_null("ranges"), MAX_READ_RANGE_COUNT)?;
-        let entry_limit = DEFAULT_RANGE_LIMIT.min(MAX_READ_ENTRY_COUNT / forms.len().max(1) as u32);
+        let ranks: Vec<RankRead> = parse_list(object.find_non_null("ranks"), MAX_READ_RANK_COUNT)?;
+        let entry_limit = compute_default_limit(&forms, &ranks);
         let ranges = forms.into_iter().map(|RangeForm { range, limit, reverse, count_only }| {
             let limit = limit.unwrap_or(if count_only { MAX_RANGE_KEY_COUNT } else { entry_limit });
             RangeRead { range, limit, reverse, count_only }
@@ -87,7 +99,7 @@ impl FromJson for ReadRequest {
         Ok(Self {
             keys: parse_list(object.find_non_null("keys"), MAX_READ_KEY_COUNT)?,
             ranges: ranges.collect(),
-            ranks: parse_list(object.find_non_null("ranks"), MAX_READ_RANK_COUNT)?,
+            ranks,
             consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
             min_sequence: object.parse_optional("min_sequence")?,
             paging: kuroshio_proto::Paging::Standard,

@@ -347,3 +347,21 @@ fn min_sequence_is_an_unsigned_integer_and_never_null() {
     assert_eq!(["7", r#""7""#].map(parse_min_sequence), [Some(Some(7)); 2]);
     assert_eq!(["null", "-1", "1.5"].map(parse_min_sequence), [None; 3]);
 }
+
+#[test]
+fn default_range_limits_leave_room_for_explicit_limits_and_rank_queries() {
+    let top_members = json!([{"prefix": ["board"], "start_rank": 1, "limit": 3}]);
+    for (default_count, explicit_limits, ranks, expected_limit) in [
+        (10, &[][..], json!([]), 1000),
+        (20, &[], json!([]), 500),
+        (10, &[], top_members.clone(), 999),
+        (2, &[9000], top_members, 498),
+        (10, &[1; 10], json!([]), 500),
+    ] {
+        let mut ranges = vec![json!({"prefix": ["a"]}); default_count];
+        ranges.extend(explicit_limits.iter().map(|limit| json!({"prefix": ["b"], "limit": limit})));
+        let request: ReadRequest =
+            parse_text(&json!({"ranges": ranges, "ranks": ranks}).to_string()).unwrap();
+        assert_eq!((request.validate_limits(), request.ranges[0].limit), (Ok(()), expected_limit));
+    }
+}

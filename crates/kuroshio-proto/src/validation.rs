@@ -57,10 +57,10 @@ impl ReadRequest {
             (self.count_max_entries() - self.keys.len(), MAX_READ_ENTRY_COUNT as usize);
         validate_integer("the sum of ranges[].limit", entry_count, 0, max_count)?;
         validate_integer(
-            "the number of members that ranks may list",
-            self.count_max_members(),
+            "the sum of ranges[].limit and of the members that ranks may list",
+            entry_count + self.count_max_members(),
             0,
-            max_count - entry_count,
+            max_count,
         )
     }
 }
