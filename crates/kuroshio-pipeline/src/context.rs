@@ -27,7 +27,7 @@ pub(crate) type PollKey = (u64, u64);
 pub(crate) struct Context {
     pub shard: ShardId,
     pub term: u64,
-    /// It is random, because a shard that resumes from old disks repeats its terms.
+    /// It is random, because a shard that resumes from old disks repeats its terms. See [`derive_epoch_id`].
     pub epoch_id: u16,
     /// A hash of `epoch_id` and the start of the epoch, for the identities that have more space than a versionstamp.
     pub wide_epoch_id: u64,
@@ -68,6 +68,14 @@ pub(crate) struct Context {
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,
     pub memory_waiters: MemoryWaiters,
     pub metrics: PipelineMetrics,
+}
+
+/// Returns the nonzero epoch id in the versionstamps of `database`. It differs between the databases of a shard, whose
+/// commits can have equal sequence numbers and times, so that none accepts the feed position of another.
+pub(crate) fn derive_epoch_id(shard_epoch_id: u16, database: DatabaseId) -> u16 {
+    const ID_COUNT: u64 = u16::MAX as u64;
+    let offset = database.0.wrapping_sub(DatabaseId::FIRST_TENANT.0) % ID_COUNT;
+    ((u64::from(shard_epoch_id) - 1 + offset) % ID_COUNT + 1) as u16
 }
 
 impl Context {

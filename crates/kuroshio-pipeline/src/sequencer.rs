@@ -22,7 +22,7 @@ use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, ShardId, Versionstamp};
 
 use crate::PipelineConfig;
-use crate::context::Context;
+use crate::context::{Context, derive_epoch_id};
 use crate::disk_share::DiskCharge;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
@@ -371,7 +371,10 @@ impl Sequencer {
 
     /// Appends `work` to the batch under the next sequence number.
     fn stamp_work(&mut self, work: Work, request: Option<RequestIndex>, cut: &mut Cut<'_>) {
-        let versionstamp = self.issue_versionstamp(cut.batch.time.commit_ms, cut.context.epoch_id);
+        let versionstamp = self.issue_versionstamp(
+            cut.batch.time.commit_ms,
+            derive_epoch_id(cut.context.epoch_id, cut.database),
+        );
         cut.batch.bundles.push(StampedWork { work, versionstamp, request });
     }
 

@@ -101,14 +101,16 @@ async fn rejection_over_http2_does_not_report_disabled_writes() {
 #[tokio::test]
 async fn versionstamped_set_does_not_overwrite_an_existing_key() {
     let gateway = start_http2_gateway().await;
-    let build_key = |sequence| json!(["a", Versionstamp { sequence, term: 1 }.to_string()]);
-    gateway.set_key(build_key(2), "copied").await;
+    let first_output = send_write(&gateway, &[], vec![build_set(INTEGER_100, 0)]).await.unwrap();
+    let term = Versionstamp::from_bytes(&first_output.versionstamp).unwrap().term;
+    let build_key = |sequence| json!(["a", Versionstamp { sequence, term }.to_string()]);
+    gateway.set_key(build_key(3), "copied").await;
     let mutation_type = MutationType::MSetSuffixVersionstampedKey.into();
     let set = Mutation { mutation_type, ..build_set(INTEGER_100, 0) };
     let output = send_write(&gateway, &[], vec![set.clone(), set]).await.unwrap();
-    assert_eq!(Versionstamp::from_bytes(&output.versionstamp).unwrap().sequence, 3);
+    assert_eq!(Versionstamp::from_bytes(&output.versionstamp).unwrap().sequence, 4);
     let (_, reply) =
-        gateway.post_json("/v1/databases/game/read", json!({"keys": [build_key(2), build_key(3)]})).await;
+        gateway.post_json("/v1/databases/game/read", json!({"keys": [build_key(3), build_key(4)]})).await;
     assert_eq!(reply["entries"][0]["value"]["string"], "copied");
     assert!(reply["entries"][1]["value"]["v8"].is_string(), "{reply}");
 }

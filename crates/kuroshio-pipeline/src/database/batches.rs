@@ -22,7 +22,7 @@ use super::purges::{begin_background_ranges, index_writes};
 use super::score_prefetch::ScorePrefetch;
 use super::uploads::UploadJob;
 use crate::budget::release_bytes;
-use crate::context::Context;
+use crate::context::{Context, derive_epoch_id};
 use crate::disk_share::DiskCharge;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
@@ -291,7 +291,10 @@ impl Database {
     fn resolve_first_batch(&mut self, context: &mut Context) -> Result<(), StorageError> {
         let mut batch = self.unresolved_batches.pop_front().expect("the caller found a batch");
         let predecessor = DatabasePosition::from(&self.evaluated);
-        let first_versionstamp = Versionstamp { sequence: predecessor.sequence + 1, term: context.epoch_id };
+        let first_versionstamp = Versionstamp {
+            sequence: predecessor.sequence + 1,
+            term: derive_epoch_id(context.epoch_id, self.id),
+        };
         let mut resolved = ResolvedBatch::new(
             first_versionstamp,
             batch.header.time_ms,

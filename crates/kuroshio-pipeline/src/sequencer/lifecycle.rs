@@ -4,6 +4,7 @@ use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{DatabaseId, DatabaseSettings, MoveStep, is_first_revision};
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
+use crate::context::derive_epoch_id;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
 use crate::gate::Query;
@@ -20,7 +21,7 @@ impl Sequencer {
         control: Box<(u64, Option<DatabaseSettings>, Query)>,
         cut: &mut Cut<'_>,
     ) -> CutStep {
-        let (batch, epoch_id) = (&mut cut.batch, cut.context.epoch_id);
+        let (batch, epoch_id) = (&mut cut.batch, derive_epoch_id(cut.context.epoch_id, cut.database));
         // Retries would otherwise take one batch each, and could arrive faster than batches commit.
         if is_revision_obsolete(&self.header, control.0) {
             batch.outputs.push(GatedOutput::Status(control.2));

@@ -25,6 +25,7 @@ mod model;
 mod oracle;
 mod overwrites;
 mod parallelism;
+mod positions;
 mod purges;
 mod ranked_sets;
 mod record_limits;

@@ -21,6 +21,7 @@ use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
 use super::oracle::{State, compute_size_bytes, defer_deadlines, execute_within_quota};
 use super::scenarios::get_unknown_reason;
+use crate::context::derive_epoch_id;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
@@ -476,7 +477,7 @@ impl Model {
         while let Some(reader) = reader.as_mut().filter(|reader| reader.peek_versionstamp().is_some()) {
             assert!(old.is_active());
             sequence += 1;
-            let versionstamp = Versionstamp { sequence, term: term as u16 };
+            let versionstamp = Versionstamp { sequence, term: derive_epoch_id(term as u16, batch.database) };
             assert_eq!(reader.peek_versionstamp(), Some(versionstamp));
             let (mut keys, mut deadlines_ms) = (Vec::new(), Vec::new());
             let collect_key = |key: &[u8], row: Option<&[u8]>| {
