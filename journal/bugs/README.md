@@ -5,13 +5,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 ## Open
 
 - [`backup --all` and `restore --all` never leave a region that is cut off](open/all-databases-stay-in-cut-off-region.md)
-- [Parsed batches of multi-key reads take a node beyond `memory_mib`](open/batch-parsing-exceeds-memory.md)
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
 - [Half of a burst times out while its link is idle, because lost requests are resent at only 200 per second](open/burst-times-out-on-idle-link.md)
 - [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
 - [After a briefly full disk, one table is not compacted any more](open/compactions-stay-disabled.md)
 - [A `token confirm` on a node with an old image locks the current admin token out of every node](open/confirmation-on-image-locks-out-admin.md)
-- [One batch of counting reads delays the commits of the shard's other databases by seconds](open/counting-reads-delay-other-databases.md)
 - [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](open/create-token-fails-during-rolling-restart.md)
 - [A cut link between two regions makes healthy nodes fail `/readyz`, briefly even all of a region](open/cut-link-fails-readiness.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
@@ -26,7 +24,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a disk replacement, a region-survivable shard's commits take a third round trip until the next restart](open/early-replica-gets-local-timeouts.md)
 - [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
 - [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
-- [Answered feed polls leave polls behind that fill the router and refuse every tenant](open/ended-polls-fill-router.md)
 - [Eventual reads fail with `timeout` after 85 ms when a database returns to a former shard](open/eventual-read-times-out-after-move.md)
 - [Range and feed pages on `Exchange` exceed gRPC's default receive limit](open/exchange-pages-exceed-receive-limit.md)
 - [A feed filter within the documented limits is refused over HTTP, with an empty reply](open/feed-filter-exceeds-request-head.md)
@@ -80,14 +77,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A revocation aborts a move that a valid token has also requested](open/revocation-aborts-move-of-valid-token.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
-- [Subscribers that stop reading stall another tenant's feed and end its read replica](open/slow-subscribers-stall-other-feeds.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A sole voter waits without end for its remote watermark](open/sole-voter-waits-for-remote-watermark.md)
 - [kn28 remains if the only running node missed the rotation](open/stale-node-verifies-stale-directory.md)
 - [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
-- [A database with many string ids never gets a read replica, however small its rows are](open/string-ids-prevent-read-replicas.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A token that fills its share gets unrelated tokens refused](open/tokens-collide-in-budget-shares.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
@@ -97,7 +92,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A region that fails during the first pass of `backup --all` stops the scans of all other regions](open/unavailable-scans-block-other-databases.md)
 - [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
 - [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](open/unbatched-call-waits-on-silent-gateway.md)
-- [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](open/unfinished-purges-exceed-memory.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
 - [A change of settings ends a caught-up long poll with `feed_trimmed`](open/waiting-filtered-poll-gets-trimmed.md)
 - [`kuroshio watch` never delivers a backlog on a slow link, and prints no error](open/watch-command-stalls-on-slow-link.md)
@@ -123,6 +117,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A followed backup wrote below the mount point of its volume](fixed/backup-volume-remount.md)
 - [An optional balance move pushes a node below its reserve, so a healthy database refuses writes again and again](fixed/balance-fills-node-repeatedly.md)
 - [Balance prolongs the move of a hot database until a disk reaches its reserve](fixed/balance-prolongs-move-until-disk-fills.md)
+- [Parsed batches of multi-key reads take a node beyond `memory_mib`](fixed/batch-parsing-exceeds-memory.md)
 - [One tenant's bigint sums delayed other databases](fixed/bigint-sums-stall-node.md)
 - [A node with one blocked task or job never ended](fixed/blocked-task-or-job.md)
 - [An oversized body got `not_committed`, although another copy of its bundle committed](fixed/body-limit-not-committed.md)
@@ -157,6 +152,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A power loss undid a confirmed rotation](fixed/confirmed-rotation-not-durable.md)
 - [A control shard grew and shrank through four voters, so the loss of one zone ended it](fixed/control-shard-resizes-through-four-voters.md)
 - [Commits were refused after wrong clocks were corrected](fixed/corrected-clocks-refuse-commits.md)
+- [One batch of counting reads delays the commits of the shard's other databases by seconds](fixed/counting-reads-delay-other-databases.md)
 - [On Deno, one `createToken` call issued two tokens](fixed/create-token-resent-on-deno.md)
 - [Starting the current disk beside two old ones ended every shard](fixed/current-disk-ends-old-voters.md)
 - [A busy gateway kept an ingress that was cut off from its own region](fixed/cut-off-ingress.md)
@@ -199,6 +195,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
 - [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
 - [A database that was scanned before its first commit was restored 2^48 too high](fixed/empty-scan-inflates-restored-sequence.md)
+- [Answered feed polls leave polls behind that fill the router and refuse every tenant](fixed/ended-polls-fill-router.md)
 - [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)
 - [An error reply left a healthy shard marked as silent](fixed/error-reply-marks-shard-silent.md)
 - [A busy gateway discards an outcome that grows in JSON](fixed/escaped-outcome-is-discarded.md)
@@ -533,6 +530,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A leader with slow id lookups spent them on requests whose callers had timed out](fixed/slow-leader-serves-expired-requests.md)
 - [Slow eventual reads of one database make the range reads of all other databases time out](fixed/slow-reads-starve-other-databases.md)
 - [A move from a slow source never reached the end of its log](fixed/slow-source-never-ends-move.md)
+- [Subscribers that stop reading stall another tenant's feed and end its read replica](fixed/slow-subscribers-stall-other-feeds.md)
 - [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
 - [Moves of small databases filled their target](fixed/small-moves-fill-target.md)
 - [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
@@ -550,6 +548,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`status` was healthy while a listed database was missing from its shard](fixed/status-omits-missing-database.md)
 - [A node that had just accepted an invitation became a voter during its graceful stop](fixed/stop-during-promotion.md)
 - [A node became a voter during its graceful stop, and its restart then needed the operator](fixed/stopping-node-becomes-voter.md)
+- [A database with many string ids never gets a read replica, however small its rows are](fixed/string-ids-prevent-read-replicas.md)
 - [A superseded load retried silently](fixed/superseded-restore-hangs.md)
 - [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
 - [`restore --all --time` omitted a database that no pass had seen](fixed/time-restore-omits-unlisted-database.md)
@@ -579,6 +578,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A slow node that started before its peers accepted an expired token](fixed/unanswered-start-accepts-expired-token.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
+- [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](fixed/unfinished-purges-exceed-memory.md)
 - [A node that the catalog had lost served reads, although no revocation waited for it](fixed/unlisted-node-serves-tokens.md)
 - [A large database without space for its move blocked the balance](fixed/unmovable-database-blocks-balance.md)
 - [One unreadable sector in an owner, identity or watermark file ended every start](fixed/unreadable-metadata-crash-loop.md)

@@ -379,7 +379,11 @@ impl Subscription {
         match page.filter(|page| self.is_shared_page_usable(tail.get_id(), page)) {
             Some(page) => self.reserve_page(page).await,
             // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
-            None => self.wait_at_shard(deadline).await,
+            None => {
+                // The omitted events before `start` may be trimmed by now.
+                self.after = start;
+                self.wait_at_shard(deadline).await
+            }
         }
     }
 

@@ -452,3 +452,30 @@ async fn shared_tail_delivers_no_event_after_its_retention() {
     let reply = poll_event(1000).await;
     assert_eq!(reply["reason"], "feed_trimmed", "reply {reply}");
 }
+
+#[tokio::test]
+async fn change_of_settings_keeps_the_progress_of_a_filtered_poll() {
+    let gateway = TestGateway::start().await;
+    let put_settings = async |max_size_bytes: u64| {
+        let settings =
+            json!({"home_region": "home", "feed_retention_ms": 3000, "max_size_bytes": max_size_bytes});
+        let request = gateway.build_request(Method::PUT, "/v1/databases/game").json(&settings);
+        assert_eq!(fetch_json(request).await.0, 200);
+    };
+    put_settings(1 << 30).await;
+    let position = fetch_position(&gateway).await;
+    let poll =
+        fetch_json(request_changes(&gateway, &format!("after={position}&wait_ms=60000&{FILTER_QUERY}")));
+    let write_keys = async {
+        wait_for_tail(&gateway).await;
+        wait_until("the shard has trimmed the poll's start", async || {
+            gateway.set_key(json!(["x"]), "x").await;
+            fetch_json(request_changes(&gateway, &format!("after={position}&limit=1"))).await.0 == 410
+        })
+        .await;
+        put_settings(1 << 31).await;
+        gateway.set_key(json!(["player", 1]), "x").await;
+    };
+    let ((status, page), ()) = tokio::join!(poll, write_keys);
+    assert_eq!((status, &page["events"][0]["changes"][0]["key"]), (200, &json!(["player", 1])), "{page}");
+}
