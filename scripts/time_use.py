@@ -134,7 +134,7 @@ class TimeUseRecorder:
 
         sync_s, entry_count = sum_increases("log_sync_seconds_total"), sum_increases("pipeline_committed_entries_total")
         print(
-            f"log: in a sync {100 * sync_s / len(cores) / (last.time_s - first.time_s):.0f}% of the time, "
+            f"log: {sync_s / len(cores) / (last.time_s - first.time_s):.1f} syncs in flight per node, "
             f"{1000 * sync_s / sum_increases('log_syncs_total'):.1f} ms per sync; "
             f"{1000 * sum_increases('pipeline_replication_seconds_total') / entry_count:.1f} ms to a quorum; "
             f"{sum_increases('pipeline_durable_bundles_total') / entry_count:.1f} bundles per entry"
