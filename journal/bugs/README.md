@@ -14,7 +14,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A cut link between two regions makes healthy nodes fail `/readyz`, briefly even all of a region](open/cut-link-fails-readiness.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [Creations of databases ignore the disk reserve, fill all disks, and a deletion then frees nothing](open/database-creation-fills-disk.md)
-- [A read with 10 ranges without a limit refuses any rank listing](open/default-range-limits-refuse-rank-query.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
 - [A deleted database with large values keeps over half of its space](open/deleted-database-keeps-blob-space.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
@@ -58,7 +57,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Overwritten large values take five times their size](open/overwritten-blobs-exceed-bound.md)
 - [A small bundle of patches or claims gets `disk_full` on an empty disk](open/patch-bundle-refused-on-empty-disk.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
-- [A feed position of one database is accepted by another database of its shard](open/position-accepted-by-other-database.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
 - [A gateway misses the quick restart of its ingress, and most of the requests that it held time out](open/quick-restart-hides-lost-requests.md)
 - [Brief pauses before a leader's death delay its removal, so a later restart stops the shard until an operator acts](open/raised-timeout-delays-voter-removal.md)
@@ -93,7 +91,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
 - [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](open/unbatched-call-waits-on-silent-gateway.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
-- [A change of settings ends a caught-up long poll with `feed_trimmed`](open/waiting-filtered-poll-gets-trimmed.md)
 - [`kuroshio watch` never delivers a backlog on a slow link, and prints no error](open/watch-command-stalls-on-slow-link.md)
 
 ## Fixed
@@ -169,6 +166,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One token's large bodies delay another token in the decoding limiter](fixed/decoding-limiter-starves-other-token.md)
 - [The controller's move of a large database filled the disks repeatedly](fixed/dedicated-shard-move-fills-disks.md)
 - [RocksDB's default column family accumulated files](fixed/default-family-is-never-compacted.md)
+- [A read with 10 ranges without a limit refuses any rank listing](fixed/default-range-limits-refuse-rank-query.md)
 - [A commit that began before a deletion wrote into the next database](fixed/delayed-uuid-commit-writes-successor.md)
 - [A deleted database answered retries with their outcomes](fixed/deleted-database-returns-outcome.md)
 - [The history of a deleted database stayed on the disk if it was under an eighth of the node's history](fixed/deleted-database-space-stays.md)
@@ -398,6 +396,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One pop over a long run of deleted keys deposes the shard's leader](fixed/pop-over-tombstones-deposes-leader.md)
 - [A popped member's row leaves a set without a tree](fixed/popped-member-leaves-set-without-tree.md)
 - [Concurrent pops with `into` at the disk reserve stopped all replicas](fixed/pops-with-into-fill-all-disks.md)
+- [A feed position of one database is accepted by another database of its shard](fixed/position-accepted-by-other-database.md)
 - [A Deno KV write without a request id applied twice behind a proxy that a setting admitted](fixed/proxied-kv-write-applies-twice.md)
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
@@ -598,6 +597,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`--keep-tokens` silently did nothing with a backup of format version 1](fixed/version-1-backup-ignores-keep-tokens.md)
 - [A voter's snapshot fills its disk](fixed/voter-snapshot-fills-disk.md)
 - [One waiting call retained its whole `Exchange` message](fixed/waiting-call-retains-message.md)
+- [A change of settings ends a caught-up long poll with `feed_trimmed`](fixed/waiting-filtered-poll-gets-trimmed.md)
 - [`watchChanges` never caught up over a limited link](fixed/watch-slow-link-livelock.md)
 - [A gateway's window stayed nearly empty for 30 s after a stall](fixed/window-collapses-after-stall.md)
 - [A node with a subscriber served trimmed events for 10 s](fixed/window-serves-trimmed-events.md)
