@@ -8,7 +8,7 @@ use kuroshio_pipeline::{Applier, PipelineJobResult};
 use kuroshio_proto::Flow;
 use kuroshio_storage::{Prefetch, StorageError};
 
-use crate::entry_log::EntryPosition;
+use crate::entry_log::{EntryPosition, TermBoundary};
 use crate::membership::ReplicaId;
 use crate::message::Chunk;
 use crate::records::AppliedState;
@@ -115,7 +115,7 @@ pub(crate) enum Completion {
     ReadsServed(ServedReads),
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
     ChunkRead { peer: ReplicaId, transfer: TransferId, number: u64, chunk: Chunk },
-    ChunksWritten { installed: Option<AppliedState>, has_backlog: bool },
+    ChunksWritten { installed: Option<(AppliedState, Vec<TermBoundary>)>, has_backlog: bool },
     CopyMeasured { size_bytes: u64 },
     DataDeleted,
     Discarded,

@@ -10,7 +10,7 @@ use crate::entry_log::{EntryPosition, TermBoundary};
 use crate::membership::{Identity, Membership, ReplicaId};
 
 const FORMAT_VERSION: u8 = 1;
-/// The version of a [`HardState`] that is followed by its `truncated_term_gaps`.
+/// The version of a [`HardState`] that is followed by a list of term gaps. It is only read.
 const TERM_GAPS_FORMAT_VERSION: u8 = 2;
 
 /// The tables whose content is the same on every replica.
@@ -27,25 +27,14 @@ pub(crate) struct HardState {
     pub base: EntryPosition,
     /// A committed membership that is at least as new as `base`.
     pub membership: Membership,
-    /// The skips of terms up to `base`. It is empty below cluster version 8.
-    #[serde(skip)]
-    pub truncated_term_gaps: Vec<TermBoundary>,
 }
 
 impl HardState {
-    pub fn encode_payload(&self) -> Bytes {
-        match self.truncated_term_gaps.is_empty() {
-            true => encode_record(self),
-            false => codec::encode(&(TERM_GAPS_FORMAT_VERSION, self, &self.truncated_term_gaps)),
-        }
-    }
-
     pub fn decode_payload(input: Option<Bytes>) -> Result<Option<Self>, StorageError> {
         let Some([TERM_GAPS_FORMAT_VERSION, content @ ..]) = input.as_deref() else {
             return decode_record(input);
         };
-        let (state, truncated_term_gaps) = decode_content(content)?;
-        Ok(Some(Self { truncated_term_gaps, ..state }))
+        decode_content::<(Self, Vec<TermBoundary>)>(content).map(|(state, _)| Some(state))
     }
 }
 

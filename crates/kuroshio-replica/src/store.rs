@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kuroshio_storage::StateStore;
 
 use crate::context::Context;
-use crate::entry_log::EntryPosition;
+use crate::entry_log::{EntryPosition, TermBoundary};
 use crate::failure_detector::DecayingMaximum;
 
 pub(crate) struct Store {
@@ -14,6 +14,8 @@ pub(crate) struct Store {
     pub applied: EntryPosition,
     /// Whether the replicated tables hold part of a snapshot. The replica then votes, but accepts no entry.
     pub is_installing: bool,
+    /// The term gaps up to `applied`, and those of the running apply.
+    pub term_gaps: Vec<TermBoundary>,
     /// The start time of the running job that writes to the store. There is at most one.
     pub write_started_us: Option<u64>,
     /// The part of `max_apply_extension_bytes` that the speed of the previous apply permits.
@@ -31,11 +33,17 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(handle: Arc<dyn StateStore>, applied: EntryPosition, is_installing: bool) -> Self {
+    pub fn new(
+        handle: Arc<dyn StateStore>,
+        applied: EntryPosition,
+        is_installing: bool,
+        term_gaps: Vec<TermBoundary>,
+    ) -> Self {
         Self {
             handle,
             applied,
             is_installing,
+            term_gaps,
             write_started_us: None,
             apply_extension_bytes: 0,
             catch_up_index: None,

@@ -73,10 +73,8 @@ impl Leader {
         committed: EntryPosition,
     ) {
         // After an accepted loss of commits, the sender's store may hold entries that the shard no longer has. Only a
-        // snapshot would replace them. The truncated part of the log has no term above its base's.
-        let (log, base) = (context.raft.store(), context.raft.store().get_base());
-        if (committed.index >= base.index || committed.term > base.term) && !log.contains_position(committed)
-        {
+        // snapshot would replace them.
+        if context.lacks_position(committed) {
             if self.reconfiguration.diverged_replica.replace(sender) != Some(sender) {
                 tracing::warn!(
                     shard = %context.config.shard, node = %sender.node, ?committed,

@@ -10,6 +10,7 @@ use crate::Replica;
 use crate::entry_log::{EntryPosition, collect_entries};
 use crate::job::Completion;
 use crate::records::{AppliedState, StoreState, put_store_state};
+use crate::term_gaps::{is_term_gap, put_term_gap};
 
 /// The entry size above which the applies of a node take turns. Only range deletions over long keys exceed it.
 const LARGE_ENTRY_BYTES: usize = 8 << 20;
@@ -108,6 +109,11 @@ impl Replica {
             2 * self.context.config.apply_threshold_bytes + self.context.store.apply_extension_bytes;
         let entries = collect_entries(entries, max_bytes);
         let position = log.get_position(applied_index + entries.len() as u64).expect("the entry is cached");
+        let boundaries = log.iter_term_boundaries().filter(is_term_gap);
+        let term_gaps = Vec::from_iter(
+            boundaries.filter(|(_, next)| (applied_index + 1..=position.index).contains(&next.index)),
+        );
+        self.context.store.term_gaps.extend(&term_gaps);
         if position.index == last_index {
             self.apply.backlog = None;
         }
@@ -135,6 +141,7 @@ impl Replica {
             }
             let mut batch = WriteBatch::default();
             applier.build_write_batch(&*store.take_snapshot(), &data, &mut batch)?;
+            term_gaps.into_iter().for_each(|gap| put_term_gap(&mut batch, shard, gap));
             put_store_state(&mut batch, shard, &state);
             store.write_owned_batch(batch)?;
             Ok(Completion::Applied { position, applier })

@@ -14,7 +14,7 @@ use crate::Replica;
 use crate::entry_log::{EntryLog, EntryPosition};
 use crate::membership::{Address, Identity, Membership, ReplicaId};
 use crate::message::Body;
-use crate::records::HardState;
+use crate::records::{HardState, encode_record};
 
 /// The fields that tell one `HardState` from another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,8 +105,6 @@ impl Replica {
         log.store = EntryLog::new(base);
         (log.committed, log.persisted, log.unstable.offset) = (base.index, base.index, base.index + 1);
         self.context.history.truncate_from(0);
-        // The store may now be of another history.
-        self.rollback_guard.truncated_term_gaps.clear();
         self.context.writes.discard_entries();
         self.context.writes.push_record(LogRecord::Reset { shard: self.context.config.shard });
         self.lifecycle.has_stored_data = true;
@@ -129,10 +127,8 @@ impl Replica {
         self.lifecycle.has_stored_data |= identity.first_version.is_some();
         if self.written_state != Some(version) && self.lifecycle.has_stored_data && !self.role.is_removing() {
             self.written_state = Some(version);
-            let (membership, truncated_term_gaps) =
-                (membership.clone(), self.rollback_guard.truncated_term_gaps.clone());
             let payload =
-                HardState { identity, term, vote, base, membership, truncated_term_gaps }.encode_payload();
+                encode_record(&HardState { identity, term, vote, base, membership: membership.clone() });
             self.context.writes.push_record(LogRecord::State { shard: self.context.config.shard, payload });
         }
     }

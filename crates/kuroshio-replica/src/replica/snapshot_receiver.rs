@@ -19,12 +19,14 @@ use kuroshio_proto::NodeId;
 use kuroshio_storage::WriteBatch;
 
 use crate::Replica;
+use crate::entry_log::TermBoundary;
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, InstallState, SnapshotMessage, SnapshotOffer, SnapshotReply};
 use crate::records::{self, AppliedState, StoreState};
 use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId, WINDOW_CHUNK_COUNT, iter_chunk_items};
 use crate::snapshot_download::Download;
+use crate::term_gaps::read_term_gaps;
 
 /// The election timeouts without a chunk after which another source gets the requests of a source.
 const OVERDUE_TIMEOUT_COUNT: u64 = 4;
@@ -282,19 +284,27 @@ impl Replica {
             );
             store.write_batch(&batch)?;
             drop(reservation);
-            if installed.is_some() {
-                store.flush_writes()?;
-            }
+            let installed = match installed {
+                Some(applied) => {
+                    store.flush_writes()?;
+                    Some((applied, read_term_gaps(&*store.take_snapshot(), shard)?))
+                }
+                None => None,
+            };
             Ok(Completion::ChunksWritten { installed, has_backlog: store.has_write_backlog()? })
         });
     }
 
-    pub(super) fn handle_chunks_written(&mut self, installed: Option<AppliedState>, has_backlog: bool) {
+    pub(super) fn handle_chunks_written(
+        &mut self,
+        installed: Option<(AppliedState, Vec<TermBoundary>)>,
+        has_backlog: bool,
+    ) {
         if has_backlog {
             self.context.budget.get_bulk_rate().record_backlog(self.context.clock.now.monotonic_us);
         }
         self.context.store.write_started_us = None;
-        let Some(AppliedState { position, membership }) = installed else { return };
+        let Some((AppliedState { position, membership }, term_gaps)) = installed else { return };
         let Some(incoming) = self.incoming_snapshot.take_if(|_| !self.role.is_removing()) else { return };
         for source in incoming.download.iter_sources() {
             let reply = Body::SnapshotReply(incoming.transfer, SnapshotReply::Finished);
@@ -306,6 +316,7 @@ impl Replica {
         // The discarded log may be newer than the snapshot, and a vote must still respect it.
         self.recovery.minimum_position = self.recovery.minimum_position.max(self.context.get_last_position());
         (self.context.store.is_installing, self.context.store.applied) = (false, position);
+        self.context.store.term_gaps = term_gaps;
         self.flush.complete_install(position.index);
         self.context.history.adopt_committed(membership);
         self.reset_log(position);

@@ -33,6 +33,7 @@ use crate::outbox::Outbox;
 use crate::records::{self, AppliedState, HardState, StoreState, convert_read_error, decode_record};
 use crate::role::RoleState;
 use crate::store::Store;
+use crate::term_gaps::read_term_gaps;
 use crate::{Replica, ReplicaConfig};
 
 /// Holds one entry of bundles of the largest size. Failed checks and range deletions can make an entry larger.
@@ -161,9 +162,9 @@ impl Replica {
         history.adopt_committed(Membership::from_founders(founders.iter().map(|&(node, _)| node).collect()));
         history.adopt_committed(tombstone.unwrap_or_default());
         history.adopt_committed(applied.membership);
-        let (term, vote, base, truncated_term_gaps) = state.map_or_else(Default::default, |state| {
+        let (term, vote, base) = state.map_or_else(Default::default, |state| {
             history.adopt_committed(state.membership);
-            (state.term, state.vote, state.base, state.truncated_term_gaps)
+            (state.term, state.vote, state.base)
         });
         let (log, is_log_complete) = load_log(base, entries, &mut history)?;
         let is_log_usable = is_log_complete && !is_installing && log.contains_position(applied.position);
@@ -185,7 +186,7 @@ impl Replica {
         let context = Context {
             clock: Clock::new(now, config.timing.heartbeat_interval_us * 4 / 3),
             outbox: Outbox::new(random.random(), identity.id, now),
-            store: Store::new(store, applied.position, is_installing),
+            store: Store::new(store, applied.position, is_installing, read_term_gaps(&*view, shard)?),
             detector: FailureDetector::new(config.timing),
             liveness: Default::default(),
             outages: Outages::new(config.timing),
@@ -227,7 +228,6 @@ impl Replica {
             follower_reads: Default::default(),
             reported_group: None,
         };
-        replica.rollback_guard.truncated_term_gaps = truncated_term_gaps;
         if !is_log_usable {
             let last = replica.context.get_last_position();
             tracing::warn!(%shard, ?base, ?last, applied = ?applied.position, "the log does not continue the store");

@@ -67,7 +67,6 @@ impl Replica {
         (self.truncation.is_requested, self.truncation.node_log_bytes) = (false, 0);
         if index > self.context.raft.store().get_base().index {
             self.context.metrics.compaction_count += 1;
-            self.record_term_gaps(index);
             self.context.raft.mut_store().compact_through(index);
             self.write_hard_state();
             self.context.writes.push_record(LogRecord::Compact { shard: self.context.config.shard, index });

@@ -1,23 +1,27 @@
 //! A remote watermark that answers only after the voters have resumed on images.
 
-use kuroshio_proto::{EntryPosition, ProtocolVersion};
+use kuroshio_proto::{EntryPosition, Operation, ShardOperation};
 use kuroshio_replica::{CatalogView, RemoteWatermarkPolicy};
 
 use crate::cluster::*;
+
+/// The cluster version of the view is the first.
+fn fail_watermark_read(cluster: &mut Cluster, index: usize) {
+    cluster.call_replica(index, |replica, _| {
+        replica.set_catalog_view(CatalogView {
+            remote_watermark_policy: RemoteWatermarkPolicy::Attempted,
+            ..CatalogView::default()
+        });
+        replica.handle_remote_watermark(None, None);
+    });
+}
 
 /// Starts the voters, whose one read of the remote watermark fails, and returns the committed position after 5 commits.
 fn resume_without_watermark(cluster: &mut Cluster) -> EntryPosition {
     (0..3).for_each(|index| cluster.kill_node(index));
     for index in 0..3 {
         cluster.start_node(index);
-        cluster.call_replica(index, |replica, _| {
-            replica.set_catalog_view(CatalogView {
-                remote_watermark_policy: RemoteWatermarkPolicy::Attempted,
-                cluster_version: ProtocolVersion::LATEST,
-                ..CatalogView::default()
-            });
-            replica.handle_remote_watermark(None, None);
-        });
+        fail_watermark_read(cluster, index);
     }
     cluster.commit_many(5);
     get_led_position(cluster)
@@ -79,5 +83,25 @@ fn loss_is_reported_after_a_truncation_and_a_restart() {
         assert!(cluster.get_status(cluster.find_leader().unwrap()).needs_remote_watermark);
         let is_reported = is_loss_reported(&mut cluster, positions[usize::from(has_loss)]);
         assert_eq!(is_reported, has_loss, "is_restarted is {is_restarted}");
+    }
+}
+
+#[test]
+fn loss_is_reported_by_a_leader_that_has_installed_a_snapshot() {
+    for has_loss in [false, true] {
+        let (mut cluster, positions) = resume_on_images(|cluster| {
+            cluster.commit_many(5);
+            get_led_position(cluster)
+        });
+        cluster.commit_many(100);
+        cluster.run_for(SECOND);
+        cluster.set_members(1, &[3, 0, 1]).unwrap();
+        cluster.wait_until_ready(&[3, 0, 1]);
+        assert_eq!(cluster.get_metrics(3).installed_snapshot_count, 1);
+        fail_watermark_read(&mut cluster, 3);
+        cluster.call_leader(&Operation::Shard(ShardOperation::TransferLeadership(get_node_id(3)))).unwrap();
+        cluster.wait_until(|cluster| cluster.find_leader() == Some(3));
+        assert!(cluster.get_status(3).needs_remote_watermark);
+        assert_eq!(is_loss_reported(&mut cluster, positions[usize::from(has_loss)]), has_loss);
     }
 }

@@ -7,7 +7,10 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_pipeline::{Applier, CommittedView, NodeBudget, ReadProgress, SnapshotRead};
-use kuroshio_proto::{Consistency, DatabaseId, NodeId, ReadRequest, Response, ShardId, ShardReply};
+use kuroshio_proto::{
+    Consistency, DatabaseId, EntryPosition, NodeId, ReadRequest, Response, ShardId, ShardReply,
+};
+use kuroshio_replica::put_term_gap;
 use kuroshio_routing::decode_result;
 use kuroshio_storage::{
     Direction, MemoryStore, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
@@ -57,6 +60,21 @@ impl ReferenceState {
     pub fn apply_entry(&mut self, term: u64, data: Bytes) -> Result<(), StorageError> {
         let mut batch = WriteBatch::default();
         self.applier.build_write_batch(&*self.store.take_snapshot(), &[(term, data)], &mut batch)?;
+        self.write_batch(&batch)
+    }
+
+    /// Records that the entry at `next` follows the one at `previous`.
+    pub fn apply_boundary(
+        &mut self,
+        previous: EntryPosition,
+        next: EntryPosition,
+    ) -> Result<(), StorageError> {
+        let mut batch = WriteBatch::default();
+        put_term_gap(&mut batch, self.shard, (previous, next));
+        if batch.is_empty() { Ok(()) } else { self.write_batch(&batch) }
+    }
+
+    fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         for (table, operation) in batch.iter_operations() {
             self.checksum ^= match operation {
                 WriteOperation::Put(key, value) => {
@@ -72,7 +90,7 @@ impl ReferenceState {
                 }
             };
         }
-        self.store.write_batch(&batch)
+        self.store.write_batch(batch)
     }
 
     /// Returns the sequence number of `database`, or `None` unless it is active.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use kuroshio_pipeline::{list_move_statuses, list_request_sizes, list_written_deadlines};
-use kuroshio_proto::{DatabaseId, NodeId, OperationResult, Response, Route, ShardId};
+use kuroshio_proto::{DatabaseId, EntryPosition, NodeId, OperationResult, Response, Route, ShardId};
 use kuroshio_replica::{EntryContent, decode_log_entry};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
@@ -43,6 +43,7 @@ pub(crate) struct ShardAudit {
     durable_entries: HashMap<(u64, u64), (Bytes, Vec<NodeId>)>,
     /// The process that sequenced in each term, and the highest index that it has proposed.
     sequencers: HashMap<u64, (ProcessId, u64)>,
+    commit_position: EntryPosition,
     reference: ReferenceState,
     /// A lower bound of the committed sequence number of each database.
     known_sequences: HashMap<DatabaseId, u64>,
@@ -85,6 +86,7 @@ impl ShardAudit {
             committed_entries: vec![CommittedEntry { payload: Bytes::new(), checksum: 0 }],
             durable_entries: HashMap::default(),
             sequencers: HashMap::default(),
+            commit_position: EntryPosition::default(),
             reference: ReferenceState::new(shard),
             known_sequences: HashMap::default(),
             written_deadlines: Vec::new(),
@@ -179,6 +181,10 @@ impl ShardAudit {
             self.voters
         );
         self.proposals.retain(|proposal| proposal.index > index && proposal.term >= term);
+        let previous = std::mem::replace(&mut self.commit_position, EntryPosition { term, index });
+        self.reference
+            .apply_boundary(previous, self.commit_position)
+            .expect("the reference store has no fault");
 
         let voter_sets = list_voter_sets(&content);
         match content {

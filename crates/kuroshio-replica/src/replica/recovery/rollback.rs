@@ -8,19 +8,15 @@
 //! | May continue as a minority, because the operator accepts the loss of commits | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
-use std::ops::Range;
-
 use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
 use rand::Rng;
 
 use super::Round;
 use super::evidence::RemoteRead;
 use super::late_evidence::LogComparison;
-use crate::entry_log::{EntryPosition, TermBoundary};
+use crate::entry_log::EntryPosition;
+use crate::term_gaps::SKIPPED_TERM_COUNTS;
 use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
-
-/// More than the elections of a lost history that has skipped none itself. The number is random, because the same disks may be resumed twice.
-pub(super) const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
 /// It outlives the replica's ids.
 #[derive(Default)]
@@ -37,8 +33,6 @@ pub(in crate::replica) struct RollbackGuard {
     /// See `CatalogView::max_remote_read_count`.
     pub(super) max_read_count: u32,
     pub(super) log_comparison: LogComparison,
-    /// The skips of terms that precede the log's base, oldest first (`late_evidence`).
-    pub truncated_term_gaps: Vec<TermBoundary>,
     /// The newest record that the host or an answer has reported.
     pub placement: Placement,
     awaited_catalog_nodes: Vec<NodeId>,

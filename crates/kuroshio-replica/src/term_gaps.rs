@@ -1,0 +1,58 @@
+//! The skips of terms in a shard's history, by which a replica knows that a position is of another history.
+//!
+//! Voters that may have lost commits skip terms, so every lost position lies between the two entries of such a *term gap*.
+//! The apply of the second entry stores the gap in a replicated table, where it outlasts truncations and snapshots. Its key
+//! is outside every database, so earlier programs copy and delete the row with the shard, and never decode it.
+
+use std::ops::{ControlFlow, Range};
+
+use bytes::Bytes;
+use kuroshio_proto::ShardId;
+use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot, Table, WriteBatch};
+
+use crate::context::Context;
+use crate::entry_log::{EntryPosition, TermBoundary};
+use crate::records::{convert_read_error, decode_record, encode_record, get_key_limit, get_key_prefix};
+
+/// More than the elections of a lost history that has skipped none itself. The number is random, because the same disks may be resumed twice.
+pub(crate) const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
+
+fn build_key(shard: ShardId, term: u64) -> Vec<u8> {
+    [&get_key_prefix(shard)[..], &[u8::MAX; 9], &term.to_be_bytes()].concat()
+}
+
+pub(crate) fn is_term_gap((previous, next): &TermBoundary) -> bool {
+    next.term - previous.term >= SKIPPED_TERM_COUNTS.start
+}
+
+/// Adds the row of `boundary`, which are the positions of two consecutive entries, to `batch` if it is a term gap.
+pub fn put_term_gap(batch: &mut WriteBatch, shard: ShardId, boundary: (EntryPosition, EntryPosition)) {
+    if is_term_gap(&boundary) {
+        batch.put_key(Table::Data, &build_key(shard, boundary.1.term), &encode_record(&boundary));
+    }
+}
+
+/// Returns the stored gaps of `shard`. It blocks.
+pub(crate) fn read_term_gaps(
+    view: &dyn StoreSnapshot,
+    shard: ShardId,
+) -> Result<Vec<TermBoundary>, StorageError> {
+    let (start, end, mut rows) = (build_key(shard, 0), get_key_limit(shard), Vec::new());
+    let mut visit_row = |_: &[u8], value: &[u8]| {
+        rows.push(Bytes::copy_from_slice(value));
+        ControlFlow::Continue(())
+    };
+    view.scan_range(Table::Data, &start, &end, Direction::Forward, ReadMode::Blocking, &mut visit_row)
+        .map_err(convert_read_error)?;
+    rows.into_iter().filter_map(|row| decode_record(Some(row)).transpose()).collect()
+}
+
+impl Context {
+    /// Returns whether this leader's history is known to lack `position`. The truncated part of the log has no term above
+    /// its base's.
+    pub fn lacks_position(&self, position: EntryPosition) -> bool {
+        let (log, base) = (self.raft.store(), self.raft.store().get_base());
+        ((position.index >= base.index || position.term > base.term) && !log.contains_position(position))
+            || self.store.term_gaps.iter().any(|&(previous, next)| previous < position && position < next)
+    }
+}
