@@ -1,7 +1,8 @@
 //! Finds a shard that two separate sets of voters serve, as after an override of nodes that were only cut off.
 //!
-//! Each side has then declared the nodes of the other dead and replaced them, so the replicas exchange no message. A node
-//! therefore asks the dead nodes for their status. Neither history is chosen: both refuse tenants until one is stopped.
+//! If each side has declared the nodes of the other dead and replaced them, the replicas exchange no message. So a node asks
+//! the dead nodes for their status, and the voters of another history that its replicas have heard of.
+//! Neither history is chosen: both refuse tenants until one is stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -70,12 +71,12 @@ impl ConflictDetector {
 }
 
 impl Node {
-    /// Sends no message while no node is dead.
+    /// Sends no message while no node is dead, and no replica has heard of another history.
     pub(crate) async fn monitor_histories(&self) {
         let (mut detector, mut refusing_shards) = (ConflictDetector::default(), BTreeSet::new());
         loop {
             tokio::time::sleep(SURVEY_INTERVAL).await;
-            let answers = self.ask_nodes(self.list_dead_peers(), SurveyQuery::Status).await;
+            let answers = self.ask_nodes(self.list_surveyed_nodes(), SurveyQuery::Status).await;
             let remote_replicas = Vec::from_iter(answers.into_values().flat_map(|answer| match answer {
                 SurveyAnswer::Status(status) => status.replicas,
                 _ => Vec::new(),
@@ -99,14 +100,15 @@ impl Node {
         }
     }
 
-    /// Returns the dead nodes of the regions in which this node's shards have members.
-    fn list_dead_peers(&self) -> BTreeSet<NodeId> {
+    /// Returns the dead nodes of the regions in which this node's shards have members, and the foreign voters.
+    fn list_surveyed_nodes(&self) -> BTreeSet<NodeId> {
         let (topology, reports) = (self.get_catalog().get_topology(), self.core.list_shard_reports());
         let members = reports.values().flat_map(|report| &report.status.members);
         let regions = BTreeSet::from_iter(members.map(|member| member.get_region()));
         let nodes =
             topology.nodes.iter().filter(|(id, node)| node.is_dead && regions.contains(&id.get_region()));
-        nodes.map(|(&id, _)| id).filter(|&id| id != self.id).collect()
+        let foreign_voters = reports.values().flat_map(|report| &report.status.foreign_voters);
+        nodes.map(|(id, _)| id).chain(foreign_voters).copied().filter(|&id| id != self.id).collect()
     }
 }
 

@@ -50,6 +50,7 @@ impl ReplicaReport {
             missing_evidence: status.missing_evidence,
             lacks_remote_watermark: status.lacks_remote_watermark
                 && list_watermark_regions(topology, shard).iter().any(|&region| region != shard.get_region()),
+            retains_overridden_data: status.retains_overridden_data,
             lacks_vote: status.lacks_vote,
             lacks_second_voter: status.lacks_second_voter,
             unhealthy_members: list_names(&status.unhealthy_members),
@@ -85,6 +86,10 @@ impl ReplicaReport {
             _ if !self.waiting_for.is_empty() => {
                 Some(format!("shard {shard} is {role} and waits for {}{suffix}", self.waiting_for.join(", ")))
             }
+            None if self.retains_overridden_data => Some(format!(
+                "shard {shard} has no leader (local role: {role}), and this node keeps its data from before an override, which \
+                 may have commits that the shard lacks; if that lasts, save or erase this node's disk"
+            )),
             None => Some(format!("shard {shard} has no leader (local role: {role}){suffix}")),
             Some(leader) => {
                 Some(format!("shard {shard} has not caught up with {leader} (local role: {role})"))

@@ -128,6 +128,8 @@ pub struct ReplicaReport {
     pub missing_evidence: Option<MissingEvidence>,
     /// Whether it has restarted, and the other region that keeps its remote watermark has not answered.
     pub lacks_remote_watermark: bool,
+    /// Whether an override has retired it, and it may have commits that the shard lacks.
+    pub retains_overridden_data: bool,
     /// Whether it is no voter. The role `recovering` does not show that, and `voters` may name a lost replica of its node.
     pub lacks_vote: bool,
     /// Whether a leader refuses commits, because it is the only voter.

@@ -1,8 +1,11 @@
 //! The members of a shard, and what a replica knows of their history.
 //!
 //! A membership is a log entry that takes effect when it is appended. A leader proposes one only after it has committed
-//! the predecessor and an entry of its own term. So committed memberships have consecutive versions, and a log holds at
+//! the predecessor and an entry of its own term. So committed memberships have increasing versions, and a log holds at
 //! most one uncommitted one. The only other author of a membership is the survivor of a lost quorum (`recovery::survivor`).
+//!
+//! The high half of a version is its *generation*. An override that leaves one voter skips a random number of generations, so
+//! a membership of another generation may be of another history (`recovery::live_quorum`).
 //!
 //! The quorums of consecutive memberships intersect: either they differ by at most one voter, or one of them is joint.
 //! A quorum of a joint membership is a majority of its predecessor's voters together with a majority of its target, and
@@ -11,6 +14,7 @@
 mod encoding;
 
 use kuroshio_proto::NodeId;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// The largest number of nodes in a target membership.
@@ -18,6 +22,11 @@ pub(crate) const MAX_TARGET_COUNT: usize = 9;
 /// The fewest voters on each side of a joint membership. Each side must have a majority without one lost replica, because
 /// `recovery::survivor` does not apply to it.
 const MIN_JOINT_VOTER_COUNT: usize = 3;
+const VERSIONS_PER_GENERATION: u64 = 1 << 32;
+/// The most generations that one override skips.
+const MAX_SKIPPED_GENERATION_COUNT: u64 = 4096;
+/// Marks the versions of a history that had a quorum when it learned of a later generation with several voters.
+const CONTESTED_FLAG: u64 = 1 << 31;
 
 /// A Raft id. A founder's derives from its node; every other is random, and is admitted at most once.
 pub(crate) type ReplicaId = u64;
@@ -31,7 +40,7 @@ pub(crate) struct Address {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Membership {
-    /// 0 if the replica knows no membership, 1 for the founders, and one more with each change.
+    /// 0 if the replica knows no membership, 1 for the founders, and at least one more with each change.
     pub version: u64,
     /// In a joint membership, the voters of both sides.
     pub voters: Vec<Address>,
@@ -48,6 +57,29 @@ impl Membership {
     pub fn from_founders(nodes: Vec<NodeId>) -> Self {
         let voters = nodes.iter().map(|&node| Address { node, id: Identity::for_founder(node).id }).collect();
         Self { version: u64::from(!nodes.is_empty()), voters, target: nodes, ..Self::default() }
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.version / VERSIONS_PER_GENERATION
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.version & CONTESTED_FLAG != 0
+    }
+
+    /// Returns the version of the membership with which an override leaves this history.
+    pub fn draw_override_version(&self, random: &mut impl Rng) -> u64 {
+        (self.get_generation() + random.random_range(2..=MAX_SKIPPED_GENERATION_COUNT))
+            * VERSIONS_PER_GENERATION
+    }
+
+    /// Returns a version of this history that exceeds those of the generation of `other`.
+    pub fn compute_superseding_version(&self, other: &Self) -> u64 {
+        (other.get_generation() + 1) * VERSIONS_PER_GENERATION + (self.version & CONTESTED_FLAG)
+    }
+
+    pub fn compute_contested_version(&self) -> u64 {
+        self.version | CONTESTED_FLAG
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = Address> + Clone {
@@ -197,6 +229,9 @@ pub(crate) struct MembershipHistory {
     pub committed: Membership,
     /// The log index and the content of a newer membership.
     pub pending: Option<(u64, Membership)>,
+    /// The last membership of the history of the log and the store, if `committed` is of a later generation whose leader
+    /// has not accepted them. The store records this one, so a start finds it again.
+    pub overridden: Option<Membership>,
 }
 
 impl MembershipHistory {
@@ -228,7 +263,10 @@ impl MembershipHistory {
     pub fn adopt_committed(&mut self, membership: Membership) {
         if membership.version > self.committed.version {
             self.pending.take_if(|(_, pending)| pending.version <= membership.version);
-            self.committed = membership;
+            let previous = std::mem::replace(&mut self.committed, membership);
+            if previous.get_generation() != self.committed.get_generation() {
+                self.overridden.get_or_insert(previous);
+            }
         }
     }
 }

@@ -117,6 +117,13 @@ pub(crate) enum Body {
         /// The last entry of the sender's log that it regards as committed.
         committed: EntryPosition,
     },
+    /// Asks the leader of `generation` whether it has committed the sender's `last` entry. It needs cluster version 8.
+    HistoryQuery {
+        generation: u64,
+        last: EntryPosition,
+    },
+    /// Answers a `HistoryQuery` whose entry is committed.
+    HistoryConfirmation,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -406,6 +413,8 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::SnapshotReply(..)
         | Body::Recover(_)
         | Body::MembershipQuery
+        | Body::HistoryQuery { .. }
+        | Body::HistoryConfirmation
         | Body::Join { .. } => true,
     }
 }

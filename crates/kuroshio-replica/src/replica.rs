@@ -109,7 +109,7 @@ impl Replica {
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.context.raft.id
             && sender.id != self.context.raft.id
-            && !self.is_overridden_sender(sender);
+            && !self.is_overridden_sender(sender, header.term);
         // The sender has restarted, so its silence was a failure and not a delay.
         if matches!(body, Body::Recover(_)) {
             self.context.detector.cancel_watch(from);
@@ -143,6 +143,9 @@ impl Replica {
                     leader.handle_join(context, sender, first_version, committed)
                 });
             }
+            Body::HistoryQuery { generation, last } => self.handle_history_query(sender, generation, last),
+            Body::HistoryConfirmation if is_addressed => self.context.history.overridden = None,
+            Body::HistoryConfirmation => {}
             Body::Heartbeat(_) if !is_addressed || self.check_recovery_overdue() => {
                 self.context.outbox.send_message_as(
                     header.recipient,

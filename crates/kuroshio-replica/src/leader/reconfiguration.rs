@@ -30,8 +30,8 @@ pub(super) struct Reconfiguration {
     joining_replica: Option<(Address, u64)>,
     /// The last replica that was refused because its history has diverged.
     diverged_replica: Option<Address>,
-    /// The version of an override's membership, which this shard's must exceed (`recovery::live_quorum`).
-    imposed_version: u64,
+    /// The version that the membership must reach because of an override (`recovery::live_quorum`).
+    minimum_version: u64,
     /// The members at the last review, and the time of the next.
     reviewed_nodes: Vec<NodeId>,
     reviewed_version: u64,
@@ -87,13 +87,17 @@ impl Leader {
         }
     }
 
-    /// Removes `sole_voter`, which an override has separated from the shard, and raises the version above `version`.
-    pub fn supersede_membership(&mut self, context: &Context, sole_voter: Address, version: u64) {
-        if self.reconfiguration.imposed_version < version {
-            tracing::warn!(shard = %context.config.shard, node = %sole_voter.node, "rejecting an override, because the shard has a quorum");
-            self.reconfiguration.imposed_version = version;
+    /// Removes the voters of the override's `membership`. If that `has_sole_voter`, this history supersedes it.
+    pub fn reject_override(&mut self, context: &Context, membership: &Membership, has_sole_voter: bool) {
+        let version = match has_sole_voter {
+            true => context.membership.compute_superseding_version(membership),
+            false => context.membership.compute_contested_version(),
+        };
+        if context.membership.version.max(self.reconfiguration.minimum_version) < version {
+            tracing::warn!(shard = %context.config.shard, ?membership, "rejecting an override, because the shard has a quorum");
+            self.reconfiguration.minimum_version = version;
         }
-        self.handle_replica_unavailable(sole_voter, context.raft.term);
+        membership.voters.iter().for_each(|&voter| self.handle_replica_unavailable(voter, context.raft.term));
     }
 
     pub fn handle_shard_operation(
@@ -233,7 +237,7 @@ impl Leader {
         }
     }
 
-    /// Returns the next membership, with the version of the current one.
+    /// Returns the next membership, with the version that precedes its own.
     fn plan_change(&self, context: &Context) -> Option<Membership> {
         let current = &context.membership;
         let is_target = |member: &Address| current.target.contains(&member.node);
@@ -257,8 +261,8 @@ impl Leader {
         {
             return Some(next);
         }
-        if current.version <= self.reconfiguration.imposed_version {
-            return Some(current.clone());
+        if current.version < self.reconfiguration.minimum_version {
+            return Some(Membership { version: self.reconfiguration.minimum_version, ..current.clone() });
         }
         if let Some((joining_replica, first_version)) = self.reconfiguration.joining_replica
             && first_version == current.version + 1

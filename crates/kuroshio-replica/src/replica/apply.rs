@@ -120,10 +120,9 @@ impl Replica {
         self.context.store.write_started_us = Some(self.context.clock.time_us);
         let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
         let mut applier = self.apply.applier.take().unwrap_or_else(|| Applier::new(shard));
-        let state = StoreState::Applied(AppliedState {
-            position,
-            membership: self.context.history.committed.clone(),
-        });
+        let history = &self.context.history;
+        let membership = history.overridden.as_ref().unwrap_or(&history.committed).clone();
+        let state = StoreState::Applied(AppliedState { position, membership });
         let (budget, now_us) = (self.context.budget.clone(), self.context.clock.now.monotonic_us);
         // A smaller run ends within a tick.
         let has_slack = !is_urgent

@@ -47,6 +47,8 @@ impl Replica {
         if self.get_leaderless_us() >= 2 * self.context.detector.timeout_us {
             self.context.store.catch_up_index = None;
         }
+        // A leader addresses only the replicas that it has admitted.
+        self.context.history.overridden = None;
         let interval_us = self.get_leaderless_us();
         let election = &mut self.election;
         election.message_interval_us = (7 * election.message_interval_us + interval_us) / 8;

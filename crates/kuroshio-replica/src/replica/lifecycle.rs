@@ -4,7 +4,8 @@
 //! new random id that only the next membership version can add, so a delayed message never admits an id twice.
 //! It keeps its log and store, which are valid for a learner whatever was lost from them.
 //!
-//! A replica deletes its data only when a committed membership has retired its id and does not target its node.
+//! A replica deletes its data only when a committed membership has retired its id and does not target its node. After
+//! an override that does not suffice (`recovery::retained_data`).
 
 use kuroshio_proto::NodeId;
 use kuroshio_storage::{LogRecord, Table, WriteBatch};
@@ -52,8 +53,11 @@ impl Replica {
         membership: Membership,
         is_invitation: bool,
     ) {
-        if self.reject_imposed_membership(&membership) {
+        if self.reject_foreign_membership(&membership) {
             return;
+        }
+        if is_invitation && membership.get_generation() < self.context.history.committed.get_generation() {
+            return self.context.send_membership_notice(sender.node, false);
         }
         let first_version = membership.version + 1;
         self.adopt_membership(membership);
@@ -64,7 +68,7 @@ impl Replica {
                 self.replace_identity(Some(first_version));
             }
             if self.identity.first_version == Some(first_version) {
-                let committed = self.context.get_commit_position();
+                let committed = self.find_last_committed_entry();
                 self.context.writes.hold_message(
                     sender,
                     self.context.raft.term,
@@ -135,6 +139,7 @@ impl Replica {
         self.identity.first_version.is_none()
             && committed.excludes_node(node)
             && !may_be_member
+            && !self.retains_overridden_data()
             && self.context.clock.time_us >= earliest_us
     }
 
@@ -151,8 +156,10 @@ impl Replica {
                 .concat();
         nodes.sort();
         nodes.dedup();
-        for node in nodes.into_iter().filter(|&node| node != self.context.config.node) {
+        nodes.retain(|&node| node != self.context.config.node);
+        for node in nodes {
             self.context.outbox.send_to_node(node, self.context.raft.term, &Body::MembershipQuery);
+            self.send_history_query(node);
         }
     }
 

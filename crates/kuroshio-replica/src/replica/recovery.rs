@@ -20,6 +20,7 @@ mod late_evidence;
 mod live_quorum;
 mod lost_voters;
 mod overrides;
+mod retained_data;
 mod rollback;
 mod survivor;
 
@@ -29,6 +30,7 @@ use kuroshio_proto::NodeId;
 use rand::Rng;
 
 pub use self::evidence::MissingEvidence;
+use self::live_quorum::ForeignHistory;
 pub use self::overrides::OVERRIDE_LIFETIME;
 use self::overrides::Override;
 pub(super) use self::rollback::RollbackGuard;
@@ -89,6 +91,7 @@ pub(super) struct Recovery {
     answered_us: Option<u64>,
     /// The highest term in which a message has shown that the other voters do not need a restarted quorum (`evidence`).
     running_term: u64,
+    foreign_history: ForeignHistory,
 }
 
 impl Replica {
@@ -178,6 +181,9 @@ impl Replica {
     pub(super) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
         let RecoverReply { nonce, first_version, last, committed, pending, committed_position, placement } =
             reply;
+        if committed.as_ref().is_some_and(|membership| self.reject_foreign_membership(membership)) {
+            return;
+        }
         let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) else { return };
         round.answers.insert(
             sender.node,
@@ -233,6 +239,7 @@ impl Replica {
 
     pub(super) fn advance_recovery(&mut self) {
         self.expire_override();
+        self.notify_foreign_voters();
         let (timing, time_us) = (self.context.config.timing, self.context.clock.time_us);
         if !self.role.is_recovering() {
             let idle_us = self.get_leaderless_us().min(time_us - self.recovery.completed_us);
@@ -270,7 +277,7 @@ impl Replica {
         if is_complete {
             let membership = self.plan_minority_membership();
             self.complete_round();
-            return membership.iter().for_each(|membership| self.impose_membership(membership));
+            return membership.into_iter().for_each(|membership| self.impose_membership(membership));
         }
         for node in awaited_nodes {
             // After a power loss, this replica could not use a replacement version that follows an unsynced membership.

@@ -319,6 +319,7 @@ impl Replica {
         self.context.store.term_gaps = term_gaps;
         self.flush.complete_install(position.index);
         self.context.history.adopt_committed(membership);
+        self.context.history.overridden = None;
         self.reset_log(position);
     }
 }

@@ -162,6 +162,7 @@ impl Replica {
         history.adopt_committed(Membership::from_founders(founders.iter().map(|&(node, _)| node).collect()));
         history.adopt_committed(tombstone.unwrap_or_default());
         history.adopt_committed(applied.membership);
+        history.overridden = None;
         let (term, vote, base) = state.map_or_else(Default::default, |state| {
             history.adopt_committed(state.membership);
             (state.term, state.vote, state.base)

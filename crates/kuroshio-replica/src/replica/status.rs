@@ -60,6 +60,10 @@ pub struct ReplicaStatus {
     pub lacks_remote_watermark: bool,
     /// Whether the host must read the remote watermark, and must not overwrite that of another region.
     pub needs_remote_watermark: bool,
+    /// Whether an override has retired it, and no leader has confirmed that the shard has its commits.
+    pub retains_overridden_data: bool,
+    /// The nodes that may be the voters of another history. The host finds out whether they serve the shard.
+    pub foreign_voters: Vec<NodeId>,
     /// Whether its id is not among the voters that it knows.
     pub lacks_vote: bool,
     /// Whether a leader refuses tenants' commits, because it is the only voter.
@@ -221,6 +225,8 @@ impl Replica {
             needs_remote_watermark: self.role.is_recovering()
                 || self.awaits_log_comparison()
                 || self.has_lost_commits(),
+            retains_overridden_data: self.retains_overridden_data(),
+            foreign_voters: self.list_foreign_voters(),
             lacks_vote: !self.context.is_voter(),
             lacks_second_voter: leader.is_some() && self.context.lacks_second_voter(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),

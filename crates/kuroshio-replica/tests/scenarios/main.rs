@@ -16,3 +16,4 @@ mod random_faults;
 mod replication;
 mod restarts;
 mod saturation;
+mod separate_histories;

@@ -175,7 +175,7 @@ fn replica_that_has_applied_lost_commits_is_not_admitted() {
 }
 
 /// Returns a shard with 10 commits, of which node 2 has 5 on an image. It has become a sole voter behind a partition.
-fn override_beside_a_live_quorum(
+pub fn override_beside_a_live_quorum(
     founder_count: usize,
     partition_us: u64,
     adjust_config: fn(&mut ReplicaConfig),
@@ -258,21 +258,4 @@ fn shard_refuses_commits_and_strong_reads_while_it_has_a_conflicting_history() {
     assert_eq!(decode_result(&cluster.wait_for_reply(token)), None);
     cluster.call_replica(leader, |replica, _| replica.set_conflicting_history(false));
     assert_eq!(cluster.commit_once().0.get_sequence(), 1);
-}
-
-/// See `journal/bugs/open/histories-that-meet-retire-one-side.md`.
-#[test]
-#[should_panic(expected = "a voter with acknowledged commits was retired")]
-fn histories_that_exchange_memberships_both_keep_their_voters() {
-    let mut cluster = override_beside_a_live_quorum(3, SECOND, |_| {});
-    cluster.blocked_links.retain(|link| ![(2, 3), (3, 2)].contains(link));
-    cluster.blocked_links.extend([(0, 3), (3, 0), (1, 3), (3, 1)]);
-    cluster.set_members(1, &[2, 3, 0]).unwrap();
-    cluster.wait_until_ready(&[2, 3]);
-    cluster.commit_once();
-    cluster.blocked_links.clear();
-    cluster.run_for(10 * SECOND);
-    let is_voter =
-        |index| cluster.find_replica(index).is_some_and(|replica| !replica.get_status().lacks_vote);
-    assert!((0..4).all(is_voter), "a voter with acknowledged commits was retired");
 }

@@ -1,23 +1,33 @@
-//! Protects a quorum that has kept working while the operator declared it absent, as in a partition.
+//! Keeps two histories apart if the nodes that the operator declared absent have kept a quorum, as in a partition.
 //!
-//! The override has made another node the sole voter, under a membership that would retire the quorum's replicas. A sole
-//! voter has acknowledged no tenant's commit, so its history ends instead:
+//! The override has begun a later generation of memberships, which would retire that quorum's replicas. So a member that
+//! has a leader adopts no membership of another generation, and forwards it to that leader. The later history answers the
+//! earlier one's messages as a lost replica, so its higher term deposes no leader.
 //!
-//! 1. The sole voter answers the quorum's messages as a lost replica. Its higher term thus deposes no leader.
-//! 2. A voter that has a leader does not adopt that membership, and forwards it to the leader.
-//! 3. The leader removes the sole voter, and proposes memberships until its version is the higher one.
-//! 4. The sole voter adopts that version under a new id. It keeps its log, with which no leader admits it.
-//!
-//! Once the override's history has a second voter, both histories may have acknowledged commits. If they exchange
-//! memberships, the higher version retires the replicas of the other. If each has replaced the nodes of the other, they
-//! exchange no message. Their hosts then find the conflict, and both refuse the requests of tenants.
+//! | The other history has | Result |
+//! |---|---|
+//! | One voter, and so has acknowledged no tenant's commit | The leader moves to a yet later generation, which retires that voter |
+//! | Several voters | The earlier history marks its version as contested, so that a restart retires no replica either. The members of both exchange their memberships, and their hosts make both refuse the requests of tenants |
+
+use kuroshio_proto::NodeId;
 
 use crate::Replica;
-use crate::membership::{Address, Membership};
+use crate::membership::{Address, Membership, list_nodes};
 use crate::message::Body;
 
-/// The election timeouts without a leader for which a voter still assumes a quorum. They cover a failover.
+/// The election timeouts without a leader for which a member still assumes a quorum. They cover a failover.
 const LEADERLESS_TIMEOUT_COUNT: u64 = 6;
+const NOTICE_INTERVAL_US: u64 = 1_000_000;
+/// The time without a notice after which the other history is forgotten.
+const FOREIGN_HISTORY_TIMEOUT_US: u64 = 10_000_000;
+
+/// The voters of another generation, with the ages of their last notice and of the next one to them.
+#[derive(Default)]
+pub(super) struct ForeignHistory {
+    nodes: Vec<NodeId>,
+    received_us: u64,
+    next_notice_us: u64,
+}
 
 impl Replica {
     /// Takes the host's finding of whether separate voters serve this shard too. A leader then refuses the requests of
@@ -31,34 +41,65 @@ impl Replica {
         self.context.history.get_latest().is_sole_voter(self.context.raft.id) && !self.role.is_recovering()
     }
 
-    /// Returns whether `sender` belongs to a history that the override of this sole voter has ended.
-    pub(in crate::replica) fn is_overridden_sender(&self, sender: Address) -> bool {
-        self.is_running_sole_voter() && self.context.history.get_latest().find_member(sender.id).is_none()
+    /// Returns whether `sender`, which is in `term`, can lead only a history that an override has left. Such a history may
+    /// still list this replica's id.
+    pub(in crate::replica) fn is_overridden_sender(&self, sender: Address, term: u64) -> bool {
+        self.context.history.get_latest().find_member(sender.id).is_none()
+            && (self.is_running_sole_voter() || term < self.context.get_commit_position().term)
     }
 
-    /// Returns whether `membership` is that of an override's sole voter, and this replica's quorum works without that one.
-    pub(in crate::replica) fn reject_imposed_membership(&mut self, membership: &Membership) -> bool {
-        // Without an override, only a target of one node has a sole voter.
-        let ([sole_voter], [_, _, ..]) = (&membership.voters[..], &membership.target[..]) else {
-            return false;
-        };
-        let current = self.context.history.get_latest();
+    /// Returns whether this replica's quorum can acknowledge commits without the voters of `membership`.
+    fn has_live_quorum(&self, membership: &Membership) -> bool {
         let timeout_us = LEADERLESS_TIMEOUT_COUNT * self.context.config.timing.election_timeout_us;
-        let has_live_quorum = self.context.is_voter()
-            && self.election.last_leader.is_some_and(|leader| leader.node != sole_voter.node)
+        let current = self.context.history.get_latest();
+        current.find_member(self.context.raft.id).is_some()
+            && !self.context.lacks_second_voter()
+            && self.election.last_leader.is_some_and(|leader| !membership.has_voter(leader.id))
             && self.get_leaderless_us() < timeout_us
-            && current.has_quorum(|voter| voter.node != sole_voter.node);
-        if !has_live_quorum {
+            && current.has_quorum(|voter| !membership.has_voter(voter.id))
+    }
+
+    /// Returns whether a peer's committed `membership` is of a history to which this replica must not yield.
+    pub(in crate::replica) fn reject_foreign_membership(&mut self, membership: &Membership) -> bool {
+        let committed = &self.context.history.committed;
+        // Without an override, only a target of one node has a sole voter. An earlier program's override keeps the generation.
+        let is_imposed = membership.voters.len() == 1 && membership.target.len() > 1;
+        if membership.get_generation() == committed.get_generation() && !is_imposed {
             return false;
         }
-        if membership.version < self.context.history.committed.version {
-            self.context.send_membership_notice(sole_voter.node, false);
-        } else if let Some(leader) = self.role.as_leader_mut() {
-            leader.supersede_membership(&self.context, *sole_voter, membership.version);
+        if !self.has_live_quorum(membership) {
+            return membership.get_generation() > committed.get_generation()
+                && committed.is_contested()
+                && membership.find_member(self.context.raft.id).is_none()
+                && self.recovery.latest_override.is_none();
+        }
+        let foreign = &mut self.recovery.foreign_history;
+        (foreign.nodes, foreign.received_us) = (list_nodes(&membership.voters), self.context.clock.age_us);
+        if membership.version < committed.version {
+            return true;
+        }
+        if let Some(leader) = self.role.as_leader_mut() {
+            leader.reject_override(&self.context, membership, is_imposed);
         } else if let Some(leader) = self.get_leader() {
             let notice = Body::MembershipNotice { membership: membership.clone(), is_invitation: false };
             self.context.outbox.send_to_node(leader, self.context.raft.term, &notice);
         }
         true
+    }
+
+    /// Returns the nodes that may be the voters of another history.
+    pub(in crate::replica) fn list_foreign_voters(&self) -> Vec<NodeId> {
+        let ForeignHistory { nodes, received_us, .. } = &self.recovery.foreign_history;
+        let is_recent = self.context.clock.age_us - received_us < FOREIGN_HISTORY_TIMEOUT_US;
+        nodes.iter().copied().filter(|&node| is_recent && node != self.context.config.node).collect()
+    }
+
+    pub(super) fn notify_foreign_voters(&mut self) {
+        if self.context.clock.age_us >= self.recovery.foreign_history.next_notice_us {
+            for node in self.list_foreign_voters() {
+                self.recovery.foreign_history.next_notice_us = self.context.clock.age_us + NOTICE_INTERVAL_US;
+                self.context.send_membership_notice(node, false);
+            }
+        }
     }
 }

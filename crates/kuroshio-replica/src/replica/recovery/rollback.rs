@@ -23,6 +23,8 @@ use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
 pub(in crate::replica) struct RollbackGuard {
     /// The newest position that another source than the log knows to be committed.
     committed_position: EntryPosition,
+    /// The node's watermark at the start, if the log contained it.
+    restored_position: EntryPosition,
     /// The position up to which the operator has accepted the loss of commits.
     overridden_position: EntryPosition,
     /// Whether the replica started with a log but without a watermark, and has not completed a round since.
@@ -44,6 +46,9 @@ impl Replica {
     /// Its membership is not adopted: that could retire the id on an old disk, which the operator may want to resume.
     pub fn restore_watermark(&mut self, watermark: &Watermark) {
         self.record_committed_position(watermark.position);
+        if self.context.raft.store().contains_position(watermark.position) {
+            self.rollback_guard.restored_position = watermark.position;
+        }
         self.rollback_guard.lacks_watermark =
             watermark.position.index == 0 && self.context.get_last_position().index > 0;
     }
@@ -124,6 +129,13 @@ impl Replica {
 
     pub(super) fn get_committed_position(&self) -> EntryPosition {
         self.context.get_commit_position().max(self.rollback_guard.committed_position)
+    }
+
+    /// Returns the last entry of the log that is known to be committed. After a start, the commit index is only the flushed one.
+    pub(in crate::replica) fn find_last_committed_entry(&self) -> EntryPosition {
+        let restored = Some(self.rollback_guard.restored_position)
+            .filter(|&position| self.context.raft.store().contains_position(position));
+        self.context.get_commit_position().max(restored.unwrap_or_default())
     }
 
     /// Returns the position that the log of the next leader must have reached.

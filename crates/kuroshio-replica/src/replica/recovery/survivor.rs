@@ -93,7 +93,7 @@ impl Replica {
             && let Some(membership) = self.plan_survivor_membership(round)
         {
             self.complete_round();
-            self.impose_membership(&membership);
+            self.impose_membership(membership);
         }
     }
 
@@ -154,7 +154,6 @@ impl Replica {
             && !self.context.store.is_installing
             && last >= self.find_newest_position(round);
         is_chosen.then(|| Membership {
-            version: latest.version + 1,
             voters: vec![Address { node: self.context.config.node, id }],
             learners: Vec::new(),
             previous_voters: Vec::new(),
@@ -163,13 +162,20 @@ impl Replica {
     }
 
     /// Appends `membership` in a term of its own. With two voters no leader has that term, because it would need this vote.
-    pub(super) fn impose_membership(&mut self, membership: &Membership) {
+    /// With one voter it begins a generation, because the absent voters may have continued theirs.
+    pub(super) fn impose_membership(&mut self, mut membership: Membership) {
+        if membership.voters.len() == 1 {
+            membership.version = membership.draw_override_version(&mut self.random);
+        }
         tracing::warn!(shard = %self.context.config.shard, ?membership, "continuing without the lost voters");
         self.context.metrics.imposed_membership_count += 1;
         let (term, index) = (self.context.raft.term + 1, self.context.get_last_position().index + 1);
         self.become_follower(term);
         self.context.raft.vote = self.context.raft.id;
-        self.context.raft.raft_log.append(&[Entry::from_membership(term, membership).into_raft_entry(index)]);
+        self.context
+            .raft
+            .raft_log
+            .append(&[Entry::from_membership(term, &membership).into_raft_entry(index)]);
         self.process_raft_changes();
         self.campaign_within(0);
     }
