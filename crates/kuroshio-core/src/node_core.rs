@@ -9,7 +9,9 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
-use kuroshio_proto::{IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, ShardId, ShardReply};
+use kuroshio_proto::{
+    IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, RegionId, ReplyAddress, ShardId, ShardReply,
+};
 use kuroshio_read_replica::ReadReplicas;
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
 use kuroshio_routing::{
@@ -194,6 +196,11 @@ impl NodeCore {
     /// Returns the sums of the routers' counters.
     pub fn get_router_metrics(&self) -> RouterMetrics {
         self.routers.sum_metrics()
+    }
+
+    /// Returns the destinations of [`Self::list_detours`].
+    pub fn list_detoured_regions(&self, now: Now) -> BTreeSet<RegionId> {
+        self.list_detours(now).into_iter().map(|detour| detour.destination).collect()
     }
 
     /// Returns the detours that have recently returned a result.

@@ -152,10 +152,14 @@ impl NodeCore {
                 (ReplicaAction::Discard, Some(handle)) => handle.send_input(ShardInput::Discard, outputs),
                 (ReplicaAction::Open | ReplicaAction::AddPeers, Some(handle)) => {
                     let catalog_view = view.build_catalog_view(record.id);
-                    handle.send_input(
-                        ShardInput::from_call(move |replica, _| replica.set_catalog_view(catalog_view)),
-                        outputs,
-                    );
+                    let timing = self
+                        .build_replica_config(record.id, topology, &catalog_view.placement.nodes, 0)
+                        .timing;
+                    let call = ShardInput::from_call(move |replica, _| {
+                        replica.set_timing(timing);
+                        replica.set_catalog_view(catalog_view);
+                    });
+                    handle.send_input(call, outputs);
                 }
             }
         }
@@ -175,18 +179,29 @@ impl NodeCore {
         &self.watermarks
     }
 
+    fn build_replica_config(
+        &self,
+        shard: ShardId,
+        topology: &Topology,
+        peers: &[NodeId],
+        seed: u64,
+    ) -> ReplicaConfig {
+        let mut config = ReplicaConfig::new(shard, self.config.node, self.config.disk, seed);
+        config.timing = Timing::for_round_trip(measure_max_rtt(topology, peers));
+        if !self.config.has_several_cores() {
+            config.pipeline.parallel_bundle_count = usize::MAX;
+        }
+        (self.config.adjust_replica_config)(&mut config);
+        config
+    }
+
     /// Opens a replica, which reads the store and the log. `seed` is a random number.
     pub fn open_shard(&self, now: Now, opening: ShardOpening, seed: u64) -> Result<ShardLoop, StorageError> {
         let ShardOpening { handle, recovered, view, sender } = opening;
         let topology = &view.topology;
         let (founders, peers) =
             (topology.get_founders(handle.shard), topology.list_replica_peers(handle.shard, sender));
-        let mut config = ReplicaConfig::new(handle.shard, self.config.node, self.config.disk, seed);
-        config.timing = Timing::for_round_trip(measure_max_rtt(topology, &peers));
-        if !self.config.has_several_cores() {
-            config.pipeline.parallel_bundle_count = usize::MAX;
-        }
-        (self.config.adjust_replica_config)(&mut config);
+        let mut config = self.build_replica_config(handle.shard, topology, &peers, seed);
         config.waker = handle.clone().into();
         config.node_speed = self.node_speed.clone();
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());

@@ -1,12 +1,13 @@
 //! The node's part in the control plane: it follows the topology, and measures itself for its region's controller.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{self, BoxFuture};
 use kuroshio_core::{ShardInput, TopologyView};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, EntryPosition, ShardId};
+use kuroshio_proto::{DiskId, EntryPosition, RegionId, ShardId};
 use kuroshio_replica::Role;
 
 use crate::node::Node;
@@ -66,6 +67,10 @@ impl PlacementHost for Node {
 
     fn get_disk(&self) -> DiskId {
         self.directory.get_disk()
+    }
+
+    fn list_detoured_regions(&self) -> BoxFuture<'_, BTreeSet<RegionId>> {
+        Box::pin(std::future::ready(self.core.list_detoured_regions(self.clock.read_now())))
     }
 
     fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)> {

@@ -36,6 +36,7 @@ pub struct NodeBudget {
     large_apply_lock: Mutex<Option<u64>>,
     bulk_rate: Arc<BulkRate>,
     log_stall_us: AtomicU64,
+    next_log_probe_us: AtomicU64,
 }
 
 impl NodeBudget {
@@ -61,6 +62,7 @@ impl NodeBudget {
             move_chunks: ByteBudget::new("the unacknowledged chunks of moves", max_in_flight_bytes / 4),
             large_apply_lock: Mutex::default(),
             log_stall_us: AtomicU64::new(0),
+            next_log_probe_us: AtomicU64::new(0),
         })
     }
 
@@ -113,6 +115,12 @@ impl NodeBudget {
     /// Takes one replica's measurement of that time.
     pub fn report_log_stall(&self, stall_us: u64) {
         self.log_stall_us.fetch_max(stall_us, Relaxed);
+    }
+
+    /// Returns true to one caller per `interval_us`, which then ensures that the log has a write.
+    pub fn claim_log_probe(&self, now_us: u64, interval_us: u64) -> bool {
+        let advance_deadline = |next_us| (now_us >= next_us).then_some(now_us + interval_us);
+        self.next_log_probe_us.fetch_update(Relaxed, Relaxed, advance_deadline).is_ok()
     }
 
     /// Records that a stalled write is complete.

@@ -120,7 +120,7 @@ impl Placement<'_> {
         let calls: Vec<_> = foreign_shards.map(|shard| (shard, ShardOperation::Describe)).collect();
         statuses.extend(self.call_shards(calls.into_iter()).await);
         let databases = Inventory::from_catalog(self.catalog, topology, region, &reports);
-        let mut observation = Observation { reports, has_remote_reports: false, statuses, databases };
+        let mut observation = Observation { reports, statuses, databases, ..Observation::default() };
         if requires_remote_reports(topology, region, &self.config, &observation, hysteresis) {
             let other_regions = topology.iter_current_regions().filter(|&other| other != region);
             let reads = other_regions.map(|other| self.read_reports(other, SHARD_TIMEOUT));
@@ -130,6 +130,8 @@ impl Placement<'_> {
             if let Some(reports) = liveness.select_live_reports(self.read_time_ms(), stored_reports) {
                 observation.reports.extend(reports);
                 observation.has_remote_reports = true;
+                observation.detoured_regions = self.host.list_detoured_regions().await;
+                observation.detoured_regions.remove(&region);
             }
         } else {
             observer.remote = None;

@@ -17,13 +17,13 @@ mod remote_watermarks;
 mod report;
 mod shard_ids;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
 use kuroshio_catalog::Catalog;
-use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, InvalidRequest, NodeId, ShardId};
+use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, InvalidRequest, NodeId, RegionId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +159,9 @@ pub trait PlacementHost: Send + Sync {
 
     /// Measures the node, and restarts the request counts.
     fn sample_node(&self) -> BoxFuture<'_, NodeSample>;
+
+    /// Returns the regions from which the node has recently received a result on a detour.
+    fn list_detoured_regions(&self) -> BoxFuture<'_, BTreeSet<RegionId>>;
 
     /// Returns the shards that the node leads, each with its last committed entry.
     fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)>;

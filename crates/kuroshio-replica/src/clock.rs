@@ -21,7 +21,7 @@ pub(crate) struct Clock {
     pub time_us: u64,
     /// The same with suspensions, for the timers that do not depend on other replicas.
     pub age_us: u64,
-    max_step_us: u64,
+    pub max_step_us: u64,
     suspension: Option<Suspension>,
 }
 

@@ -60,6 +60,11 @@ impl Timing {
             silent_member_timeout_us: 10_000_000,
         }
     }
+
+    /// Returns the most by which the timer clock advances between two inputs.
+    pub(crate) fn get_max_step_us(&self) -> u64 {
+        self.heartbeat_interval_us * 4 / 3
+    }
 }
 
 /// The identity and the limits of a replica.

@@ -65,6 +65,11 @@ impl FailureDetector {
         Self { timing, watches, required_timeout, recent_pause, timeout_us: timing.election_timeout_us }
     }
 
+    pub fn set_timing(&mut self, timing: Timing, clock: &Clock) {
+        self.timing = timing;
+        self.update_timeout(clock);
+    }
+
     /// Watches `node`, and ends the watches of former followers, which no longer answer this replica.
     pub fn watch_leader(&mut self, node: NodeId, start_us: u64) {
         self.watches.retain(|_, watch| watch.is_leader);
@@ -97,8 +102,12 @@ impl FailureDetector {
                 self.recent_pause.record_duration(age_us, delay_us);
             }
         }
+        self.update_timeout(clock);
+    }
+
+    fn update_timeout(&mut self, clock: &Clock) {
         let min_us = self.timing.election_timeout_us;
         self.timeout_us =
-            self.required_timeout.get_duration_us(age_us).clamp(min_us, MAX_TIMEOUT_FACTOR * min_us);
+            self.required_timeout.get_duration_us(clock.age_us).clamp(min_us, MAX_TIMEOUT_FACTOR * min_us);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The host asks a thread of the peer that does nothing else. No answer ends the wait long before the election timeout. An
 //! answer that the peer's event loops are late, but computing, extends it. Only shards within one region use probes.
+//! Between regions, the host's report that the peer acknowledges no packet replaces the result of a probe.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use kuroshio_proto::{LivenessProbe, NodeId, PeerLiveness};
 
 use crate::ReplicaOutput;
 use crate::context::Context;
+use crate::outage::ConnectionFailure;
 
 /// The shortest silence that starts a probe, and the interval between probes.
 pub(crate) const PROBE_INTERVAL_US: u64 = 25_000;
@@ -52,7 +54,16 @@ impl Context {
                 || series.has_late_result
                 || series.running_probe.is_some_and(|probe| is_probe_late(probe, self.clock.time_us))
         });
-        self.detector.record_message(node, was_paused, &self.clock);
+        let is_remote = node.get_region() != self.config.node.get_region();
+        self.detector.record_message(node, was_paused || is_remote, &self.clock);
+    }
+
+    /// Returns whether the connection to `node` in another region has stalled for longer than its recent delays, or for as long as
+    /// removes a member.
+    pub fn has_stall_timed_out(&self, node: NodeId) -> bool {
+        let timeout_us = self.get_probe_timeout_us().min(self.config.timing.stalled_member_timeout_us);
+        self.outages.get_failure(node) == Some(ConnectionFailure::Stall)
+            && self.outages.measure_silence_us(node, self.clock.age_us) >= timeout_us
     }
 
     /// Returns the earliest time of the next probe of `node`, or `None` if one is running or none is possible.

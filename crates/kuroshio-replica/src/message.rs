@@ -124,6 +124,12 @@ pub(crate) enum Body {
     },
     /// Answers a `HistoryQuery` whose entry is committed.
     HistoryConfirmation,
+    /// A serialized `Recover` or `RecoverReply` on its way through a third node. It needs cluster version 8.
+    Relay {
+        origin: NodeId,
+        destination: NodeId,
+        message: Bytes,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -415,6 +421,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::MembershipQuery
         | Body::HistoryQuery { .. }
         | Body::HistoryConfirmation
+        | Body::Relay { .. }
         | Body::Join { .. } => true,
     }
 }

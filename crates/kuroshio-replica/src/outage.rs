@@ -21,7 +21,7 @@ pub(crate) enum ConnectionFailure {
 }
 
 pub(crate) struct Outages {
-    timing: Timing,
+    pub timing: Timing,
     /// The age at the last message from another leader. Until then, that leader watched the members.
     leader_contact_us: u64,
     /// The age at which each member last answered this replica as its leader, or was added by it.

@@ -1,11 +1,12 @@
 //! The outputs that accumulate until the next `Replica::poll_outputs`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
 use kuroshio_proto::{
     Flow, LivenessProbe, MoveAssignment, NodeId, Now, ProtocolVersion, ReplyAddress, ShardReply,
-    TransitGuard, Unknown, UnknownReason,
+    TransitGuard, Unknown, UnknownReason, codec,
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
@@ -69,6 +70,9 @@ pub(crate) fn build_unknown_reply(reason: UnknownReason, message: String) -> Sha
 
 pub(crate) struct Outbox {
     pub instance: u64,
+    node: NodeId,
+    /// For each node whose link may be cut, the node that gets a copy of the messages of recoveries.
+    pub relays: BTreeMap<NodeId, NodeId>,
     /// The header fields of the messages that are sent next.
     pub sender: ReplicaId,
     pub now: Now,
@@ -79,9 +83,11 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(instance: u64, sender: ReplicaId, now: Now) -> Self {
+    pub fn new(instance: u64, node: NodeId, sender: ReplicaId, now: Now) -> Self {
         Self {
             instance,
+            node,
+            relays: BTreeMap::new(),
             sender,
             now,
             cluster_version: ProtocolVersion::FIRST,
@@ -124,6 +130,12 @@ impl Outbox {
             _ => MessagePriority::Control,
         };
         let header = Header::new(sender, to.id, term, self.now, self.cluster_version);
+        if matches!(body, Body::Recover(_) | Body::RecoverReply(_))
+            && let Some(&relay) = self.relays.get(&to.node).filter(|&&relay| relay != to.node)
+        {
+            let message = codec::encode(&OutgoingMessage::new(header, body, None));
+            self.send_to_node(relay, term, &Body::Relay { origin: self.node, destination: to.node, message });
+        }
         self.sent_message_count += 1;
         self.outputs.push(ReplicaOutput::Send {
             to: to.node,

@@ -106,6 +106,7 @@ impl Replica {
         tracing::trace!(shard = %self.context.config.shard, %from, header.term, ?body, "received a message");
         self.lifecycle.record_peer(from);
         self.context.outages.record_message(from, self.context.clock.age_us);
+        self.context.outbox.relays.remove(&from);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.context.raft.id
             && sender.id != self.context.raft.id
@@ -134,6 +135,9 @@ impl Replica {
         match body {
             Body::Recover(request) => self.handle_recover(sender, request),
             Body::RecoverReply(reply) => self.handle_recover_reply(sender, header.term, reply),
+            Body::Relay { origin, destination, message } => {
+                self.handle_relayed_message(from, origin, destination, message)
+            }
             Body::MembershipQuery => self.context.send_membership_notice(from, self.role.is_leader()),
             Body::MembershipNotice { membership, is_invitation } => {
                 self.handle_membership_notice(sender, membership, is_invitation);
@@ -198,7 +202,7 @@ impl Replica {
 
     /// Processes the failure of the connection to `node`. If it is in this region and led the shard, an election
     /// starts without a timeout; the pre-vote fails if the other voters still hear from it. Between regions the
-    /// failure may be a short stall, so it only ends the quiescence.
+    /// failure may be a short stall, so it only ends the quiescence, and shortens a raised election timeout.
     pub fn handle_peer_disconnected(&mut self, now: Now, node: NodeId) {
         self.context.update_time(now);
         let is_local = node.get_region() == self.context.config.node.get_region();

@@ -54,6 +54,8 @@ pub(super) struct Observation {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// Whether `reports` covers the other regions too.
     pub has_remote_reports: bool,
+    /// The regions that the controller's node reaches through a third one.
+    pub detoured_regions: BTreeSet<RegionId>,
     /// The region's shards that have a leader, and those of [`list_foreign_shards`].
     pub statuses: BTreeMap<ShardId, ShardStatus>,
     pub databases: Inventory,
@@ -380,10 +382,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Finds the members that are no voters and are draining, or have been full or without a learner for the repair delay.
+    /// Beyond a cut link, the leader would not reach a replacement either.
     fn mark_stalled_members(&mut self, shard: &ShardRecord, status: &ShardStatus) {
         for &node in shard.members.iter().filter(|node| !status.voters.contains(node)) {
             let is_unreachable = status.revision == shard.revision
                 && self.observation.reports.contains_key(&node)
+                && !self.observation.detoured_regions.contains(&node.get_region())
                 && !status.learners.contains(&node);
             let condition = Condition::StalledMember(shard.id, node);
             if self.topology.nodes[&node].is_draining

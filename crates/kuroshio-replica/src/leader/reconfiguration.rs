@@ -267,6 +267,7 @@ impl Leader {
         if let Some((joining_replica, first_version)) = self.reconfiguration.joining_replica
             && first_version == current.version + 1
             && is_target(&joining_replica)
+            && self.permits_learner(context)
             && let next = (Membership {
                 learners: [&current.learners[..], &[joining_replica]].concat(),
                 ..current.clone()
@@ -279,6 +280,15 @@ impl Leader {
             return remove_member(learner);
         }
         self.plan_voter_change(context).filter(keeps_quorum)
+    }
+
+    /// The restart of one of two voters stops the shard until the learners have answered too. A voter that is stopping may not
+    /// reach a new one, and only its heartbeat reply tells whether it is.
+    fn permits_learner(&self, context: &Context) -> bool {
+        let voters = &context.membership.voters;
+        let has_answered =
+            |voter: &Address| self.peers.get(&voter.id).is_none_or(|peer| peer.answered_round > 0);
+        voters.len() != 2 || (!self.is_voter_stopping && voters.iter().all(has_answered))
     }
 
     /// Returns the next step from the current voters to the target.

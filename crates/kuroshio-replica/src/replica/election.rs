@@ -12,6 +12,7 @@ use rand::Rng;
 use crate::entry_log::EntryPosition;
 use crate::liveness::PROBE_INTERVAL_US;
 use crate::membership::Address;
+use crate::message::Body;
 use crate::{Replica, Slowness};
 
 /// A follower probes its leader after a silence of this many mean intervals between its messages.
@@ -26,6 +27,8 @@ pub(super) struct Election {
     pub leader_contact_us: u64,
     /// The moving average of the time between the leader's messages.
     message_interval_us: u64,
+    /// The time of the last request that tested the connection to a silent leader in another region.
+    connection_test_us: u64,
     /// The pre-vote rounds and the vote rounds since the last contact with a leader.
     pub pre_vote_count: u32,
     pub candidacy_count: u32,
@@ -105,6 +108,32 @@ impl Replica {
         ))
     }
 
+    /// Returns the leader if it is in another region, and delays have raised the election timeout.
+    fn find_delayed_remote_leader(&self) -> Option<Address> {
+        let config = &self.context.config;
+        self.election.last_leader.filter(|leader| {
+            self.context.detector.timeout_us > config.timing.election_timeout_us
+                && self.get_leader() == Some(leader.node)
+                && leader.node.get_region() != config.node.get_region()
+        })
+    }
+
+    /// Ends a raised timeout if the leader's connection has stalled, which a leader that is only busy does not cause. The host
+    /// finds a stall by unacknowledged packets, so a follower sends some.
+    fn check_remote_leader(&mut self) {
+        let Some(leader) = self.find_delayed_remote_leader() else { return };
+        let (timing, time_us) = (self.context.config.timing, self.context.clock.time_us);
+        let silence_us = self.get_leaderless_us();
+        if silence_us >= timing.election_timeout_us && self.context.has_stall_timed_out(leader.node) {
+            self.suspect_leader(leader.node);
+        } else if silence_us >= 2 * timing.heartbeat_interval_us
+            && time_us - self.election.connection_test_us >= timing.heartbeat_interval_us
+        {
+            self.election.connection_test_us = time_us;
+            self.context.outbox.send_message(leader, self.context.raft.term, &Body::HeartbeatRequest);
+        }
+    }
+
     pub(super) fn get_election_deadline_us(&self) -> u64 {
         self.election.campaign_us.min(self.plan_leader_probe().map_or(u64::MAX, |(_, probe_us)| probe_us))
     }
@@ -137,6 +166,7 @@ impl Replica {
         if let Some((leader, _)) = self.plan_leader_probe().filter(|&(_, probe_us)| time_us >= probe_us) {
             self.context.probe_peer(leader);
         }
+        self.check_remote_leader();
         if self.role.is_leader() || time_us < self.election.campaign_us {
             return;
         }
@@ -193,6 +223,7 @@ impl Replica {
         // The sender may have missed the heartbeats of a quiescent shard, or noticed its leader's silence first.
         self.handle_heartbeat_request();
         self.request_heartbeat();
+        self.check_remote_leader();
         let timing = self.context.config.timing;
         let is_leader_alive = self
             .get_leader()

@@ -20,6 +20,7 @@ mod late_evidence;
 mod live_quorum;
 mod lost_voters;
 mod overrides;
+mod relay;
 mod retained_data;
 mod rollback;
 mod survivor;
@@ -52,6 +53,7 @@ struct Answer {
 
 struct Round {
     nonce: u64,
+    started_us: u64,
     answers: BTreeMap<NodeId, Answer>,
     /// The time of the last request to each node.
     request_times_us: BTreeMap<NodeId, u64>,
@@ -109,6 +111,7 @@ impl Replica {
         let (answers, request_times_us, requesters) = Default::default();
         self.recovery.round = Some(Round {
             nonce,
+            started_us: self.context.clock.time_us,
             answers,
             request_times_us,
             lost_voter,
@@ -263,6 +266,7 @@ impl Replica {
         self.advance_survivor();
         self.advance_voter_replacement();
         let awaited_nodes = self.list_awaited_nodes();
+        self.select_relays(&awaited_nodes);
         let is_complete = awaited_nodes.is_empty()
             && self.recovery.round.as_ref().is_some_and(|round| {
                 (round.accepts_data_loss || !self.is_membership_superseded(round))
@@ -329,8 +333,16 @@ impl Replica {
         tracing::info!(shard = %self.context.config.shard, term = self.context.raft.term, ?minimum_position, "recovered");
         self.election.pre_vote_count = 0;
         self.reset_election_timer();
-        if self.get_election_rank() == 0 {
-            self.campaign_within(self.context.config.timing.election_stagger_us / 4);
+        // A lost voter may have the first rank.
+        let (rank, stagger_us) = (self.get_election_rank(), self.context.config.timing.election_stagger_us);
+        if rank == 0 || self.lacks_voter(&round) {
+            self.campaign_within(rank * stagger_us + stagger_us / 4);
         }
+    }
+
+    /// Returns whether another voter has not answered `round` with its replica.
+    fn lacks_voter(&self, round: &Round) -> bool {
+        let mut voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
+        voters.any(|&voter| voter.id != self.context.raft.id && !round.has_answer_from(voter))
     }
 }

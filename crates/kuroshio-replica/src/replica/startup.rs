@@ -34,7 +34,7 @@ use crate::records::{self, AppliedState, HardState, StoreState, convert_read_err
 use crate::role::RoleState;
 use crate::store::Store;
 use crate::term_gaps::read_term_gaps;
-use crate::{Replica, ReplicaConfig};
+use crate::{Replica, ReplicaConfig, Timing};
 
 /// Holds one entry of bundles of the largest size. Failed checks and range deletions can make an entry larger.
 const MIN_ENTRY_LIMIT_BYTES: u64 = 2 << 20;
@@ -119,6 +119,16 @@ impl Replica {
             MAX_APPLY_EXTENSION_BYTES.min(entry_bytes / 4 - config.apply_threshold_bytes);
     }
 
+    /// Replaces `ReplicaConfig::timing`, because the distance between the shard's nodes has changed or become known.
+    pub fn set_timing(&mut self, timing: Timing) {
+        let context = &mut self.context;
+        if context.config.timing != timing {
+            (context.config.timing, context.outages.timing) = (timing, timing);
+            context.clock.max_step_us = timing.get_max_step_us();
+            context.detector.set_timing(timing, &context.clock);
+        }
+    }
+
     /// Opens the replica from what the node's log (`recovered`) and `store` hold of the shard. It may block.
     ///
     /// `founders` are the shard's initial voters, or empty if the host does not know them. Only a founder whose
@@ -185,8 +195,8 @@ impl Replica {
         let durable_index = read_durable_index(&*store, shard)?;
         let flush = Flush::new(applied.position.index, durable_index, config.flush_interval_us);
         let context = Context {
-            clock: Clock::new(now, config.timing.heartbeat_interval_us * 4 / 3),
-            outbox: Outbox::new(random.random(), identity.id, now),
+            clock: Clock::new(now, config.timing.get_max_step_us()),
+            outbox: Outbox::new(random.random(), config.node, identity.id, now),
             store: Store::new(store, applied.position, is_installing, read_term_gaps(&*view, shard)?),
             detector: FailureDetector::new(config.timing),
             liveness: Default::default(),

@@ -102,3 +102,15 @@ fn idle_shard_flushes_and_truncates_its_log() {
         assert_eq!(status.compacted_index, status.last_index);
     }
 }
+
+#[test]
+fn idle_member_whose_log_hangs_is_removed() {
+    for (seed, stalled) in (0..20).zip([0, 1].into_iter().cycle()) {
+        let mut cluster = start_idle_cluster(seed, 200);
+        cluster.nodes[stalled].fsync_us = 3_600 * SECOND;
+        cluster.run_for(13 * SECOND);
+        assert!(!cluster.get_status(2).members.contains(&get_node_id(stalled)), "seed {seed}");
+        cluster.restart_node(2);
+        cluster.commit_once();
+    }
+}

@@ -172,21 +172,6 @@ fn silent_leader_is_replaced_within_a_second_after_saturation() {
     assert!(failover_us < SECOND, "failover_us is {failover_us}, expected less than 1 s");
 }
 
-/// An open bug: see `journal/bugs/open/remote-failover-is-slow-after-saturation.md`.
-#[test]
-#[should_panic(expected = "the saturation delayed the failover")]
-fn saturation_at_most_doubles_the_failover_time_across_regions() {
-    let [normal_us, saturated_us] = [0, 5].map(|pause_count| {
-        let mut cluster = Cluster::start_with(1, 3, 70 * MS, disable_quiescence);
-        (0..pause_count).for_each(|_| pause_leader(&mut cluster, 900 * MS));
-        measure_failover_us(&mut cluster)
-    });
-    assert!(
-        saturated_us <= 2 * normal_us,
-        "the saturation delayed the failover from {normal_us} to {saturated_us} µs"
-    );
-}
-
 #[test]
 fn long_turn_of_the_leader_or_of_both_followers_causes_no_election() {
     for busy_nodes in [0..1, 1..3] {

@@ -1,12 +1,12 @@
 //! What the production controller sees of a simulated process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt};
 use kuroshio_core::ShardInput;
 use kuroshio_placement::{NodeSample, PlacementHost};
-use kuroshio_proto::{DiskId, EntryPosition, ShardId};
+use kuroshio_proto::{DiskId, EntryPosition, RegionId, ShardId};
 use kuroshio_replica::Role;
 use parking_lot::Mutex;
 
@@ -30,6 +30,12 @@ impl PlacementHost for SimulatedPlacementHost {
 
     fn get_disk(&self) -> DiskId {
         self.disk
+    }
+
+    fn list_detoured_regions(&self) -> BoxFuture<'_, BTreeSet<RegionId>> {
+        let (sender, receiver) = oneshot::channel();
+        self.handle.send_input(self.process, ProcessInput::ListDetouredRegions(sender));
+        receiver.map(Result::unwrap_or_default).boxed()
     }
 
     fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)> {

@@ -17,7 +17,7 @@ use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RequestError, ShardId, UnknownReason};
+use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RegionId, RequestError, ShardId, UnknownReason};
 use kuroshio_read_replica::ReadReplicaOutput;
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Timing};
 use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
@@ -76,6 +76,7 @@ pub(crate) enum ProcessInput {
     ApplyTopology,
     AnnounceStop,
     SampleNode(oneshot::Sender<NodeSample>),
+    ListDetouredRegions(oneshot::Sender<BTreeSet<RegionId>>),
     /// The CPU time of a slice has passed.
     FinishSlice(TaskId, Vec<NodeOutput>, Option<SliceEnd>),
 }
@@ -97,6 +98,7 @@ impl ProcessInput {
             | Self::RunSpeedRound
             | Self::ApplyTopology
             | Self::AnnounceStop
+            | Self::ListDetouredRegions(_)
             | Self::SampleNode(_) => Some(TaskId::Node),
             Self::Shard(..)
             | Self::FinishJob(..)
@@ -484,6 +486,7 @@ impl Process {
                 let delay_us = self.convert_deadline(now, core.run_speed_round(now, usage, outputs));
                 environment.schedule_input(delay_us, self.id, ProcessInput::RunSpeedRound);
             }
+            ProcessInput::ListDetouredRegions(sender) => drop(sender.send(core.list_detoured_regions(now))),
             ProcessInput::SampleNode(sender) => self.sample_node(sender, outputs, environment),
             ProcessInput::ApplyTopology => {
                 drop(core.apply_topology(now, self.load_view(environment), outputs))

@@ -3,6 +3,7 @@
 
 mod catalog_tree;
 mod clocks;
+mod cut_links;
 mod discovery;
 mod disks;
 mod domain_loss;
@@ -25,6 +26,7 @@ mod paths;
 mod pending_creations;
 mod read_replicas;
 mod reads;
+mod remote_leaders;
 mod remote_watermarks;
 mod repairs;
 mod restarts;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kuroshio_proto::{Consistency, NodeId, RegionId};
+use kuroshio_proto::{Consistency, NodeId, ProtocolVersion, RegionId};
 use kuroshio_replica::Role;
 use kuroshio_sim::{LinkFault, RollbackScope, SimulationConfig};
 
@@ -51,7 +51,10 @@ pub fn assert_unavailable(scenario: &mut Scenario) {
 
 /// Returns a shard with 5 commits, whose voters are A and B because C is dead.
 pub fn start_with_two_voters() -> Scenario {
-    let mut scenario = Scenario::start(|_| {});
+    remove_third_voter(Scenario::start(|_| {}))
+}
+
+fn remove_third_voter(mut scenario: Scenario) -> Scenario {
     scenario.simulation.kill_node(C);
     scenario.simulation.run_for(2 * SECOND);
     scenario.commit_increments(5);
@@ -288,7 +291,9 @@ fn learner_that_lacks_its_promotion_commits_nothing() {
 
 #[test]
 fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
-    let mut scenario = start_with_two_voters();
+    // From cluster version 8, B would relay the recovery of C.
+    let mut scenario =
+        remove_third_voter(Scenario::start(|setup| setup.set_cluster_version(ProtocolVersion::FIRST)));
     scenario.simulation.start_node(C);
     scenario.wait_for_status(B, |status| status.members.contains(&C));
     scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);

@@ -91,11 +91,7 @@ impl Replica {
             RemoteWatermarkPolicy::Required if !self.is_override_pending() => RemoteRead::Answered,
             _ => RemoteRead::Failed,
         };
-        let lacks_voter = || {
-            let mut voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
-            voters.any(|&voter| voter.id != self.context.raft.id && !round.has_answer_from(voter))
-        };
-        let lacks_margin = || guard.lacks_watermark || self.is_override_pending() || lacks_voter();
+        let lacks_margin = || guard.lacks_watermark || self.is_override_pending() || self.lacks_voter(round);
         let has_further_read =
             guard.finished_read_count < guard.max_read_count && !self.is_override_pending();
         self.lacks_remote_watermark()
