@@ -119,11 +119,8 @@ pub async fn put_database(
     QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
 ) -> HttpResult {
-    let ParsedBody {
-        value: UnnamedDefinition(definition),
-        reservation: _reservation,
-        excess_reservation: _excess,
-    } = read_json(&service, &session, body).await?;
+    let ParsedBody { value: UnnamedDefinition(definition), reservation: _reservation, .. } =
+        read_json(&service, &session, body).await?;
     let definition = DatabaseDefinition { name, revision, incarnation, ..definition };
     let is_created = service.create_databases(&session, vec![definition.clone()]).await? == [true];
     let response = reply_with_object(|object| {
@@ -139,11 +136,9 @@ pub async fn create_databases(
     session: Session,
     body: Body,
 ) -> HttpResult {
-    let ParsedBody {
-        value: BulkDefinition(definitions),
-        reservation: _reservation,
-        excess_reservation: _excess,
-    } = read_json(&service, &session, body).await?;
+    // `create_databases` reserves the definitions.
+    let ParsedBody { value: BulkDefinition(definitions), reservation: _reservation, .. } =
+        read_json(&service, &session, body).await?;
     let created =
         service.create_databases(&session, definitions.into_iter().map(|named| named.0).collect()).await?;
     Ok(reply_with_object(|object| object.add_field("created", &created)))
@@ -188,7 +183,7 @@ pub async fn move_database(
     QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
 ) -> HttpResult {
-    let ParsedBody { value: Placement(placement), reservation: _reservation, excess_reservation: _excess } =
+    let ParsedBody { value: Placement(placement), reservation: _reservation, .. } =
         read_json(&service, &session, body).await?;
     service
         .move_database(&session, &name, &placement.home_region, placement.survive, revision, incarnation)

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use kuroshio_catalog::{CREATION_GROUP_LENGTH, DatabaseDefinition};
 use kuroshio_gateway::GatewayLimits;
+use kuroshio_proto::limits::MAX_BULK_DATABASE_COUNT;
 use reqwest::RequestBuilder;
 use serde_json::json;
 
@@ -37,6 +38,17 @@ async fn token_adds_names_only_within_its_share() {
         assert_eq!(status, expected_status, "{prefix} {indexes:?}: {reply}");
     }
     assert_eq!(gateway.catalog.count_database_names(), 67);
+}
+
+#[tokio::test]
+async fn smallest_gateway_admits_the_largest_bulk_creation() {
+    let (gateway, _) = start_gateway().await;
+    let token = gateway.create_token("a*", "admin").await;
+    let commit_count = gateway.count_commits();
+    tokio::select! {
+        reply = fetch_json(build_creation(&gateway, &token, "a", 0..MAX_BULK_DATABASE_COUNT)) => panic!("{reply:?}"),
+        () = wait_until("the creation commits", async || gateway.count_commits() > commit_count) => {}
+    }
 }
 
 #[tokio::test]
