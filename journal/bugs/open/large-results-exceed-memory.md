@@ -1,0 +1,22 @@
+# Large results beside a bulk load take a small node beyond `memory_mib`
+
+Found by reading, and reproduced by a model-run test. `tests/known-issues/large-results-exceed-memory.py` shows it.
+
+**Trigger.** Three nodes of 512 MiB have 120 replicas each. 60 callers write bundles of 800 KB, and 12 read results of 80 MB. The peaks were 514 to 575 MiB, in 3 of 3 runs.
+
+No single exception of the manual exceeded the bound. Each of these is one run, with full caches:
+
+| Load on nodes of 512 MiB | Peak, MiB |
+|---|---|
+| The writes alone, with 36, 120 or 300 replicas per node | 387, 394, 408 |
+| 900 connections that each sent a head of 50 KB and a body of 1 MB, over HTTP/1.1 or HTTP/2 | 238, 252 |
+| The reads alone, on one node or on three | 314, 460 |
+| Writes and reads, with 3 or 36 replicas per node | 452, 497 |
+
+**Cause.** A result counts as at most half of its share, so that an idle node can return any valid one. One of 80 MB therefore counts as 16 MiB at the replica and 13 MiB at the gateway, and a node can have
+both roles at once. Also, the minimums of all shares of such a node add up to over 650 MiB.
+
+**Attempt.** With an allocator that returns freed memory at once (`dirty_decay_ms:0`), the peak still reached 512 MiB within 70 s, so the excess is live memory. A limit on the replicas of a node would not
+remove it, and counting a result in full would refuse valid reads for good.
+
+**Fix.** Send a large result in parts from one snapshot, under the gateway's flow control. That needs new messages.
