@@ -10,7 +10,9 @@ use kuroshio_progress::print_notice;
 use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH};
 use serde::{Deserialize, Serialize};
 
+use crate::chain::ChainState;
 use crate::connection::is_retryable;
+use crate::deletion::Evidence;
 use crate::{Chain, Connection, Manifest, Scope};
 
 /// The fields of an [`ExportedToken`].
@@ -18,6 +20,7 @@ use crate::{Chain, Connection, Manifest, Scope};
 pub(crate) struct StoredToken {
     record: Option<String>,
     issued_at_ms: u64,
+    /// It is cleared if the source's catalog has lost `record`.
     database_names: Vec<String>,
 }
 
@@ -34,9 +37,23 @@ impl StoredToken {
     }
 }
 
-pub(crate) fn split_token(token: ExportedToken) -> (String, StoredToken) {
-    let ExportedToken { id, record, issued_at_ms, database_names } = token;
-    (id, StoredToken { record, issued_at_ms, database_names })
+/// Replaces the `previous` listing of all tokens by that of `tokens`, and returns the records to store for it.
+pub(crate) fn replace_token_listing(
+    previous: &mut BTreeMap<String, StoredToken>,
+    tokens: Vec<ExportedToken>,
+) -> Vec<(String, StoredToken)> {
+    let split_token = |ExportedToken { id, record, issued_at_ms, database_names }| {
+        (id, StoredToken { record, issued_at_ms, database_names })
+    };
+    let earlier = std::mem::replace(previous, tokens.into_iter().map(split_token).collect());
+    let mut records = Vec::new();
+    for (id, token) in earlier {
+        if previous.get(&id).is_none_or(|listed| *listed != token && !listed.is_successor_of(&token)) {
+            records.push((id, StoredToken { database_names: Vec::new(), ..token }));
+        }
+    }
+    records.extend(previous.clone());
+    records
 }
 
 /// A token that is not revoked.
@@ -46,6 +63,8 @@ struct ValidToken {
     record: TokenRecord,
     /// Whether it comes from the cluster that is restored to, instead of the backup.
     is_live: bool,
+    /// Whether the backup has it from a history that the source's catalog has lost.
+    is_lost: bool,
 }
 
 impl ValidToken {
@@ -53,7 +72,12 @@ impl ValidToken {
         let decode_token = |token: &ExportedToken| {
             let record = TokenRecord::from_export(&token.id, token.record.as_ref()?);
             let exported = ExportedToken { database_names: Vec::new(), ..token.clone() };
-            Some(record.map(|record| Self { exported, record, is_live }))
+            Some(record.map(|record| Self {
+                exported,
+                record,
+                is_live,
+                is_lost: token.database_names.is_empty(),
+            }))
         };
         Ok(tokens.iter().filter_map(decode_token).collect::<Result<_, _>>()?)
     }
@@ -76,8 +100,33 @@ pub struct KeptTokens {
     named_tokens: HashMap<String, Vec<ValidToken>>,
     /// By name and incarnation, the creation times of the deleted databases whose tombstones the cluster has.
     creation_times_ms: HashMap<(String, u64), u64>,
-    /// By name and incarnation, the results of [`get_source_times_ms`] for all chains.
-    source_times_ms: HashMap<(String, u64), Vec<RangeInclusive<u64>>>,
+    /// By name and incarnation, the sources of all chains.
+    sources: HashMap<(String, u64), Vec<Source>>,
+}
+
+/// What one chain, or all that overlap it, show about their database.
+struct Source {
+    /// The result of [`get_source_times_ms`], up to the deletion if the backup has seen the tombstone.
+    times_ms: RangeInclusive<u64>,
+    /// Whether the backup's last listing had the database, and so saw it in the history of its tokens.
+    is_listed: bool,
+}
+
+impl Source {
+    fn from_chain(manifest: &Manifest, chain: &Chain) -> Self {
+        let (start_ms, end_ms) = get_source_times_ms(chain).into_inner();
+        let deletion = manifest.deletions.get(&chain.database).into_iter().flatten().find(|deletion| {
+            deletion.evidence == Evidence::Tombstone
+                && [deletion.first_incarnation, deletion.incarnation].map(Some)
+                    == [chain.get_incarnation(); 2]
+                && deletion.absent_at_ms < end_ms
+        });
+        let is_lagging = manifest.progress.lagging_names.binary_search(&chain.database).is_ok();
+        Self {
+            times_ms: start_ms..=deletion.map_or(0, |deletion| deletion.deleted_at_ms).max(end_ms),
+            is_listed: chain.state == ChainState::Open && !is_lagging,
+        }
+    }
 }
 
 /// Returns the times from the earliest possible creation of the source of `chain` to the last at which its cluster is known
@@ -199,10 +248,10 @@ impl KeptTokens {
         }
         let creation_times_ms =
             if is_same_cluster { fetch_creation_times(connection).await? } else { HashMap::new() };
-        let mut source_times_ms = HashMap::<_, Vec<_>>::new();
+        let mut sources = HashMap::<_, Vec<_>>::new();
         for chain in manifest.chains.values().filter(|chain| named_tokens.contains_key(&chain.database)) {
             let key = (chain.database.clone(), chain.get_incarnation().unwrap_or_default());
-            source_times_ms.entry(key).or_default().push(get_source_times_ms(chain));
+            sources.entry(key).or_default().push(Source::from_chain(manifest, chain));
         }
         Ok(Self {
             invalidations,
@@ -210,27 +259,51 @@ impl KeptTokens {
             is_same_cluster,
             named_tokens,
             creation_times_ms,
-            source_times_ms,
+            sources,
         })
     }
 
+    /// Returns the source of `chain`, which has `incarnation`, and whether the backup has another database with that number.
+    fn merge_sources(&self, chain: &Chain, incarnation: u64) -> (Source, bool) {
+        let mut source = Source { times_ms: get_source_times_ms(chain), is_listed: false };
+        let (own_times_ms, mut is_number_repeated) = (source.times_ms.clone(), false);
+        for Source { times_ms, is_listed } in
+            self.sources.get(&(chain.database.clone(), incarnation)).into_iter().flatten()
+        {
+            if times_ms.end() < own_times_ms.start() || own_times_ms.end() < times_ms.start() {
+                is_number_repeated = true;
+            } else {
+                source.times_ms = *own_times_ms.start()..=*times_ms.end().max(source.times_ms.end());
+                source.is_listed |= is_listed;
+            }
+        }
+        (source, is_number_repeated)
+    }
+
     /// Returns whether `token` is known to belong to the source of `chain`, which has `incarnation`. The number alone does not
-    /// show that: a catalog that has lost commits, or has started again on empty disks, may issue it to another database.
+    /// show that: a catalog that has lost commits, or has started again on empty disks, may issue it to another database. But
+    /// whatever it does after losing the source is later than the end of the chain.
     fn is_token_of_source(&self, token: &ValidToken, chain: &Chain, incarnation: u64) -> bool {
-        let (name, times_ms) = (&chain.database, get_source_times_ms(chain));
-        if !token.record.has_been_bound_to(name, Incarnation(incarnation)) {
+        let (name, record) = (&chain.database, &token.record);
+        if !record.has_been_bound_to(name, Incarnation(incarnation)) || token.is_live && !self.is_same_cluster
+        {
             return false;
         }
-        let (key, origin_time_ms) = ((name.clone(), incarnation), token.record.get_origin_time_ms(name));
-        if token.is_live {
-            // Whatever a cluster creates after losing the source is later than the end of the chain.
-            let time_ms = self.creation_times_ms.get(&key).copied().unwrap_or(origin_time_ms);
-            return self.is_same_cluster && time_ms <= *times_ms.end();
+        let (Source { times_ms, is_listed }, is_number_repeated) = self.merge_sources(chain, incarnation);
+        if token.is_live
+            && let Some(time_ms) = self.creation_times_ms.get(&(name.clone(), incarnation))
+        {
+            return time_ms <= times_ms.end();
         }
-        let is_other_database =
-            |other: &RangeInclusive<u64>| other.end() < times_ms.start() || times_ms.end() < other.start();
-        let is_number_repeated = self.source_times_ms.get(&key).into_iter().flatten().any(is_other_database);
-        !is_number_repeated || times_ms.contains(&origin_time_ms)
+        let binding_time_ms = record.find_binding_time_ms(name, Incarnation(incarnation));
+        let time_ms = binding_time_ms.unwrap_or(record.issued_at_ms);
+        if !token.is_live && (token.is_lost || is_number_repeated) {
+            return times_ms.contains(&time_ms);
+        }
+        // A token from before the creation may have got its binding at any later time, by a recreation or a restore.
+        let is_bound_by_then =
+            binding_time_ms.is_some() || Incarnation(incarnation).is_first() || time_ms >= *times_ms.start();
+        is_bound_by_then && time_ms <= *times_ms.end() || !token.is_live && is_listed
     }
 
     /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. Warns of the
@@ -245,16 +318,13 @@ impl KeptTokens {
         let source_incarnation =
             chain.get_incarnation().expect("a backup with tokens or a cluster id identifies its sources");
         let tokens = self.named_tokens.get(name).map_or(&[][..], Vec::as_slice);
-        // The backup's record of a token has the incarnations of the source's history, and the live one may have others.
-        let stored_ids =
-            BTreeSet::from_iter(tokens.iter().filter(|token| !token.is_live).map(|token| &token.record.id));
         let mut unbound_ids = BTreeSet::from_iter(tokens.iter().map(|token| &token.record.id));
-        let (mut source_tokens, mut other_tokens) = (Vec::new(), Vec::new());
+        let (mut source_tokens, mut other_tokens) = (BTreeMap::new(), Vec::new());
         for token in tokens {
-            let is_of_source = !(token.is_live && stored_ids.contains(&token.record.id))
-                && self.is_token_of_source(token, chain, source_incarnation);
+            let is_of_source = self.is_token_of_source(token, chain, source_incarnation);
             if is_of_source {
-                source_tokens.push(token.exported.clone());
+                // The backup's record precedes the live one, and may have a later secret.
+                source_tokens.entry(&token.record.id).or_insert_with(|| token.exported.clone());
             } else if !token.is_live {
                 other_tokens.push(token.exported.clone());
             }
@@ -271,9 +341,10 @@ impl KeptTokens {
             );
         }
         let source_time_ms = chain.get_first_state().time_ms.min(*get_source_times_ms(chain).end());
+        let source_time_ms = if self.is_same_cluster { source_time_ms } else { 0 };
         let rebinding = Rebinding { name: name.clone(), source_incarnation, incarnation, source_time_ms };
         import_tokens(connection, &other_tokens, None).await?;
-        import_tokens(connection, &source_tokens, Some(rebinding)).await
+        import_tokens(connection, &Vec::from_iter(source_tokens.into_values()), Some(rebinding)).await
     }
 }
 

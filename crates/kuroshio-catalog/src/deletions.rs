@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
-use kuroshio_proto::{DatabaseHead, INCARNATIONS_PER_CATALOG_LOSS, Operation, Response};
+use kuroshio_proto::{DatabaseHead, Operation, Response};
 
 use crate::heads::HEAD_TIMEOUT;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
@@ -28,8 +28,8 @@ impl DatabaseRecord {
     /// Returns the latest incarnation of the name whose deletion has begun. After a recreation, that is the number before
     /// the record's, also if a loss of the catalog has made it skip numbers.
     pub fn get_deleted_incarnation(&self) -> Option<Incarnation> {
-        let Incarnation(number) = self.get_current_or_next_incarnation();
-        (!number.is_multiple_of(INCARNATIONS_PER_CATALOG_LOSS)).then(|| Incarnation(number - 1))
+        let next = self.get_current_or_next_incarnation();
+        (!next.is_first()).then(|| Incarnation(next.0 - 1))
     }
 
     /// Returns whether the record is the tombstone of an unfinished restore or import.
@@ -88,6 +88,8 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
+    use kuroshio_proto::INCARNATIONS_PER_CATALOG_LOSS;
+
     use super::*;
     use crate::fixtures::build_record;
 

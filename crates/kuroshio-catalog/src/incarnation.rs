@@ -45,6 +45,11 @@ impl Incarnation {
         Self(self.0 + 1)
     }
 
+    /// Returns whether it is that of a name's first database, which no recreation has.
+    pub fn is_first(self) -> bool {
+        self.0.is_multiple_of(INCARNATIONS_PER_CATALOG_LOSS)
+    }
+
     /// Returns the losses of the catalog before the creation.
     pub(crate) fn get_loss_count(self) -> u64 {
         self.0 / INCARNATIONS_PER_CATALOG_LOSS

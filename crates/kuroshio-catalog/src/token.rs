@@ -183,12 +183,12 @@ pub struct TokenRecord {
     pub(crate) former_bindings: Vec<FormerBinding>,
 }
 
-/// A database of this cluster from which a restore has rebound a token.
+/// A database of this cluster from which, or to which, a restore has rebound a token.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FormerBinding {
     pub name: String,
     pub incarnation: Incarnation,
-    /// See [`crate::Rebinding::source_time_ms`].
+    /// A Unix time at which that database existed, or 0 if it is unknown.
     pub source_time_ms: u64,
 }
 

@@ -14,8 +14,8 @@ use crate::{Catalog, DatabaseScope, Incarnation, TokenRecord};
 
 /// The binding of an imported scope whose database is not restored. No revision belongs to it.
 const UNRESTORED: Incarnation = Incarnation(Incarnation::UNKNOWN.0 - 1);
-/// The former bindings that a token keeps for one name: the first, and the latest others.
-const MAX_FORMER_BINDING_COUNT: usize = 8;
+/// The bindings that a token records for one name: the first, the current one, and the latest others.
+const MAX_FORMER_BINDING_COUNT: usize = 9;
 
 /// A token as a backup stores it. It has the hash of the secret, and not the secret.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -37,7 +37,7 @@ pub struct Rebinding {
     pub name: String,
     /// The incarnation in the backup's cluster.
     pub source: Incarnation,
-    /// A Unix time at which the source existed, or 0 if it is unknown.
+    /// A Unix time at which the source existed in this cluster, or 0 if there is no known one.
     pub source_time_ms: u64,
     /// The incarnation in this cluster.
     pub copy: Incarnation,
@@ -88,12 +88,12 @@ impl TokenRecord {
                 .any(|former| former.name == name && former.incarnation == incarnation)
     }
 
-    /// Returns the earliest known time of the token, or of a database of `name` whose copy it has followed. A loss of the
-    /// catalog's commits after that time has not given the token an incarnation of the lost history.
-    pub fn get_origin_time_ms(&self, name: &str) -> u64 {
-        let bindings =
-            self.former_bindings.iter().filter(|former| former.name == name && former.source_time_ms > 0);
-        bindings.map(|former| former.source_time_ms).fold(self.issued_at_ms, u64::min)
+    /// Returns a time at which `incarnation` of `name` existed in the history of the token's binding to it, if a restore has
+    /// recorded one.
+    pub fn find_binding_time_ms(&self, name: &str, incarnation: Incarnation) -> Option<u64> {
+        let mut bindings = self.former_bindings.iter();
+        let binding = bindings.find(|former| former.name == name && former.incarnation == incarnation)?;
+        Some(binding.source_time_ms).filter(|&time_ms| time_ms > 0)
     }
 
     /// Unlike a recreation, it keeps the kind of each scope: a copy has the request records of its source.
@@ -111,14 +111,21 @@ impl TokenRecord {
         }
     }
 
-    fn add_former_binding(&mut self, binding: FormerBinding) {
+    /// A known binding keeps the earlier time.
+    fn record_binding(&mut self, name: &str, incarnation: Incarnation, source_time_ms: u64) {
         let bindings = &mut self.former_bindings;
-        let indexes =
-            Vec::from_iter((0..bindings.len()).filter(|&index| bindings[index].name == binding.name));
+        if let Some(known) =
+            bindings.iter_mut().find(|known| known.name == name && known.incarnation == incarnation)
+        {
+            let times_ms = [known.source_time_ms, source_time_ms].into_iter();
+            known.source_time_ms = times_ms.filter(|&time_ms| time_ms > 0).min().unwrap_or(0);
+            return;
+        }
+        let indexes = Vec::from_iter((0..bindings.len()).filter(|&index| bindings[index].name == name));
         if indexes.len() >= MAX_FORMER_BINDING_COUNT {
             bindings.remove(indexes[1]);
         }
-        bindings.push(binding);
+        bindings.push(FormerBinding { name: name.into(), incarnation, source_time_ms });
     }
 
     /// The incarnations of another cluster identify no database of this one.
@@ -131,12 +138,13 @@ impl TokenRecord {
     }
 }
 
-/// Returns the result of importing `exported` into a catalog of `cluster_version` that has `current`.
+/// Returns the result of importing `exported` into a catalog of `cluster_version` that has `current` at `now_ms`.
 fn merge_token(
     exported: &TokenRecord,
     current: Option<&TokenRecord>,
     rebinding: Option<&Rebinding>,
     cluster_version: ProtocolVersion,
+    now_ms: u64,
 ) -> TokenRecord {
     let mut token = exported.clone();
     match current {
@@ -153,12 +161,11 @@ fn merge_token(
         && let Some(bound) = token.find_binding(name).filter(|&bound| bound == UNRESTORED || bound < copy)
     {
         token.bind_to_copy(name, copy);
-        if bound != UNRESTORED && cluster_version >= ProtocolVersion::V8 {
-            token.add_former_binding(FormerBinding {
-                name: name.clone(),
-                incarnation: bound,
-                source_time_ms,
-            });
+        if cluster_version >= ProtocolVersion::V8 {
+            if bound != UNRESTORED {
+                token.record_binding(name, bound, if bound == source { source_time_ms } else { 0 });
+            }
+            token.record_binding(name, copy, now_ms);
         }
     }
     token
@@ -188,9 +195,10 @@ impl Catalog {
                 None => None,
             };
             let current_token = current.as_ref().map(|current| &*current.record);
+            let (version, now_ms) = (self.get_cluster_version(), self.estimate_time_ms());
             let token = exported
                 .as_ref()
-                .map(|exported| merge_token(exported, current_token, rebinding, self.get_cluster_version()));
+                .map(|exported| merge_token(exported, current_token, rebinding, version, now_ms));
             if token.is_some() && token.as_ref() == current_token {
                 return Ok(false);
             }
@@ -234,7 +242,7 @@ mod tests {
             (build_rebinding(0, 3), Incarnation(3)),
             (build_rebinding(0, 2), Incarnation(3)),
         ] {
-            let token = merge_token(&exported, current.as_ref(), rebinding.as_ref(), ProtocolVersion::V8);
+            let token = merge_token(&exported, current.as_ref(), rebinding.as_ref(), ProtocolVersion::V8, 9);
             assert_eq!(current.insert(token).find_binding("game"), Some(expected), "{rebinding:?}");
         }
     }
@@ -244,7 +252,7 @@ mod tests {
         for (version, last_copy) in [(ProtocolVersion::FIRST, 1), (ProtocolVersion::V8, 20)] {
             let mut token = TokenRecord::clone(&issue_token(1).record);
             for copy in 1..=20 {
-                token = merge_token(&token, Some(&token), build_rebinding(0, copy).as_ref(), version);
+                token = merge_token(&token, Some(&token), build_rebinding(0, copy).as_ref(), version, 9);
                 token = codec::decode(&codec::encode(&token)).unwrap();
             }
             assert_eq!(token.find_binding("game"), Some(Incarnation(last_copy)));
@@ -252,23 +260,35 @@ mod tests {
                 token.former_bindings.len(),
                 if last_copy == 1 { 0 } else { MAX_FORMER_BINDING_COUNT }
             );
-            assert_eq!(merge_token(&token, Some(&token), build_rebinding(21, 22).as_ref(), version), token);
-            assert_eq!(merge_token(&token, None, None, version).former_bindings, []);
+            assert_eq!(
+                merge_token(&token, Some(&token), build_rebinding(21, 22).as_ref(), version, 9),
+                token
+            );
+            assert_eq!(merge_token(&token, None, None, version, 9).former_bindings, []);
         }
     }
 
     #[test]
-    fn origin_time_is_that_of_the_restored_source() {
-        let token = TokenRecord { issued_at_ms: 9, ..TokenRecord::clone(&issue_token(1).record) };
-        let token = merge_token(&token, Some(&token), build_rebinding(0, 1).as_ref(), ProtocolVersion::V8);
-        assert_eq!(["game", "other"].map(|name| token.get_origin_time_ms(name)), [5, 9]);
+    fn each_binding_has_a_time_of_its_own_database() {
+        let exported = TokenRecord::clone(&issue_token(1).record);
+        let rebind_token = |current: Option<&TokenRecord>, copy, now_ms| {
+            merge_token(&exported, current, build_rebinding(0, copy).as_ref(), ProtocolVersion::V8, now_ms)
+        };
+        let list_times_ms = |token: &TokenRecord| {
+            [0, 1, 2].map(|number| token.find_binding_time_ms("game", Incarnation(number)))
+        };
+        let token = rebind_token(Some(&rebind_token(Some(&exported), 1, 10)), 2, 20);
+        assert_eq!(list_times_ms(&token), [Some(5), Some(10), Some(20)]);
+        assert_eq!(token.find_binding_time_ms("other", Incarnation(0)), None);
+        // The source of an imported token is no database of this catalog.
+        assert_eq!(list_times_ms(&rebind_token(None, 0, 30)), [Some(30), None, None]);
     }
 
     #[test]
     fn later_secret_wins_in_either_order() {
         let earlier = TokenRecord::clone(&issue_token(1).record);
         let later = TokenRecord { issued_at_ms: 1, ..TokenRecord::clone(&issue_token(2).record) };
-        assert_eq!(merge_token(&earlier, Some(&later), None, ProtocolVersion::V8).hash, later.hash);
-        assert_eq!(merge_token(&later, Some(&earlier), None, ProtocolVersion::V8).hash, later.hash);
+        assert_eq!(merge_token(&earlier, Some(&later), None, ProtocolVersion::V8, 9).hash, later.hash);
+        assert_eq!(merge_token(&later, Some(&earlier), None, ProtocolVersion::V8, 9).hash, later.hash);
     }
 }

@@ -16,7 +16,7 @@ use crate::connection::{RETRY_DELAY, is_retryable};
 use crate::record::Record;
 use crate::settings::SourceSettings;
 use crate::sole_source::describe_deleted_source;
-use crate::tokens::split_token;
+use crate::tokens::replace_token_listing;
 
 /// The longest mean pause between the fetches of two databases.
 const MAX_FETCH_SPACING: Duration = Duration::from_millis(1);
@@ -93,9 +93,11 @@ impl Reader {
         // A gateway may not have learned of the cluster version at which another has listed the deletions.
         let catalog_time_ms = catalog_time_ms.filter(|_| has_deletions || !self.has_all_deletions);
         (self.listed_at, self.has_unreported_progress) = (Some(start_time), true);
-        self.token_checksum = token_checksum.unwrap_or(0);
-        for (id, token) in tokens.into_iter().map(split_token) {
-            self.queue.send_record(Record::Token(id, token), None);
+        let token_checksum = token_checksum.unwrap_or(0);
+        if std::mem::replace(&mut self.token_checksum, token_checksum) != token_checksum {
+            for (id, token) in replace_token_listing(&mut self.tokens, tokens) {
+                self.queue.send_record(Record::Token(id, token), None);
+            }
         }
         databases.into_iter().try_for_each(|database| self.update_cursor(database, start_time))?;
         if catalog_time_ms.is_some() || self.is_sole() {

@@ -33,6 +33,7 @@ use crate::deletion::Deletion;
 use crate::object::ObjectDirectory;
 use crate::record::{Progress, Record};
 use crate::settings::SourceSettings;
+use crate::tokens::StoredToken;
 use crate::{Connection, Manifest, Scope};
 
 const SOLE_DATABASE_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,6 +74,8 @@ pub(crate) struct Reader {
     /// Whether `deletions` lacks none from before `catalog_time_ms`.
     has_all_deletions: bool,
     token_checksum: u64,
+    /// The tokens of the latest listing, or at first those of the backup.
+    tokens: BTreeMap<String, StoredToken>,
     has_unreported_progress: bool,
     next_pass_time: Instant,
     clock_poll_count: u32,
@@ -132,6 +135,7 @@ impl Reader {
                 .collect(),
             has_all_deletions: manifest.has_all_deletions,
             token_checksum: 0,
+            tokens: manifest.tokens.clone(),
             has_unreported_progress: false,
             next_pass_time: Instant::now(),
             clock_poll_count: 0,
