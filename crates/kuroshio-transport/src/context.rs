@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use kuroshio_proto::NodeId;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::MessageHandler;
@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub local_address: SocketAddr,
     pub handler: Arc<dyn MessageHandler>,
     pub tls: RwLock<TlsConfigs>,
+    /// The number of reloads that have removed an authority. A connection reads it before `tls`, and ends when it changes.
+    pub trust_generation: watch::Sender<u64>,
     pub addresses: RwLock<HashMap<NodeId, String>>,
     pub resolver: Resolver,
     /// The nodes that this one has had a reason to contact, or that have contacted it.
@@ -72,6 +74,23 @@ impl Context {
         if let Some(tasks) = self.tasks.lock().as_mut() {
             while tasks.try_join_next().is_some() {}
             tasks.spawn_on(task, runtime);
+        }
+    }
+
+    pub fn get_trust_generation(&self) -> u64 {
+        *self.trust_generation.borrow()
+    }
+
+    /// Runs `connection` until it ends, or the [`Self::trust_generation`] differs from `generation`, which is `Ok`.
+    pub async fn run_while_trusted(
+        &self,
+        generation: u64,
+        connection: impl Future<Output = Result<(), ConnectionError>>,
+    ) -> Result<(), ConnectionError> {
+        let mut generations = self.trust_generation.subscribe();
+        tokio::select! {
+            result = connection => result,
+            _ = generations.wait_for(|&current| current != generation) => Ok(()),
         }
     }
 

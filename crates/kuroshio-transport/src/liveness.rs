@@ -58,9 +58,15 @@ impl Context {
             let (context, link) = (self.clone(), Arc::<ProbeLink>::default());
             let task_link = link.clone();
             self.spawn_task_on(&self.liveness.runtime, async move {
-                if let Err(error) = context.send_probes(node, &task_link).await {
-                    tracing::debug!(peer = %node, "the connection for liveness probes ended: {error}");
-                }
+                let error = loop {
+                    let probes = context.send_probes(node, &task_link);
+                    if let Err(error) =
+                        context.run_while_trusted(context.get_trust_generation(), probes).await
+                    {
+                        break error;
+                    }
+                };
+                tracing::debug!(peer = %node, "the connection for liveness probes ended: {error}");
                 context.liveness.links.lock().remove(&node);
                 task_link.answers.send_replace(None);
             });
@@ -99,6 +105,7 @@ impl Context {
         receiver.await.unwrap_or(PeerLiveness::Inconclusive)
     }
 
+    /// Returns `Ok` if the peer asks for a new handshake.
     async fn send_probes(&self, node: NodeId, link: &ProbeLink) -> Result<(), ConnectionError> {
         let address = self.addresses.read().get(&node).cloned().ok_or(ConnectionError::Closed)?;
         let (mut stream, process_id) =
@@ -112,27 +119,32 @@ impl Context {
             link.answers.send_replace(Some(progress));
             tokio::select! {
                 () = link.probe_signal.notified() => {}
-                _ = stream.read_u8() => return Err(ConnectionError::Closed),
+                result = stream.read_u8() => return result.map(drop).map_err(|_| ConnectionError::Closed),
             }
         }
     }
 
     /// Moves `stream`, which an event loop has accepted from `node`, to the liveness thread.
-    pub(crate) fn accept_probes(self: &Arc<Self>, node: NodeId, stream: Stream) {
+    pub(crate) fn accept_probes(self: &Arc<Self>, node: NodeId, mut stream: Stream, trust_generation: u64) {
         let context = self.clone();
         self.spawn_task_on(&self.liveness.runtime, async move {
-            if let Err(error) = context.answer_probes(node, stream).await {
+            let answers = async {
+                context.run_while_trusted(trust_generation, context.answer_probes(node, &mut stream)).await?;
+                // A byte that answers no probe asks for a new handshake.
+                context.write_liveness_message(node, &mut stream, &[0]).await
+            };
+            if let Err(error) = answers.await {
                 tracing::debug!(peer = %node, "the peer's connection for liveness probes ended: {error}");
             }
         });
     }
 
-    async fn answer_probes(&self, node: NodeId, mut stream: Stream) -> Result<(), ConnectionError> {
+    async fn answer_probes(&self, node: NodeId, stream: &mut Stream) -> Result<(), ConnectionError> {
         stream.get_mut().0.get_mut().move_to_current_runtime()?;
         loop {
             stream.read_u8().await?;
             let progress = self.handler.read_busy_progress().map_or(0, |progress| progress.max(1));
-            self.write_liveness_message(node, &mut stream, &progress.to_be_bytes()).await?;
+            self.write_liveness_message(node, stream, &progress.to_be_bytes()).await?;
         }
     }
 

@@ -274,7 +274,7 @@ impl PeerState {
         }
     }
 
-    fn signal_connections(&self) {
+    pub fn signal_connections(&self) {
         self.channels
             .iter()
             .flat_map(|channel| &channel.connections)

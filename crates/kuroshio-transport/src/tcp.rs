@@ -124,9 +124,10 @@ pub(crate) async fn connect_to_peer(
     channel: Channel,
     address: SocketAddr,
 ) -> Result<(), ConnectionError> {
+    let trust_generation = context.get_trust_generation();
     let (stream, process_id) = open_stream(context, peer.node, channel as u8, address).await?;
     context.check_revocation(peer.node)?;
-    Connection::start_task(context, peer.clone(), process_id, channel, stream, true);
+    Connection::start_task(context, peer.clone(), process_id, channel, stream, true, trust_generation);
     Ok(())
 }
 
@@ -275,6 +276,7 @@ pub(crate) async fn accept_connections(context: Arc<Context>, listener: TcpListe
 }
 
 async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), ConnectionError> {
+    let trust_generation = context.get_trust_generation();
     let acceptor = TlsAcceptor::from(context.tls.read().server.clone());
     let mut stream =
         acceptor.accept(configure_socket(context, socket)?).await.map_err(convert_handshake_error)?;
@@ -299,9 +301,9 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     }
     answer_handshake(context, &mut stream, CONFIRMATION_BYTE).await?;
     if let Some(channel) = channel {
-        Connection::start_task(context, peer, process_id, channel, stream, false);
+        Connection::start_task(context, peer, process_id, channel, stream, false, trust_generation);
     } else if channel_byte == LIVENESS_CHANNEL_BYTE {
-        context.accept_probes(node, stream);
+        context.accept_probes(node, stream, trust_generation);
     }
     Ok(())
 }
@@ -318,6 +320,8 @@ struct Connection {
     channel: Channel,
     signal: Arc<ConnectionSignal>,
     is_initiator: bool,
+    /// The [`Context::trust_generation`] before the handshake.
+    trust_generation: u64,
     /// Whether bytes were sent or received since the last idle check.
     has_traffic: AtomicBool,
     /// Whether the peer has closed its direction in an orderly way.
@@ -332,6 +336,7 @@ impl Connection {
         channel: Channel,
         stream: Stream,
         is_initiator: bool,
+        trust_generation: u64,
     ) {
         let signal = Arc::<ConnectionSignal>::default();
         context.set_replaced(false);
@@ -344,6 +349,7 @@ impl Connection {
             channel,
             signal,
             is_initiator,
+            trust_generation,
             has_traffic: AtomicBool::new(false),
             is_peer_closed: AtomicBool::new(false),
         };
@@ -425,7 +431,9 @@ impl Connection {
                 if state.process_id != Some(self.process_id) {
                     return Err(ConnectionError::ReplacedProcess(self.peer.node));
                 }
-                let is_closing = state.is_removed || self.is_peer_closed.load(Ordering::Relaxed);
+                let is_closing = state.is_removed
+                    || self.trust_generation != self.context.get_trust_generation()
+                    || self.is_peer_closed.load(Ordering::Relaxed);
                 if is_closing && multiplexer.is_empty() {
                     return Ok(());
                 }

@@ -27,6 +27,7 @@ pub(crate) struct TlsConfigs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub protocol_versions: Vec<ProtocolVersion>,
+    roots: Arc<RootCertStore>,
 }
 
 impl TlsConfigs {
@@ -42,7 +43,7 @@ impl TlsConfigs {
             .map_err(TransportError::map_credentials_error("key_pem"))?;
 
         let server_verifier = build_server_verifier(roots.clone())?;
-        let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+        let client_verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(TransportError::map_credentials_error("authority_pem"))?;
         server_verifier
@@ -65,9 +66,14 @@ impl TlsConfigs {
         client.resumption = Resumption::disabled();
         server.send_tls13_tickets = 0;
         let mut configs =
-            Self { client: Arc::new(client), server: Arc::new(server), protocol_versions: Vec::new() };
+            Self { client: Arc::new(client), server: Arc::new(server), protocol_versions: Vec::new(), roots };
         configs.set_protocol_versions(protocol_versions);
         Ok(configs)
+    }
+
+    /// Returns whether it trusts every authority of `other`.
+    pub fn contains_authorities(&self, other: &Self) -> bool {
+        other.roots.roots.iter().all(|root| self.roots.roots.contains(root))
     }
 
     pub fn set_protocol_versions(&mut self, versions: Vec<ProtocolVersion>) {

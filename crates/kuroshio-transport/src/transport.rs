@@ -117,6 +117,7 @@ impl Transport {
             local_address: listener.local_addr().map_err(map_listen_error)?,
             handler,
             tls: RwLock::new(tls),
+            trust_generation: Default::default(),
             addresses: RwLock::default(),
             resolver: Resolver::default(),
             peers: RwLock::default(),
@@ -256,10 +257,17 @@ impl Transport {
         self.context.send_faults.write().set_delay(&self.context, delay);
     }
 
-    /// Uses `credentials` for future handshakes. Established connections continue.
+    /// Uses `credentials` for future handshakes. If they lack a previous authority, all connections close in an orderly way.
     pub fn set_credentials(&self, credentials: NodeCredentials) -> Result<(), TransportError> {
         let mut tls = self.context.tls.write();
-        *tls = TlsConfigs::new(self.context.node, &credentials, tls.protocol_versions.clone())?;
+        let next = TlsConfigs::new(self.context.node, &credentials, tls.protocol_versions.clone())?;
+        let is_trust_kept = next.contains_authorities(&tls);
+        *tls = next;
+        drop(tls);
+        if !is_trust_kept {
+            self.context.trust_generation.send_modify(|generation| *generation += 1);
+            self.context.peers.read().values().for_each(|peer| peer.state.lock().signal_connections());
+        }
         Ok(())
     }
 

@@ -187,10 +187,11 @@ impl Driver {
         let address = incoming.remote_address();
         let default_source_ip = self.socket.find_default_source_ip(address).ok();
         let source_ip = incoming.local_ip().filter(|&dialed_ip| Some(dialed_ip) != default_source_ip);
+        let trust_generation = self.environment.context.get_trust_generation();
         let config = build_server_config(&self.environment.context, &self.transport_config);
         match self.endpoint.accept(incoming, now, &mut self.environment.packet_buffer, Some(config)) {
             Ok((handle, connection)) => {
-                self.insert_link(handle, node, connection, None).source_ip = source_ip
+                self.insert_link(handle, node, connection, None, trust_generation).source_ip = source_ip
             }
             Err(error) => {
                 tracing::warn!(%address, "refused a QUIC connection: {}", convert_quic_error(error.cause));
@@ -203,9 +204,12 @@ impl Driver {
 
     fn open_connection(&mut self, request: ConnectRequest) {
         let node = request.peer.node;
+        let trust_generation = self.environment.context.get_trust_generation();
         let config = build_client_config(&self.environment.context, &self.transport_config);
         match self.endpoint.connect(Instant::now(), config, request.address, &format_certificate_name(node)) {
-            Ok((handle, connection)) => _ = self.insert_link(handle, node, connection, Some(request)),
+            Ok((handle, connection)) => {
+                _ = self.insert_link(handle, node, connection, Some(request), trust_generation)
+            }
             Err(error) => request.complete_request(Err(error.into())),
         }
     }
@@ -216,10 +220,11 @@ impl Driver {
         node: NodeId,
         connection: Connection,
         request: Option<ConnectRequest>,
+        trust_generation: u64,
     ) -> &mut Link {
         self.emulator.record_peer(connection.remote_address(), node.get_region());
         let signal = ConnectionSignal::new(self.waker.clone());
-        let link = Link::new(Instant::now(), node, connection, signal, request);
+        let link = Link::new(Instant::now(), node, connection, signal, request, trust_generation);
         self.links.entry(handle).insert_entry(link).into_mut()
     }
 

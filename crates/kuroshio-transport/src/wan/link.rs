@@ -71,6 +71,8 @@ pub(super) struct Link {
     pub has_input: bool,
     /// The address that the peer dialed, if the routing table would choose another. A peer ignores replies from that one.
     pub source_ip: Option<IpAddr>,
+    /// The [`Context::trust_generation`] before the handshake.
+    trust_generation: u64,
     phase: Phase,
     pub created_at: Instant,
     has_received_packet: bool,
@@ -83,6 +85,7 @@ impl Link {
         connection: Connection,
         signal: ConnectionSignal,
         request: Option<ConnectRequest>,
+        trust_generation: u64,
     ) -> Self {
         let has_received_packet = request.is_none();
         let phase = Phase::Handshaking(request);
@@ -93,6 +96,7 @@ impl Link {
             deadline: now,
             has_input: false,
             source_ip: None,
+            trust_generation,
             phase,
             created_at: now,
             has_received_packet,
@@ -147,6 +151,11 @@ impl Link {
         now: Instant,
         environment: &LinkEnvironment,
     ) -> Result<bool, ConnectionError> {
+        if self.trust_generation != environment.context.get_trust_generation()
+            && !matches!(self.phase, Phase::Closed)
+        {
+            return Ok(false);
+        }
         let mut has_stream_event = false;
         while let Some(event) = self.connection.poll() {
             match event {

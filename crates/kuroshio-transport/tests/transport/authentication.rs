@@ -198,6 +198,34 @@ async fn uses_rotated_credentials_for_new_connections() {
 }
 
 #[tokio::test]
+async fn closes_the_connections_of_a_retired_authority() {
+    for (peer, is_peer_rotated) in PEERS.into_iter().flat_map(|peer| [(peer, false), (peer, true)]) {
+        let (local, remote) = start_pair(peer, |_| {});
+        remote.add_peer(&local);
+        remote.deliver_text(&local, "before rotation").await;
+        let authority = ClusterAuthority::generate().unwrap();
+        if is_peer_rotated {
+            let mut credentials = authority.issue_node_credentials(peer).unwrap();
+            credentials.authority_pem += &remote.config.credentials.authority_pem;
+            remote.transport.set_credentials(credentials).unwrap();
+            remote.deliver_text(&local, "during rotation").await;
+            assert_eq!(remote.get_status(LOCAL).connection_count, 1);
+        }
+        local.transport.set_credentials(authority.issue_node_credentials(LOCAL).unwrap()).unwrap();
+        wait_until("the connection is closed", async || {
+            remote.get_status(LOCAL).connection_count > 1
+                || remote.get_status(LOCAL).open_connection_count == 0
+        })
+        .await;
+        if is_peer_rotated {
+            remote.deliver_text(&local, "after rotation").await;
+        } else {
+            wait_for_refusal(&remote, LOCAL).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_reloaded_authority_issues_compatible_certificates() {
     let authority = ClusterAuthority::generate().unwrap();
     let reloaded = ClusterAuthority::from_pem(&authority.to_pem().replace('\n', "\r\n")).unwrap();
