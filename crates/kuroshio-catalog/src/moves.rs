@@ -226,6 +226,9 @@ impl Catalog {
             check_record(record)?;
             let current = MoveTarget { shard: record.route.shard, survive: record.survive };
             if destination.is_satisfied_by(record.move_target.unwrap_or(current)) {
+                if !self.join_move(record).await? {
+                    continue;
+                }
                 self.begin_export(record).await;
                 return Ok(());
             }

@@ -323,3 +323,19 @@ async fn revocation_aborts_only_the_moves_of_its_token() {
         );
     }
 }
+
+#[tokio::test]
+async fn move_continues_until_every_token_that_has_requested_it_is_revoked() {
+    let gateway = TestGateway::start_in_regions(&["home", "away"], GatewayLimits::default(), None).await;
+    gateway.catalog.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
+    let tokens = [gateway.create_token("game", "admin").await, gateway.create_token("game", "admin").await];
+    for token in &tokens {
+        let request = build_post(&gateway, token, "/v1/databases/game/move");
+        assert_eq!(fetch_json(request.json(&json!({"home_region": "away"}))).await.0, 202);
+    }
+    for (token, is_moving) in tokens.iter().zip([true, false]) {
+        assert_eq!(gateway.revoke_token(token).await, 200);
+        let record = gateway.catalog.fetch_database("game").await.unwrap().unwrap();
+        assert_eq!(record.move_target.is_some(), is_moving);
+    }
+}
