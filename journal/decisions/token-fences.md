@@ -61,4 +61,4 @@ A revocation took about 0.1 s on an idle cluster, and now takes 6 s. A request b
   So that token still gets its status and metrics. An override [needs the node's key](../bugs/fixed/kn21-retired-admin-token-takes-over-node.md).
 - **Admin tokens that earlier releases retired** left no hash to fence. [A list of the valid ones](../bugs/fixed/kn22-earlier-release-retired-admin-token-returns.md) now excludes them.
 - **A creation or deletion** whose first write precedes the fence is finished by the cluster, also after the 200.
-- **Between the first start after an upgrade and the arrival of the floor,** a disk from before an earlier release's revocation accepts that token.
+- **Until the floor arrives after an upgrade,** a node [refuses scoped tokens](../bugs/fixed/kn23-revoked-token-works-after-upgrade.md).

@@ -31,7 +31,7 @@ const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct AdminTokens {
     pub(crate) valid_hashes: [Option<TokenHash>; 2],
     /// Whether a release up to `08ba9a9b` wrote the specification. Its tokens may have been retired without a tombstone.
-    is_legacy: bool,
+    pub(crate) is_legacy: bool,
     pub(crate) retired_secrets: Vec<SecretId>,
 }
 
@@ -85,6 +85,7 @@ impl Catalog {
         let record = credential.token_id.and_then(|id| self.cache.get_token(id));
         let record =
             record.filter(|record| record.hash == credential.hash).ok_or_else(build_invalid_token_error)?;
+        self.require_legacy_revocations()?;
         if self.is_binding_undecided(&record) {
             let message = "the token is from before the upgrade, and the catalog has not migrated it yet";
             return Err(Unknown::new(UnknownReason::Unavailable, message));

@@ -80,6 +80,8 @@ pub struct Catalog {
     pub(crate) is_replaced: AtomicBool,
     /// Whether the catalog lacks this node, so that no deletion waits for it.
     pub(crate) is_unlisted: AtomicBool,
+    /// See [`Self::require_legacy_revocations`].
+    pub(crate) has_legacy_revocations: AtomicBool,
 }
 
 /// Returns the `DatabaseNotFound` of the database `name`.
@@ -121,6 +123,7 @@ impl Catalog {
             Arc::new(PeerClient::new(client.clone(), get_initial_source(&cache.get_topology(), node)));
         Arc::new(Self {
             node,
+            has_legacy_revocations: AtomicBool::new(!AdminTokens::from_spec(&spec).is_legacy),
             token_reader: CoalescedReader::new(client.clone(), peers.clone()),
             database_reader: CoalescedReader::new(client.clone(), peers.clone()),
             finish_attempts: FinishAttempts::default(),
@@ -150,7 +153,7 @@ impl Catalog {
     pub async fn run_replication(&self) {
         future::join5(
             self.run_bootstrap(),
-            future::join(self.watch_own_record(), self.migrate_tokens()),
+            future::join3(self.watch_own_record(), self.migrate_tokens(), self.fetch_legacy_revocations()),
             self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
             self.run_move_reconciliation(),

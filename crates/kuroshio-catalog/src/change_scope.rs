@@ -19,9 +19,17 @@ pub async fn run_authenticated_change<T>(
     authentication: Authentication,
     change: impl Future<Output = T>,
 ) -> T {
+    run_change(Some(authentication), change).await
+}
+
+/// Like [`run_authenticated_change`]. Without `authentication`, the writes are the node's own.
+pub(crate) async fn run_change<T>(
+    authentication: Option<Authentication>,
+    change: impl Future<Output = T>,
+) -> T {
     let mut change = pin!(change);
     poll_fn(|context| {
-        let outer_authentication = CURRENT_AUTHENTICATION.replace(Some(authentication));
+        let outer_authentication = CURRENT_AUTHENTICATION.replace(authentication);
         let progress = change.as_mut().poll(context);
         CURRENT_AUTHENTICATION.set(outer_authentication);
         progress

@@ -27,6 +27,7 @@ mod freshness;
 mod heads;
 mod history;
 mod incarnation;
+mod legacy_tokens;
 mod lifecycle;
 mod location;
 mod lost_moves;

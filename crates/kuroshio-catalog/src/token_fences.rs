@@ -38,7 +38,7 @@ fn build_version_key() -> Key {
     Table::TokenFence.build_key("version")
 }
 
-fn build_version_mutation() -> Mutation {
+pub(crate) fn build_version_mutation() -> Mutation {
     Mutation::Set { key: build_version_key(), value: Value::Int(0), expiry: None }
 }
 
@@ -77,13 +77,13 @@ fn decode_fence(entry: &Entry) -> Result<(FenceSubject, u64), Unknown> {
 }
 
 /// The end of the log at `sequence`.
-struct RecordedFences {
+pub(crate) struct RecordedFences {
     fences: FenceSet,
-    sequence: u64,
+    pub sequence: u64,
     /// Fails after the next append.
     version_check: Check,
-    /// Whether the log lacks the fences of an earlier release, and the catalog has no list of its valid admin tokens.
-    needs_admin_list: bool,
+    /// Whether the log lacks the fences of an earlier release.
+    pub is_incomplete: bool,
 }
 
 /// The result of sending fences to every shard.
@@ -101,7 +101,7 @@ fn list_member_names(topology: &Topology, shards: &[ShardId]) -> Vec<String> {
 }
 
 impl CatalogClient {
-    async fn read_fences(&self) -> Result<RecordedFences, Unknown> {
+    pub(crate) async fn read_fences(&self) -> Result<RecordedFences, Unknown> {
         let range = KeyRange::from_prefix(&build_log_prefix());
         let ranges =
             vec![RangeRead { range, limit: MAX_FENCE_COUNT as u32 + 1, reverse: true, count_only: false }];
@@ -127,7 +127,7 @@ impl CatalogClient {
                 fences: FenceSet::new(floor, fences),
                 sequence: response.sequence,
                 version_check: Check::Versionstamp { key: build_version_key(), expected },
-                needs_admin_list: start_sequence > 0 && admin_list.is_none(),
+                is_incomplete: start_sequence > 0,
             });
         }
     }
@@ -270,25 +270,6 @@ impl Catalog {
             let mut mutations = build_fence_mutations([FenceSubject::InvalidSecret(secret)]);
             mutations.push(tombstone.build_mutation());
             self.client.commit_bundle(Bundle { checks, mutations }).await?;
-        }
-        Ok(())
-    }
-
-    /// Retires every admin token of the releases up to `08ba9a9b` that this node does not accept, once for each cluster.
-    /// This node's specification may be outdated, so only an operator's confirmation calls it.
-    pub async fn record_admin_tokens(&self) -> Result<(), RequestError> {
-        if self.client.read_fences().await?.needs_admin_list {
-            let [active, standby] = self.admin_tokens.read().valid_hashes;
-            let secrets = [active, standby.or(active)]
-                .map(|hash| hash.map_or(SecretId(0), |hash| hash.get_secret_id()));
-            let list = Record::from_legacy_admin_secrets(secrets);
-            let checks = vec![Check::Versionstamp { key: list.build_key(), expected: None }];
-            self.client
-                .commit_bundle(Bundle {
-                    checks,
-                    mutations: vec![list.build_mutation(), build_version_mutation()],
-                })
-                .await?;
         }
         Ok(())
     }

@@ -33,6 +33,9 @@ const EXPIRY_WARNING_S: i64 = 30 * DAY_S;
 pub struct CredentialsDigest {
     /// The result of [`Self::hash_secrets`], which is the same on all nodes between the steps of a rotation.
     pub secrets: String,
+    /// The same for the first authority and the active admin token alone. It is empty in the status of an earlier release.
+    #[serde(default)]
+    pub active_secrets: String,
     /// The hash of its certificate for other nodes.
     pub peer_certificate: String,
     /// The hash of its certificate for clients, unless they use plain text.
@@ -141,7 +144,13 @@ impl Certificates {
         if let Some((key, expiry_s)) = client_key.as_ref().zip(client_expiry_s) {
             sections.push(("client_tls", key.default.cert[0].clone(), expiry_s));
         }
+        let first_authority_pem = peer.authority_pem.split_inclusive("-----END CERTIFICATE-----\n").next();
+        let active_spec = ClusterSpec { standby_admin_token_hash: None, ..spec.clone() };
         let digest = CredentialsDigest {
+            active_secrets: CredentialsDigest::hash_secrets(
+                first_authority_pem.unwrap_or_default(),
+                &active_spec,
+            ),
             secrets: CredentialsDigest::hash_secrets(&peer.authority_pem, spec),
             peer_certificate: CredentialsDigest::hash_certificate(&peer.certificate_pem),
             client_certificate,

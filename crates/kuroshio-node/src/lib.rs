@@ -12,6 +12,7 @@
 
 mod activity;
 mod admin;
+mod admin_token_list;
 mod capacity;
 mod catalog_file;
 mod clock;

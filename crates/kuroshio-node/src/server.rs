@@ -120,7 +120,10 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });
     spawn_task(&node, |node| async move { node.activity.rotate_windows().await });
     spawn_task(&node, |node| async move {
-        while reload_signal.recv().await.is_some() {
+        while tokio::select! {
+            signal = reload_signal.recv() => signal.is_some(),
+            () = node.correct_admin_list() => false,
+        } {
             node.reload_credentials().await;
         }
     });

@@ -85,7 +85,7 @@ impl Node {
         self.survey.ranking.fetch_result(query.clone(), self.rank_databases(&query)).await
     }
 
-    async fn collect_statuses(&self) -> ClusterStatus {
+    pub(crate) async fn collect_statuses(&self) -> ClusterStatus {
         let topology = self.get_catalog().get_topology();
         let mut answers = self.ask_nodes(topology.nodes.keys().copied().collect(), SurveyQuery::Status).await;
         let nodes = topology.nodes.iter().map(|(id, node)| {

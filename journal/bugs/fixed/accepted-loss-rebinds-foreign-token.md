@@ -10,7 +10,5 @@
   restores. If the chains of a backup show two databases with one incarnation, a stored token must be from the time of the restored one. A warning names every other token.
 - **Cost.** One more listing per command. A token that the backup lacks, and that was issued or rotated after the chain's end, is listed instead of kept if the
   source's tombstone is unavailable: before cluster version 8, or after another database of the name, including a failed restore.
-- **Limits, by reading.** The evidence compares clocks, so their error must be below the time from the chain's end to the next creation of the name. A token from
-  before the loss that gets a repeated incarnation by a restore or a recreation is accepted if both the backup's record and the tombstone are missing. So is a
-  stored token of a repeated incarnation whose database has no chain in the backup.
-- **Tests.** `token_of_a_repeated_incarnation_does_not_reach_the_copy`, `token_issued_after_the_backup_follows_each_restore` and `origin_time_is_that_of_the_restored_source`.
+- **Limits, by reading.** The evidence compares clocks, so their error must be below the time from the chain's end to the next creation of the name. [A later fix](repeated-incarnation-rebinds-foreign-token.md) closed two further cases.
+- **Tests.** `token_of_a_repeated_incarnation_does_not_reach_the_copy`, `token_issued_after_the_backup_follows_each_restore` and `each_binding_has_a_time_of_its_own_database`.

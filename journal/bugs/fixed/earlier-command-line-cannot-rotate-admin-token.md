@@ -1,15 +1,9 @@
-# After a confirmation, the command line of `08ba9a9b` cannot rotate the admin token
+# After a confirmation, the command line of `08ba9a9b` could not rotate the admin token
 
-Found by a model-run test. `tests/known-issues/earlier-command-line-cannot-rotate-admin-token.py` shows it. No fix has been tried.
-
-**Severity.** Low. New in 8258bac1. It fails safely.
-
-**Promise.** O14, and CHANGELOG.md, which upgrades the command line after the nodes.
-
-**Trigger.** Upgrade the nodes from `08ba9a9b`, run `cluster confirm`, and rotate the admin token with the earlier command line.
-
-**Seen.** `prepare` succeeds. `switch` fails with 401 from every node, and the old token stays valid. With `--control` (no confirmation), all steps succeed.
-
-**Cause.** That command line writes a `spec.json` without `retired_admin_token_hashes`, so `authenticate_credential` (`crates/kuroshio-catalog/src/authentication.rs`) refuses the unlisted next token.
-
-**Fix.** Say in CHANGELOG.md that rotations need the new command line, and let the 401 name that cause.
+- **Found by** a model-run test, before any release.
+- **Symptom.** `switch` failed with 401 from every node.
+- **Cause.** That command line writes a `spec.json` whose tokens must be in [the catalog's list](confirmation-on-image-locks-out-admin.md), and the list never changed.
+- **Fix.** After each start and reload, a node with such a file and another list asks all nodes for their secrets, and replaces the list if they agree.
+- **Rejected.** Accepting an unlisted token beside a listed one. An image from the middle of the earlier rotation has the same form.
+- **Limit.** With `--absent`, the nodes cannot agree, so that command line still fails safely at `switch`.
+- **Test.** `list_of_admin_tokens_follows_a_rotation_by_an_earlier_command_line`.

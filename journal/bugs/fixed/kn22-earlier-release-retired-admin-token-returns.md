@@ -12,6 +12,8 @@ Later files list every token that they retire, so a new rotation needs no furthe
 A revocation records no list, because it may run on the node with the image. A new variant of `Record` would have needed cluster version 8, and left the upgraded cluster open until then.
 So the list uses the variant `Deletion`, which every release copies and ignores.
 
+[A later fix](confirmation-on-image-locks-out-admin.md) made the list depend on the agreement of all nodes.
+
 **Cost.** Requests in flight during that one confirmation can get a retryable `unavailable`. A node that still runs `3fea47d4` ignores the list.
 
 **Test.** `confirmation_retires_the_admin_tokens_of_an_earlier_release` in `crates/kuroshio-gateway/tests/server/stored_tokens.rs`.

@@ -1,16 +1,9 @@
-# A revocation aborts a move that a valid token has also requested
+# A revocation aborted a move that a valid token had also requested
 
-Found by a model-run test. `tests/known-issues/revocation-aborts-move-of-valid-token.py` shows it. No fix has been tried.
-
-**Severity.** Low. New in 6a6049fd (the fix of kn24). No data is lost, but nothing reports the abort.
-
-**Promise.** C35 and api.md: a move that got 202 is recorded, and is aborted only without progress, or by the revocation of the requesting token.
-
-**Trigger.** A tenant's token requests a move. The admin token requests the same move, and gets 202. The tenant's token is revoked.
-That is also the natural way to hand a move over before a planned revocation.
-
-**Seen.** The revocation answers 200, `moving_to` becomes null, and the home stays `a`. With `--control` (only the admin token requests), it ends in `b`.
-
-**Cause.** `Catalog::start_move` (`crates/kuroshio-catalog/src/moves.rs`) returns early for a repeated move, so `requested_moves.rs` keeps only the first secret.
-
-**Fix.** Let a repeated request add its secret, and abort only if none is valid.
+- **Found by** a model-run test of [the abort](kn24-move-finishes-after-revocation.md), before any release.
+- **Symptom.** The admin token got 202 for a tenant's unfinished move, and the revocation of the tenant's token aborted it.
+- **Cause.** Only the first request stored its secret.
+- **Fix.** A repeated request adds its secret, and a confirmation aborts only if none is valid. It first empties the list under a check, so a concurrent request either keeps the move, or
+  waits for the abort and begins a new one.
+- **Cost.** A repeated request takes one more read of the catalog, and a write for a new secret.
+- **Test.** `move_continues_until_every_token_that_has_requested_it_is_revoked`.

@@ -95,8 +95,8 @@ impl Service {
     pub async fn confirm_tokens(&self, session: &Session) -> Result<Vec<String>, RequestError> {
         session.authorize_cluster_admin()?;
         let _change = self.track_change()?;
+        self.verify_leased_session(session).await?;
         // This can raise the floor above the authentication of `session`, so the confirmation runs as the node.
-        self.perform_change(session, self.catalog.record_admin_tokens()).await?;
         self.catalog.confirm_fences().await
     }
 

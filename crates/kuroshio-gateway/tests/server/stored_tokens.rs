@@ -199,13 +199,57 @@ async fn confirmation_retires_the_admin_tokens_of_an_earlier_release() {
     let authentication = Some(old_node.build_authentication(&Credential::from_token("retired")));
     assert!(old_node.authenticate_token("retired").is_ok());
 
+    // Neither does the confirmation of a token, nor a node whose admin tokens another one lacks.
     assert_eq!(gateway.post_json("/v1/tokens/confirm", serde_json::json!({})).await.0, 200);
+    assert_eq!(gateway.catalog.record_admin_tokens(async || vec!["other".into()]).await.unwrap(), ["other"]);
+    synchronize_copy(&old_node).await;
+    assert!(old_node.authenticate_token("retired").is_ok());
+
+    // A later list replaces an earlier one.
+    let record_list = async |node: &Catalog| node.record_admin_tokens(async || Vec::new()).await.unwrap();
+    let stale_node = open_node("retired", true);
+    assert!(run_with_replication(&stale_node, record_list(&stale_node)).await.is_empty());
+    assert!(record_list(&gateway.catalog).await.is_empty());
     let refusal = old_node.acquire_token_lease(authentication, None).await.unwrap_err();
     assert_eq!(refusal.reason, UnknownReason::Unavailable);
     let old_node = open_node("retired", true);
     tokio::join!(synchronize_copy(&old_node), synchronize_copy(&new_node));
     assert_eq!(old_node.authenticate_token("retired").unwrap_err().reason, UnknownReason::Unauthenticated);
     assert!(old_node.authenticate_token(ADMIN_TOKEN).is_ok() && new_node.authenticate_token("next").is_ok());
+}
+
+#[tokio::test]
+async fn old_disk_of_an_earlier_release_accepts_no_token_before_the_floor() {
+    let gateway = TestGateway::start().await;
+    let (revoked_token, valid_token) =
+        (gateway.create_token("game", "read").await, gateway.create_token("game", "read").await);
+    let storage = Arc::<MemoryControlStorage>::default();
+    let is_stored = async || open_catalog(&gateway, storage.clone()).authenticate_token(&valid_token).is_ok();
+    run_with_replication(
+        &open_catalog(&gateway, storage.clone()),
+        wait_until("the copy is stored", is_stored),
+    )
+    .await;
+    // An earlier release revoked a token without a fence.
+    let records = [Record::RetiredToken(get_token_id(&revoked_token).into())];
+    let topology = gateway.catalog.fetch_topology().await.unwrap();
+    commit_fenced_records(gateway.catalog.get_client(), &topology, Author::Operator, &records)
+        .await
+        .unwrap()
+        .unwrap();
+    delete_fence_table(&gateway).await;
+
+    let spec = ClusterSpec { retired_admin_token_hashes: None, ..(*gateway.spec).clone() };
+    let catalog = Catalog::new(NODE, Arc::new(spec), gateway.cluster.clone(), storage);
+    let authentication = Some(catalog.build_authentication(&Credential::from_token(&revoked_token)));
+    catalog.acquire_token_lease(authentication, None).await.unwrap();
+    assert_eq!(catalog.authenticate_token(&revoked_token).unwrap_err().reason, UnknownReason::Unavailable);
+    let is_accepted = async || catalog.authenticate_token(&valid_token).is_ok();
+    run_with_replication(&catalog, wait_until("the valid token is accepted", is_accepted)).await;
+    assert_eq!(
+        catalog.authenticate_token(&revoked_token).unwrap_err().reason,
+        UnknownReason::Unauthenticated
+    );
 }
 
 #[tokio::test]

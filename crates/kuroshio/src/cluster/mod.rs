@@ -162,7 +162,9 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
     let mut is_verified = false;
     if !matches!(arguments.command, ClusterCommand::Show) {
         session = session.acquire_lock()?;
-        is_verified = session.require_current_secrets().await?;
+        let is_finish =
+            matches!(&arguments.command, ClusterCommand::Rotate(rotation) if rotation.is_finish());
+        is_verified = session.require_current_secrets(is_finish).await?;
     }
     match arguments.command {
         ClusterCommand::Show => print_topology(&session.fetch_topology().await?)?,

@@ -20,11 +20,21 @@ pub struct RotationArguments {
     /// Continue although these nodes are down. Give them the new files before they start.
     #[arg(long, value_name = "NODE,...", value_delimiter = ',', global = true)]
     absent: Vec<String>,
-    /// Continue although no node answers. An earlier copy of the directory would make its retired secrets valid again.
+    /// Continue although too few nodes answer. An earlier copy of the directory would make its retired secrets valid again.
     #[arg(long, global = true)]
     offline: bool,
     #[command(subcommand)]
     subject: Subject,
+}
+
+impl RotationArguments {
+    pub fn is_finish(&self) -> bool {
+        matches!(
+            self.subject,
+            Subject::Authority { step: RotationStep::Finish, .. }
+                | Subject::AdminToken { step: RotationStep::Finish }
+        )
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -138,19 +148,19 @@ pub fn warn_of_unfinished_rotations(founding: &Founding) {
     }
 }
 
-/// `is_verified` states whether a node has shown that the directory has the current secrets.
+/// `is_verified` states whether a majority of the nodes has shown that the directory has the current secrets.
 pub async fn rotate_secrets(
     session: &mut Session,
     arguments: &RotationArguments,
     is_verified: bool,
 ) -> Result<()> {
+    let refresh_result = session.refresh_topology().await;
     ensure!(
-        is_verified || arguments.offline,
-        "no node answers, so --directory {} may be a copy from before a rotation, whose files would make retired \
-         secrets valid again; start a node, or pass --offline if it is the latest copy",
+        is_verified || refresh_result.is_ok() || arguments.offline,
+        "no node answers for the catalog or a majority, so --directory {} may be a copy from before a rotation, whose \
+         files would make retired secrets valid again; start more nodes, or pass --offline if it is the latest copy",
         session.directory.display()
     );
-    let refresh_result = session.refresh_topology().await;
     let mut founding = session.founding.clone();
     if arguments.subject.change_secrets(&mut founding)? {
         refresh_result?;

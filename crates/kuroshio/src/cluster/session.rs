@@ -70,9 +70,14 @@ impl Session {
     }
 
     /// Fails if the nodes show that another copy of the directory has rotated a secret. Files from this copy would
-    /// make the old secret valid again. Returns whether any node has answered, and so shown the opposite.
-    pub async fn require_current_secrets(&self) -> Result<bool> {
+    /// make the old secret valid again. Returns whether a majority of the nodes has shown the opposite.
+    /// `is_finish` states whether the command is the last step of a rotation.
+    pub async fn require_current_secrets(&self, is_finish: bool) -> Result<bool> {
         let known_hashes = self.founding.list_known_secret_hashes()?;
+        // Earlier releases recorded no state before their `finish`. Files with the nodes' active secrets alone revive none.
+        let finished_hash = self.founding.hash_secrets()?;
+        let finished_hash =
+            Some(finished_hash).filter(|_| is_finish && self.founding.earlier_secret_hashes.is_empty());
         let answers = AdminClient::new(&self.cluster)?.fetch_cluster_status().await.nodes;
         let mut refusals = vec![format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED)];
         if !matches!(self.founding.client_certificates, ClientCertificates::External { .. }) {
@@ -83,7 +88,10 @@ impl Session {
             errors.filter(|error| refusals.iter().any(|refusal| error.contains(refusal))).count();
         let statuses = answers.iter().flat_map(|answer| &answer.status);
         let (known, unknown): (Vec<_>, Vec<_>) =
-            statuses.partition(|status| known_hashes.contains(&status.credentials_digest.secrets));
+            statuses.map(|status| &status.credentials_digest).partition(|digest| {
+                known_hashes.contains(&digest.secrets)
+                    || finished_hash.as_ref() == Some(&digest.active_secrets)
+            });
         // A minority may have missed a rotation.
         ensure!(
             unknown.len() + refusal_count < known.len().max(1),
@@ -91,7 +99,7 @@ impl Session {
              distribute the files in its nodes/ first",
             self.directory.display()
         );
-        Ok(!known.is_empty())
+        Ok(2 * known.len() > answers.len())
     }
 
     /// Adopts the current regions and nodes, which another copy of the directory may have changed.

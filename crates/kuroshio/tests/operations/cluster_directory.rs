@@ -38,8 +38,13 @@ impl Deployment {
 
     /// Runs a step of a rotation, and lets the founders load the files whose names do not start with `skipped_prefix`.
     async fn rotate_and_reload(&self, arguments: &str, skipped_prefix: &str) {
+        let node_count = (0..).take_while(|&index| self.get_machine_directory(index).exists()).count();
+        self.rotate_on_nodes(arguments, skipped_prefix, 0..node_count).await
+    }
+
+    async fn rotate_on_nodes(&self, arguments: &str, skipped_prefix: &str, indexes: std::ops::Range<usize>) {
         assert_success(&self.run_in_directory("cluster", &format!("rotate {arguments}")));
-        for index in (0..).take_while(|&index| self.get_machine_directory(index).exists()) {
+        for index in indexes {
             for name in ["authority.crt", "node.crt", "node.key", "gateway.crt", "gateway.key", "spec.json"] {
                 if !name.starts_with(skipped_prefix) {
                     let source_path = self.resolve_path(&format!("cluster/nodes/n{index}/{name}"));
@@ -333,8 +338,101 @@ async fn undistributed_step_of_an_earlier_release_can_be_repeated() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "distribute the files in its nodes/ first")]
 async fn undistributed_finish_of_an_earlier_release_can_be_repeated() {
     repeat_steps_of_an_earlier_release(&["admin-token prepare", "admin-token switch", "admin-token finish"])
         .await;
+    repeat_steps_of_an_earlier_release(&["authority prepare", "authority switch", "authority finish"]).await;
+}
+
+#[tokio::test]
+async fn finish_in_an_earlier_copy_of_the_directory_revives_no_secret() {
+    let deployment = start_single_node().await;
+    for step in ["prepare", "switch", "finish"] {
+        deployment.copy_cluster_directory(step);
+        deployment.edit_json(&format!("{step}/founding.json"), |founding| {
+            founding.as_object_mut().unwrap().remove("earlier_secret_hashes");
+        });
+        deployment.rotate_and_reload(&format!("authority {step}"), "none").await;
+    }
+    for directory in ["prepare", "switch", "finish"] {
+        assert_failure(
+            &deployment.run_in_directory(directory, "rotate admin-token finish"),
+            "expected its latest copy",
+        );
+    }
+}
+
+#[tokio::test]
+async fn node_that_missed_the_rotation_does_not_verify_an_earlier_copy_of_the_directory() {
+    let mut deployment = Deployment::found_cluster(&["east"; 3], "");
+    deployment.start_cluster().await;
+    deployment.copy_cluster_directory("earlier");
+    deployment.stop_node(2).await;
+    for step in ["prepare", "switch", "finish"] {
+        deployment.rotate_on_nodes(&format!("authority {step} --absent=n2"), "none", 0..2).await;
+    }
+    deployment.stop_node(0).await;
+    deployment.stop_node(1).await;
+    deployment.start_node(2);
+    let has_started = async || deployment.read_log(2).matches("serving clients").count() == 2;
+    wait_until("the stale node serves clients", has_started).await;
+    assert_failure(&deployment.run_in_directory("earlier", "rotate certificates"), "pass --offline");
+}
+
+impl Deployment {
+    /// Returns the answer of node `index` to a GET of `path` with `token`.
+    async fn send_request(&self, index: usize, path: &str, token: &str) -> Option<reqwest::Response> {
+        let cluster = self.load_cluster_file();
+        let authority = reqwest::Certificate::from_pem(cluster.authority_pem?.as_bytes()).unwrap();
+        let http = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
+        let request = http.get(format!("{}{path}", cluster.nodes[index].url)).bearer_auth(token);
+        request.send().await.ok()
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the node is connected to the removed one")]
+async fn node_that_missed_a_removal_refuses_the_removed_node() {
+    let mut deployment = Deployment::found_cluster(&["east"; 4], "");
+    deployment.start_cluster().await;
+    assert_success(&deployment.run_in_directory("cluster", "drain n3"));
+    deployment.stop_node(3).await;
+    deployment.stop_node(2).await;
+    assert_success(&deployment.run_in_directory("cluster", "remove n3"));
+    deployment.stop_node(0).await;
+    deployment.stop_node(1).await;
+    deployment.start_node(2);
+    deployment.start_node(3);
+    let token = deployment.load_cluster_file().admin_token;
+    let is_connected = wait_until("the nodes have met", async || {
+        let status: serde_json::Value =
+            deployment.send_request(2, "/v1/node/status", &token).await?.json().await.ok()?;
+        let is_connected = status["links"].as_array()?.iter().any(|link| link["is_connected"] == true);
+        (is_connected || deployment.read_log(3).contains("was removed from the cluster"))
+            .then_some(is_connected)
+    });
+    assert!(!is_connected.await, "the node is connected to the removed one");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retired token gets the status")]
+async fn isolated_image_refuses_its_status_to_a_retired_admin_token() {
+    let mut deployment = Deployment::found_cluster(&["east"; 3], "");
+    deployment.start_cluster().await;
+    let retired_token = deployment.load_cluster_file().admin_token;
+    // A node that is stopped through the rotation is equal to an image from before it.
+    deployment.stop_node(2).await;
+    for step in ["prepare", "switch", "finish"] {
+        deployment.rotate_on_nodes(&format!("admin-token {step} --absent=n2"), "none", 0..2).await;
+    }
+    assert_success(&deployment.run_client_command(&["token", "confirm"]));
+    deployment.stop_node(0).await;
+    deployment.stop_node(1).await;
+    deployment.start_node(2);
+    let send_request = async || deployment.send_request(2, "/v1/node/status", &retired_token).await;
+    assert_ne!(
+        wait_until("the node answers", send_request).await.status(),
+        200,
+        "the retired token gets the status"
+    );
 }

@@ -14,6 +14,7 @@ use kuroshio_node::files::{read_json_file, write_json_file};
 use kuroshio_proto::limits::MAX_TTL_MS;
 use kuroshio_proto::{DiskId, NodeId, codec};
 use kuroshio_transport::ClusterAuthority;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
@@ -211,11 +212,12 @@ fn kill_after_message(directory: &Path, message: &str) {
     assert!(line.is_some_and(|line| line.contains(message)), "the log lacks {message:?}");
 }
 
-/// Passes the node's directory to `prepare_directory`, before the start that serves the requests.
-async fn verify_fixture(archive_path: &Path, prepare_directory: impl FnOnce(&Path)) {
-    let (base_port, _reservation) = reserve_base_port();
-    let directory = extract_fixture(archive_path, base_port);
-    prepare_directory(directory.path());
+/// Returns the process of the node in `directory` and its URL, once it is ready.
+async fn start_fixture(
+    archive_path: &Path,
+    directory: &TempDir,
+    base_port: u16,
+) -> (tokio::process::Child, String) {
     let mut command = tokio::process::Command::new(PROGRAM);
     command.args(["node", "--config"]).arg(directory.path().join("node.toml"));
     command.env("KUROSHIO_LOG", "warn").kill_on_drop(true);
@@ -226,6 +228,15 @@ async fn verify_fixture(archive_path: &Path, prepare_directory: impl FnOnce(&Pat
         http.get(format!("{url}/readyz")).send().await.ok()?.error_for_status().ok()
     })
     .await;
+    (node, url)
+}
+
+/// Passes the node's directory to `prepare_directory`, before the start that serves the requests.
+async fn verify_fixture(archive_path: &Path, prepare_directory: impl FnOnce(&Path)) {
+    let (base_port, _reservation) = reserve_base_port();
+    let directory = extract_fixture(archive_path, base_port);
+    prepare_directory(directory.path());
+    let (mut node, url) = start_fixture(archive_path, &directory, base_port).await;
 
     // The writes are retries, and the read that follows them shows that none took effect again.
     let mut exchanges: Vec<Exchange> = read_json_file(&directory.path().join("exchanges.json")).unwrap();
@@ -250,6 +261,30 @@ async fn every_fixture_opens_with_its_data() {
     for fixture in fixtures {
         verify_fixture(&fixture.path(), |_| {}).await;
     }
+}
+
+#[tokio::test]
+async fn list_of_admin_tokens_follows_a_rotation_by_an_earlier_command_line() {
+    let archive_path = resolve_repository_path(FIXTURE_DIRECTORY).join("node-08ba9a9b.tar.gz");
+    let (base_port, _reservation) = reserve_base_port();
+    let directory = extract_fixture(&archive_path, base_port);
+    let (node, url) = start_fixture(&archive_path, &directory, base_port).await;
+    let exchanges: Vec<Exchange> = read_json_file(&directory.path().join("exchanges.json")).unwrap();
+    let admin_token = &exchanges.iter().find(|exchange| exchange.path == "/v1/tokens").unwrap().token;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let post_confirmation = async |token: &str| {
+        http.post(format!("{url}/v1/cluster/confirm")).bearer_auth(token).send().await.unwrap().status()
+            == 200
+    };
+    wait_until("the confirmation succeeds", async || post_confirmation(admin_token).await).await;
+
+    let spec_path = directory.path().join("spec.json");
+    let mut spec: Json = read_json_file(&spec_path).unwrap();
+    assert!(spec.get("retired_admin_token_hashes").is_none());
+    spec["standby_admin_token_hash"] = json!(kuroshio_catalog::TokenHash::from_token("next"));
+    write_json_file(&spec_path, &spec).unwrap();
+    kill_process(Pid::from_raw(node.id().unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    wait_until("the next token is valid", async || post_confirmation("next").await).await;
 }
 
 #[tokio::test]

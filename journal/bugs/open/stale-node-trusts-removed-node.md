@@ -1,0 +1,9 @@
+# A node that has missed a removal accepts the removed node
+
+- **Found by** reading.
+- **Symptom.** It accepts the connection until its copy, or a lease from any shard, shows the removal. Leaders refuse the removed node's client requests, and neither node gets a token lease from the other.
+- **Cause.** A node that was down during the removal, and then reaches only that peer, has the same inputs as if the peer were still a member.
+- **Not fixed.** Nothing was built. Refusing peers until the catalog has answered stops every restart of a whole cluster, because the catalog's own election needs those connections. Short-lived
+  certificates bound the time, but need a service that renews them, and its outage would end a healthy cluster.
+- **Remedy.** A rotation of the authority, which [closes the connections](../fixed/kn25-connections-outlive-authority.md). A node that was absent needs the new files before it starts.
+- **Test.** `node_that_missed_a_removal_refuses_the_removed_node`, an expected failure.
