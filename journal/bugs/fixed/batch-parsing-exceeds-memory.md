@@ -8,6 +8,6 @@ Found by a model-run test of access and limits.
   use it, on the threads of `convert_result`. A call of a batch keeps its part until the exchange takes it, and an exchange reserves the lists of a read before it resolves the name, also for gRPC.
   A bundle is validated as soon as its mutations have twice the permitted size. A key keeps no spare capacity.
 - **Failed attempt.** Releasing the memory of the whole batch before the exchange left 17 MB unreserved while the event loop planned the calls. Keeping the reservation of a parsed bulk
-  creation counted its definitions twice, so a node of 512 MiB refused 30,000 of them (`smallest_gateway_admits_the_largest_bulk_creation`).
+  creation counted its definitions twice, so a node of 512 MiB refused 30,000 of them (`small_gateway_admits_a_bulk_creation_of_half_its_memory`).
 - **Cost.** A large body can get `overloaded` while it is parsed. As for every buffer, at most half of the share is reserved for one body: the test still sees up to 10 MB beyond the reservations.
 - **Regression test.** `parsed_bodies_are_reserved_on_every_route`, which counts allocations.

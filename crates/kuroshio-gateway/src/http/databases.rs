@@ -136,11 +136,10 @@ pub async fn create_databases(
     session: Session,
     body: Body,
 ) -> HttpResult {
-    // `create_databases` reserves the definitions.
-    let ParsedBody { value: BulkDefinition(definitions), reservation: _reservation, .. } =
+    let ParsedBody { value: BulkDefinition(definitions), reservation: _reservation, excess_reservation } =
         read_json(&service, &session, body).await?;
-    let created =
-        service.create_databases(&session, definitions.into_iter().map(|named| named.0).collect()).await?;
+    let definitions = definitions.into_iter().map(|named| named.0).collect();
+    let created = service.create_reserved_databases(&session, excess_reservation, definitions).await?;
     Ok(reply_with_object(|object| object.add_field("created", &created)))
 }
 

@@ -9,7 +9,7 @@ use kuroshio_catalog::{
 };
 use kuroshio_proto::{InvalidRequest, RequestError, ShardId};
 
-use super::{Service, Session};
+use super::{Reservation, Service, Session};
 
 const DEFAULT_LIST_LIMIT: usize = 1000;
 /// The memory of one record while a page is read and decoded.
@@ -25,10 +25,21 @@ impl Service {
         session: &Session,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
+        self.create_reserved_databases(session, self.create_request_reservation(session), definitions).await
+    }
+
+    /// Like [`Self::create_databases`], for `definitions` that `reservation` covers until the creation has its own.
+    pub async fn create_reserved_databases(
+        &self,
+        session: &Session,
+        mut reservation: Reservation,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
         definitions
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
-        let _reservation = self.reserve_creation(session, definitions.len())?;
+        drop(reservation.take_all());
+        reservation.merge_from(self.reserve_creation(session, definitions.len())?);
         self.count_free_names(session, &definitions).await?;
         let count_free_names = |remaining| self.count_free_names(session, remaining);
         let creation = self.catalog.create_databases_as(

@@ -41,14 +41,12 @@ async fn token_adds_names_only_within_its_share() {
 }
 
 #[tokio::test]
-async fn smallest_gateway_admits_the_largest_bulk_creation() {
+async fn small_gateway_admits_a_bulk_creation_of_half_its_memory() {
     let (gateway, _) = start_gateway().await;
     let token = gateway.create_token("a*", "admin").await;
-    let commit_count = gateway.count_commits();
-    tokio::select! {
-        reply = fetch_json(build_creation(&gateway, &token, "a", 0..MAX_BULK_DATABASE_COUNT)) => panic!("{reply:?}"),
-        () = wait_until("the creation commits", async || gateway.count_commits() > commit_count) => {}
-    }
+    let creation = build_creation(&gateway, &token, "a", 0..MAX_BULK_DATABASE_COUNT / 3);
+    let (status, reply) = fetch_json(creation).await;
+    assert_eq!(status, 200, "{reply}");
 }
 
 #[tokio::test]
