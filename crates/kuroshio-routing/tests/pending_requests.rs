@@ -178,6 +178,17 @@ fn full_router_admits_a_request_for_the_catalog() {
     assert!(submit_request(&mut router, 0, route, &Operation::Describe));
 }
 
+/// A restarted sole voter needs the catalog, while the requests of its tenants wait for that voter.
+#[test]
+fn tenant_with_the_counter_of_the_catalog_leaves_its_share() {
+    let mut router = create_router();
+    let tenant = Route { shard: SILENT_SHARD, database: DatabaseId(1 << 40) };
+    assert_eq!(tenant.database.get_counter(), DatabaseId::CATALOG.get_counter());
+    assert!((0..1000).any(|_| !submit_request(&mut router, 0, tenant, &Operation::Describe)));
+    let route = Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG };
+    assert!(submit_request(&mut router, 0, route, &Operation::Describe));
+}
+
 #[test]
 fn redirected_poll_waits_only_for_the_rest_of_its_time() {
     let mut router = create_router();

@@ -27,8 +27,10 @@ const OUTAGE_FREE_DIVISOR: usize = 2;
 /// A system database may always hold 1/64 of the limit.
 const SYSTEM_SHARE_DIVISOR: usize = 64;
 
+/// System databases have their own counters, because a tenant's requests may wait for theirs.
 fn get_share_index(request: &ShardRequest) -> usize {
-    compute_share_index(request.route.database.get_counter())
+    let database = request.route.database;
+    compute_share_index(database.get_counter()) + usize::from(database.is_system()) * SHARE_COUNT
 }
 
 /// The share that a request would exceed.
@@ -80,7 +82,7 @@ impl PendingMemory {
             max_bytes,
             total_bytes: 0,
             other_router_bytes: 0,
-            database_bytes: vec![0; SHARE_COUNT].into(),
+            database_bytes: vec![0; 2 * SHARE_COUNT].into(),
             silent_requests: DeterministicMap::default(),
             silent_totals: Arc::default(),
             silences: SilenceTable::default(),
