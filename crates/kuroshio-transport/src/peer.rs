@@ -81,6 +81,8 @@ pub(crate) enum QueueKind {
     Normal,
     /// Normal messages of several packets, which the others overtake.
     Medium,
+    /// Between regions, the messages of any priority whose datagrams were lost.
+    Retransmission,
     /// Between regions, the control and replication messages that are too large for datagrams.
     LargeReplication,
     /// Between regions, every other message that is too large for datagrams and not bulk.
@@ -89,11 +91,12 @@ pub(crate) enum QueueKind {
 }
 
 impl QueueKind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Control,
         Self::Replication,
         Self::Normal,
         Self::Medium,
+        Self::Retransmission,
         Self::LargeReplication,
         Self::Large,
         Self::Bulk,
@@ -140,7 +143,7 @@ const MAX_FORMER_PROCESS_COUNT: usize = 64;
 
 pub(crate) struct PeerState {
     pub address: Option<String>,
-    /// The process of the latest TCP connection.
+    /// The process of the latest connection.
     pub process_id: Option<u64>,
     /// The latest processes before that one, newest first.
     pub former_process_ids: Vec<u64>,

@@ -27,12 +27,29 @@ pub(crate) fn compute_share_bytes(target_bytes: usize, taken_bytes: usize) -> us
 /// The memory of all queues of a node.
 pub(crate) struct QueueUsage {
     size_bytes: AtomicUsize,
+    /// The sent messages that connections between regions retain.
+    retained_bytes: AtomicUsize,
     max_bytes: usize,
 }
 
 impl QueueUsage {
     pub fn new(max_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { size_bytes: AtomicUsize::new(0), max_bytes })
+        Arc::new(Self { size_bytes: AtomicUsize::new(0), retained_bytes: AtomicUsize::new(0), max_bytes })
+    }
+
+    pub fn add_retained_bytes(&self, size_bytes: usize) {
+        self.retained_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+    }
+
+    pub fn release_retained_bytes(&self, size_bytes: usize) {
+        self.retained_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+    }
+
+    /// Returns whether the retained messages exceed their memory. They keep half of `max_bytes` beside full queues, because
+    /// the backlog to one peer must not end the retransmissions to all.
+    pub fn has_excess_retention(&self) -> bool {
+        let queued_bytes = self.size_bytes.load(Ordering::Relaxed).min(self.max_bytes / 2);
+        self.retained_bytes.load(Ordering::Relaxed) > self.max_bytes - queued_bytes
     }
 }
 
@@ -60,7 +77,9 @@ impl MessageQueue {
             QueueKind::Control | QueueKind::Replication | QueueKind::Normal | QueueKind::Medium => {
                 MAX_LOW_LATENCY_QUEUE_BYTES.min(node_usage.max_bytes)
             }
-            QueueKind::LargeReplication | QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes,
+            QueueKind::Retransmission | QueueKind::LargeReplication | QueueKind::Large | QueueKind::Bulk => {
+                node_usage.max_bytes
+            }
         };
         Self { messages: VecDeque::new(), size_bytes: 0, node_usage, limit_bytes, dropped_count: 0 }
     }

@@ -51,7 +51,7 @@ pub trait MessageHandler: Send + Sync {
 
     /// Reports, once per outage, that the connection to `peer` was reset, refused or timed out. Between
     /// regions it also reports a peer that acknowledges none of a continuous flow of messages for one
-    /// round trip plus about 300 ms.
+    /// round trip plus about 300 ms, and one whose new process has connected before any failure.
     fn handle_disconnect(&self, peer: NodeId);
 
     /// Reports that the authenticated `peer` has refused a connection because this node was removed from the cluster.

@@ -66,6 +66,13 @@ pub(super) enum Payload {
     Fragment { layout: FragmentLayout, index: usize, data: Bytes },
 }
 
+impl Payload {
+    pub fn get_data(&self) -> &Bytes {
+        let (Self::Messages(data) | Self::Fragment { data, .. }) = self;
+        data
+    }
+}
+
 pub(super) fn encode_datagram(header: Header, payload: &Payload) -> Bytes {
     let (kind, header_bytes, data) = match payload {
         Payload::Messages(data) => (KIND_MESSAGES, HEADER_BYTES, data),

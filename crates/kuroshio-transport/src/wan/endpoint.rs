@@ -57,7 +57,7 @@ pub(super) fn build_transport_config(max_packet_bytes: u16) -> Arc<TransportConf
         .mtu_discovery_config(None)
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE_TIMEOUT_MS).into()))
-        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .max_concurrent_bidi_streams(VarInt::from_u32(1))
         .max_concurrent_uni_streams(STREAM_COUNT.into())
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .datagram_send_buffer_size(DATAGRAM_SEND_BUFFER_BYTES)

@@ -229,8 +229,7 @@ impl Link {
         let peer = request
             .as_ref()
             .map_or_else(|| context.get_or_create_peer(self.node), |request| request.peer.clone());
-        let session =
-            Session::new(now, peer, self.signal.clone(), &mut self.connection, &environment.config)?;
+        let session = Session::new(now, peer, self.signal.clone(), &mut self.connection, environment)?;
         if let Some(request) = request.take() {
             request.complete_request(Ok(()));
         }

@@ -2,9 +2,11 @@
 //!
 //! A unit is delivered only if its sequence is above every earlier one, or is in the set of pending
 //! sequences: the gaps and the partly received units. Delivery removes it from that set, so no unit is
-//! delivered twice. A pending unit is abandoned after a timeout or when the set exceeds its bounds.
+//! delivered twice. A pending unit is abandoned after a timeout, when the set exceeds its bounds, or
+//! when the sender has finished its transmissions and asks for a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,6 +18,8 @@ use crate::error::{ConnectionError, validate_field};
 
 const PENDING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PENDING_COUNT: usize = 8192;
+/// A sender of protocol version 7 never asks for a report.
+const MAX_LOST_RANGE_COUNT: usize = 16_384;
 const MAX_FRAGMENT_MEMORY_BYTES: usize = 16 << 20;
 /// The memory accounted for a fragment: it retains the buffer of its packet, whatever its own length.
 const FRAGMENT_MEMORY_BYTES: usize = 1536;
@@ -34,12 +38,23 @@ pub(super) struct RedundantReceiver {
     pending: BTreeMap<u64, PendingUnit>,
     /// The number of fragments in `pending`.
     fragment_count: usize,
+    /// The units that were abandoned since the last report.
+    lost_ranges: VecDeque<Range<u64>>,
+    /// The copy count of the latest datagram.
+    copy_count: usize,
     pub loss_estimator: LossEstimator,
 }
 
 impl RedundantReceiver {
     pub fn new(loss_estimator: LossEstimator) -> Self {
-        Self { next_sequence: 0, pending: BTreeMap::new(), fragment_count: 0, loss_estimator }
+        Self {
+            next_sequence: 0,
+            pending: BTreeMap::new(),
+            fragment_count: 0,
+            lost_ranges: VecDeque::new(),
+            copy_count: 0,
+            loss_estimator,
+        }
     }
 
     /// Appends the messages that `datagram` completes to `messages`, and returns its header.
@@ -51,15 +66,9 @@ impl RedundantReceiver {
     ) -> Result<Header, ConnectionError> {
         let (header, payload) = decode_datagram(datagram)?;
         let is_new = header.sequence >= self.next_sequence;
+        self.copy_count = header.copy_count;
         if is_new {
-            let first = self.next_sequence.max(header.sequence.saturating_sub(MAX_PENDING_COUNT as u64));
-            let end = header.sequence + u64::from(matches!(payload, Payload::Fragment { .. }));
-            for sequence in first..end {
-                let copy_count = header.copy_count;
-                let unit =
-                    PendingUnit { noticed_at: now, copy_count, layout: None, fragments: BTreeMap::new() };
-                self.pending.insert(sequence, unit);
-            }
+            self.notice_units(now, header.sequence + u64::from(matches!(payload, Payload::Fragment { .. })));
             self.next_sequence = header.sequence + 1;
         }
         let is_completed = match payload {
@@ -76,8 +85,40 @@ impl RedundantReceiver {
         if is_completed {
             self.loss_estimator.record_unit(now, header.transmission_index);
         }
-        self.abandon_units(now);
+        self.abandon_units(now, 0);
         Ok(header)
+    }
+
+    /// Abandons the undelivered units below `end_sequence`, and returns all that were abandoned since the last call.
+    pub fn report_losses(&mut self, now: Instant, end_sequence: u64) -> Vec<Range<u64>> {
+        self.notice_units(now, end_sequence);
+        self.abandon_units(now, end_sequence);
+        let mut ranges = Vec::from(std::mem::take(&mut self.lost_ranges));
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
+    }
+
+    /// Adds the new sequences below `end_sequence` to the pending set, as far as they fit.
+    fn notice_units(&mut self, now: Instant, end_sequence: u64) {
+        let first = self.next_sequence.max(end_sequence.saturating_sub(MAX_PENDING_COUNT as u64));
+        self.record_loss(self.next_sequence..first);
+        for sequence in first..end_sequence {
+            let copy_count = self.copy_count;
+            let unit = PendingUnit { noticed_at: now, copy_count, layout: None, fragments: BTreeMap::new() };
+            self.pending.insert(sequence, unit);
+        }
+        self.next_sequence = self.next_sequence.max(end_sequence);
+    }
+
+    fn record_loss(&mut self, range: Range<u64>) {
+        match self.lost_ranges.back_mut() {
+            _ if range.is_empty() => {}
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => self.lost_ranges.push_back(range),
+        }
+        if self.lost_ranges.len() > MAX_LOST_RANGE_COUNT {
+            self.lost_ranges.pop_front();
+        }
     }
 
     /// Returns the message if this fragment completes it.
@@ -106,14 +147,17 @@ impl RedundantReceiver {
         Some(unit)
     }
 
-    fn abandon_units(&mut self, now: Instant) {
+    /// Abandons the units below `end_sequence`, and those beyond the bounds of the pending set.
+    fn abandon_units(&mut self, now: Instant, end_sequence: u64) {
         while let Some((&sequence, oldest)) = self.pending.first_key_value()
-            && (oldest.noticed_at + PENDING_TIMEOUT < now
+            && (sequence < end_sequence
+                || oldest.noticed_at + PENDING_TIMEOUT < now
                 || self.pending.len() > MAX_PENDING_COUNT
                 || self.fragment_count * FRAGMENT_MEMORY_BYTES > MAX_FRAGMENT_MEMORY_BYTES)
         {
             self.loss_estimator.record_unit(now, oldest.copy_count + 1);
             self.remove_pending(sequence);
+            self.record_loss(sequence..sequence + 1);
         }
     }
 }

@@ -23,7 +23,7 @@ use bytes::Bytes;
 
 use super::datagram::{
     FRAGMENT_HEADER_BYTES, FragmentLayout, HEADER_BYTES, Header, LENGTH_PREFIX_BYTES, Payload,
-    append_message, compress_message, encode_datagram,
+    append_message, compress_message, decompress_message, encode_datagram, split_messages,
 };
 use super::parity::append_parity;
 use crate::RedundancyConfig;
@@ -37,21 +37,51 @@ const QUIET_WINDOW_COUNT: u32 = 2;
 
 enum UnitBody {
     Messages(Payload),
-    Fragments { layout: FragmentLayout, fragments: Vec<Payload> },
+    /// `message` is the part of the fragments' buffer that holds the originals, without their padding.
+    Fragments {
+        layout: FragmentLayout,
+        message: Bytes,
+        fragments: Vec<Payload>,
+    },
 }
 
-struct Unit {
-    sequence: u64,
+pub(super) struct Unit {
+    pub sequence: u64,
     copy_count: usize,
     is_large: bool,
     body: UnitBody,
 }
 
 impl Unit {
+    pub fn get_memory_bytes(&self) -> usize {
+        let body_bytes = match &self.body {
+            // The buffer has grown by doubling.
+            UnitBody::Messages(payload) => 2 * payload.get_data().len(),
+            UnitBody::Fragments { layout, fragments, .. } => {
+                fragments.len() * (layout.fragment_bytes + size_of::<Payload>())
+            }
+        };
+        2 * size_of::<Self>() + body_bytes
+    }
+
+    /// Returns copies of the messages from which this unit was built.
+    pub fn restore_messages(&self) -> Vec<Bytes> {
+        let mut messages = Vec::new();
+        let result = match &self.body {
+            UnitBody::Messages(payload) => split_messages(payload.get_data().clone(), &mut messages),
+            UnitBody::Fragments { layout, message, .. } if layout.is_compressed => {
+                decompress_message(message).map(|message| messages.push(message.into()))
+            }
+            UnitBody::Fragments { message, .. } => return vec![Bytes::copy_from_slice(message)],
+        };
+        result.expect("this sender has encoded the unit");
+        messages
+    }
+
     fn get_payloads(&self, transmission_index: usize) -> &[Payload] {
         match &self.body {
             UnitBody::Messages(payload) => std::slice::from_ref(payload),
-            UnitBody::Fragments { layout, fragments } => {
+            UnitBody::Fragments { layout, fragments, .. } => {
                 let (first, second) = fragments.split_at(layout.count_originals() + layout.parity_count / 2);
                 match transmission_index {
                     0 => first,
@@ -70,6 +100,8 @@ pub(super) struct RedundantSender {
     pub requested_copy_count: usize,
     /// The datagrams to transmit, in order. The caller drains it.
     pub datagrams: Vec<Bytes>,
+    /// The units since the caller last drained it.
+    pub new_units: Vec<Arc<Unit>>,
     /// The size of the emitted messages after compression, without copies and parity. The caller resets it.
     pub message_bytes: usize,
     max_datagram_bytes: usize,
@@ -96,6 +128,7 @@ impl RedundantSender {
             copy_count: config.copy_count,
             requested_copy_count: config.copy_count,
             datagrams: Vec::new(),
+            new_units: Vec::new(),
             message_bytes: 0,
             max_datagram_bytes,
             copy_delays: config.copy_delays_ms.map(Duration::from_millis),
@@ -194,6 +227,7 @@ impl RedundantSender {
         for units in &mut self.scheduled_copies[..self.copy_count] {
             units.push_back((now, unit.clone()));
         }
+        self.new_units.push(unit);
     }
 
     fn emit_transmission(&mut self, unit: &Arc<Unit>, transmission_index: usize) {
@@ -232,6 +266,7 @@ impl RedundantSender {
         encoded.reserve_exact((original_count + parity_count) * fragment_bytes - encoded.len());
         encoded.extend_from_slice(if is_compressed { &[] } else { message });
         encoded.resize(original_count * fragment_bytes, 0);
+        encoded.shrink_to((original_count + parity_count) * fragment_bytes);
         if parity_count > 0 {
             append_parity(layout, &mut encoded).expect("the counts are positive and fragment_bytes is even");
         }
@@ -246,6 +281,7 @@ impl RedundantSender {
         };
         UnitBody::Fragments {
             layout,
+            message: encoded.slice(..message_bytes),
             fragments: (0..original_count + parity_count).map(slice_fragment).collect(),
         }
     }

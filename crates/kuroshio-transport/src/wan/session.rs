@@ -11,17 +11,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::Connection;
+use quinn_proto::{Connection, Dir};
 
 use super::congestion::DelayController;
 use super::copy_limiter::CopyLimiter;
 use super::failure_detector::FailureDetector;
+use super::feedback::{Feedback, FeedbackStreams};
 use super::large_messages::{LargeMessagePolicy, has_redundant_message};
 use super::link::{LinkEnvironment, MAX_POLL_INTERVAL};
 use super::loss_estimator::LossEstimator;
 use super::receiver::RedundantReceiver;
+use super::retransmission::{RetainedUnits, SendCounts};
 use super::sender::{MIN_DATAGRAM_BYTES, RedundantSender};
-use super::streams::MessageStreams;
+use super::streams::{IncomingStreams, MessageStreams};
 use crate::context::Context;
 use crate::error::{ConnectionError, validate_field};
 use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, LinkStatus, Peer, PeerState, QueueKind};
@@ -34,6 +36,8 @@ const BATCH_BYTES: usize = 16 << 10;
 const LARGE_BATCH_DATAGRAM_COUNT: usize = 12;
 /// On a congested link, an older message is dropped, because its sender has retried it.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// A retransmission that has waited this long is dropped, because its request has reached its deadline.
+const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(10);
 /// The initiator closes an unselected connection after this long without a message. It exceeds the
 /// keep-alive interval, so the peer has selected the other connection by then.
 const DUPLICATE_CLOSE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -55,6 +59,12 @@ pub(super) struct Session {
     sender: RedundantSender,
     receiver: RedundantReceiver,
     streams: MessageStreams,
+    incoming_streams: IncomingStreams,
+    feedback: FeedbackStreams,
+    retained_units: RetainedUnits,
+    submitted_datagram_count: u64,
+    /// Whether the peer counted as connected before this connection, so that no failure was reported.
+    was_peer_connected: bool,
     limiter: CopyLimiter,
     /// The copy count in the peer's latest datagram.
     requested_copy_count: Option<usize>,
@@ -78,7 +88,7 @@ impl Session {
         peer: Arc<Peer>,
         signal: Arc<ConnectionSignal>,
         connection: &mut Connection,
-        config: &RedundancyConfig,
+        LinkEnvironment { context, config, .. }: &LinkEnvironment,
     ) -> Result<Self, ConnectionError> {
         let datagram_bytes = connection.datagrams().max_size().unwrap_or(0);
         validate_field(
@@ -87,7 +97,10 @@ impl Session {
             datagram_bytes,
             "at least 1000",
         )?;
+        let feedback = FeedbackStreams::new(connection);
+        feedback.write_feedback(connection, &Feedback::ProcessId(context.process_id))?;
         peer.state.lock().status.rtt = connection.rtt();
+        let was_peer_connected = peer.state.lock().status.is_connected;
         peer.add_connection(Channel::Primary, signal.clone());
         Ok(Self {
             peer,
@@ -95,6 +108,11 @@ impl Session {
             sender: RedundantSender::new(config, datagram_bytes),
             receiver: RedundantReceiver::new(LossEstimator::new(now, config.copy_count)),
             streams: MessageStreams::new(),
+            incoming_streams: IncomingStreams::new(Dir::Uni),
+            feedback,
+            retained_units: RetainedUnits::new(context.queue_usage.clone()),
+            submitted_datagram_count: 0,
+            was_peer_connected,
             limiter: CopyLimiter::new(),
             requested_copy_count: None,
             empty_buffer_space: connection.datagrams().send_buffer_space(),
@@ -142,7 +160,10 @@ impl Session {
         }
         if has_stream_event {
             self.last_message_at = now;
-            self.streams.read_messages(connection, &mut messages)?;
+            self.incoming_streams.read_messages(connection, &mut messages)?;
+            for feedback in self.feedback.read_feedback(connection)? {
+                self.handle_feedback(now, connection, context, feedback)?;
+            }
         }
         let mut state = self.peer.state.lock();
         state.status.received_message_count += messages.len() as u64;
@@ -161,6 +182,39 @@ impl Session {
         Ok(())
     }
 
+    fn handle_feedback(
+        &mut self,
+        now: Instant,
+        connection: &mut Connection,
+        context: &Context,
+        feedback: Feedback,
+    ) -> Result<(), ConnectionError> {
+        match feedback {
+            Feedback::ProcessId(process_id) => {
+                let previous_id = self.peer.state.lock().process_id.replace(process_id);
+                // The connections to the previous process fail later, and not as the last one.
+                if self.was_peer_connected && previous_id.is_some_and(|id| id != process_id) {
+                    tracing::info!(peer = %self.peer.node, "the peer has restarted");
+                    context.handler.handle_disconnect(self.peer.node);
+                }
+            }
+            Feedback::LossQuery(end_sequence) => {
+                let report = Feedback::LossReport(self.receiver.report_losses(now, end_sequence));
+                self.feedback.write_feedback(connection, &report)?;
+            }
+            Feedback::LossReport(ranges) => {
+                let messages = self.retained_units.handle_report(&ranges);
+                if !messages.is_empty() {
+                    let mut state = self.peer.state.lock();
+                    let queue = state.get_queue(QueueKind::Retransmission);
+                    messages.into_iter().for_each(|message| queue.push_message(now, message));
+                    state.signal_connections();
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Produces packets until the queues are empty or congestion control blocks the connection.
     pub fn send_messages(
         &mut self,
@@ -172,6 +226,7 @@ impl Session {
         loop {
             let mut state = self.peer.state.lock();
             let is_selected = state.is_selected(Channel::Primary, &self.signal);
+            state.get_queue(QueueKind::Retransmission).drop_expired(now, MAX_RETRANSMISSION_AGE);
             let large_kind = self
                 .large_message_policy
                 .select_large_queue(now, connection, &mut state)
@@ -204,6 +259,7 @@ impl Session {
                     queued_bytes += state.get_queue(kind).get_size_bytes();
                 }
             }
+            let retransmission_bytes = state.get_queue(QueueKind::Retransmission).get_size_bytes();
             drop(state);
 
             large_messages.into_iter().for_each(|message| self.sender.queue_large_message(now, &message));
@@ -212,6 +268,7 @@ impl Session {
                 self.failure_detector.record_send(now, connection.rtt());
             }
             self.submit_datagrams(now, connection);
+            self.query_losses(now, connection)?;
             environment.collect_packets(now, connection);
             let buffered_bytes = self.get_buffered_bytes(connection);
             if buffered_bytes > 0
@@ -219,7 +276,9 @@ impl Session {
             {
                 self.limiter.record_backlog(
                     now,
-                    queued_bytes + buffered_bytes.saturating_sub(self.buffered_large_bytes),
+                    queued_bytes
+                        + retransmission_bytes
+                        + buffered_bytes.saturating_sub(self.buffered_large_bytes),
                 );
                 return Ok(());
             }
@@ -251,10 +310,28 @@ impl Session {
             self.buffered_large_bytes = self.sender.emit_large_datagrams(LARGE_BATCH_DATAGRAM_COUNT);
         }
         for datagram in self.sender.datagrams.drain(..) {
-            if let Err(error) = connection.datagrams().send(datagram, false) {
-                tracing::debug!(peer = %self.peer.node, "dropped a datagram: {error}");
+            match connection.datagrams().send(datagram, false) {
+                Ok(()) => self.submitted_datagram_count += 1,
+                Err(error) => tracing::debug!(peer = %self.peer.node, "dropped a datagram: {error}"),
             }
         }
+    }
+
+    /// Retains the new units, and asks the peer for a report if one is due.
+    fn query_losses(&mut self, now: Instant, connection: &mut Connection) -> Result<(), ConnectionError> {
+        let new_units = self.sender.new_units.drain(..);
+        if !self.feedback.is_supported() {
+            return Ok(());
+        }
+        self.retained_units.add_units(now, new_units);
+        let statistics = connection.stats();
+        let counts = SendCounts {
+            submitted_datagram_count: self.submitted_datagram_count,
+            transmitted_datagram_count: statistics.frame_tx.datagram,
+            lost_packet_count: statistics.path.lost_packets,
+        };
+        let query = self.retained_units.poll_query(counts).map(Feedback::LossQuery);
+        query.map_or(Ok(()), |query| self.feedback.write_feedback(connection, &query))
     }
 
     fn get_buffered_bytes(&self, connection: &mut Connection) -> usize {

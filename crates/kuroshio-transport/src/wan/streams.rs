@@ -1,7 +1,9 @@
-//! Reliable transfer of large and bulk messages, on one unidirectional QUIC stream per queue.
+//! Reliable transfer of large and bulk messages, on one unidirectional QUIC stream per queue. Retransmissions precede
+//! the other messages of the first stream.
 //!
 //! quinn puts datagrams before stream data in every packet. Unacknowledged stream data is limited to
-//! half of the congestion window, so the window always has space for datagrams. A stream with a backlog gets a
+//! half of the congestion window, so the window has space for datagrams. Retransmissions may fill it, as their
+//! datagrams did. A stream with a backlog gets a
 //! quarter of the bytes of the higher priorities, because senders regard a message in transit as progress.
 
 use std::collections::VecDeque;
@@ -27,12 +29,13 @@ struct OutgoingStream {
     chunks: VecDeque<Bytes>,
     /// While it is positive, this stream precedes those of a higher priority.
     credit_bytes: isize,
+    /// Whether `chunks` is from the queue of retransmissions.
+    is_retransmitting: bool,
 }
 
 pub(super) struct MessageStreams {
     /// In descending priority.
     outgoing: [OutgoingStream; STREAM_COUNT as usize],
-    incoming: Vec<(StreamId, FrameDecoder)>,
 }
 
 impl MessageStreams {
@@ -44,9 +47,10 @@ impl MessageStreams {
                 id: None,
                 chunks: VecDeque::new(),
                 credit_bytes: 0,
+                is_retransmitting: false,
             },
         );
-        Self { outgoing, incoming: Vec::new() }
+        Self { outgoing }
     }
 
     /// Writes as much as flow control permits. It takes new messages from `queues`, if present, except
@@ -60,9 +64,10 @@ impl MessageStreams {
         let mut has_written = false;
         loop {
             if let Some(state) = &mut queues {
+                self.outgoing[0].take_messages(state, QueueKind::Retransmission);
                 for stream in &mut self.outgoing {
                     if !leaves_message(stream.kind, state) {
-                        stream.take_messages(state);
+                        stream.take_messages(state, stream.kind);
                     }
                 }
             }
@@ -82,6 +87,18 @@ impl MessageStreams {
             }
         }
     }
+}
+
+/// The streams of one direction type that the peer has opened.
+pub(super) struct IncomingStreams {
+    direction: Dir,
+    decoders: Vec<(StreamId, FrameDecoder)>,
+}
+
+impl IncomingStreams {
+    pub fn new(direction: Dir) -> Self {
+        Self { direction, decoders: Vec::new() }
+    }
 
     /// Appends the messages that have arrived completely to `messages`.
     pub fn read_messages(
@@ -89,10 +106,10 @@ impl MessageStreams {
         connection: &mut Connection,
         messages: &mut Vec<Bytes>,
     ) -> Result<(), ConnectionError> {
-        while let Some(id) = connection.streams().accept(Dir::Uni) {
-            self.incoming.push((id, FrameDecoder::default()));
+        while let Some(id) = connection.streams().accept(self.direction) {
+            self.decoders.push((id, FrameDecoder::default()));
         }
-        for (id, decoder) in &mut self.incoming {
+        for (id, decoder) in &mut self.decoders {
             let mut stream = connection.recv_stream(*id);
             let mut chunks = stream.read(true).map_err(|_| ConnectionError::Closed)?;
             loop {
@@ -109,11 +126,12 @@ impl MessageStreams {
 }
 
 impl OutgoingStream {
-    /// Takes the next messages from the queue, once quinn has accepted the earlier ones.
-    fn take_messages(&mut self, state: &mut PeerState) {
+    /// Takes the next messages from the queue `kind`, once quinn has accepted the earlier ones.
+    fn take_messages(&mut self, state: &mut PeerState, kind: QueueKind) {
         if self.chunks.is_empty() {
+            self.is_retransmitting = matches!(kind, QueueKind::Retransmission);
             let mut batch = Vec::new();
-            state.take_batch(self.kind, BATCH_BYTES, &mut batch);
+            state.take_batch(kind, BATCH_BYTES, &mut batch);
             for message in batch {
                 self.chunks.push_back(Bytes::copy_from_slice(&encode_frame_header(&message)));
                 self.chunks.extend(Some(message).filter(|message| !message.is_empty()));
@@ -123,7 +141,8 @@ impl OutgoingStream {
 
     /// Returns the number of written bytes, or `None` if flow control blocks the stream.
     fn write_chunks(&mut self, connection: &mut Connection) -> Result<Option<isize>, ConnectionError> {
-        let window_bytes = connection.congestion_state().window() / 2;
+        let window_bytes =
+            connection.congestion_state().window() / if self.is_retransmitting { 1 } else { 2 };
         connection.set_send_window(window_bytes.min(STREAM_WINDOW_BYTES.into()));
         self.id = self.id.or_else(|| connection.streams().open(Dir::Uni));
         let mut stream = connection.send_stream(self.id.ok_or(ConnectionError::Closed)?);

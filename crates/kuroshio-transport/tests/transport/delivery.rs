@@ -214,3 +214,46 @@ async fn repeated_large_message_crosses_a_link_that_drops_most_of_its_burst() {
     wait_until("the message arrives", async || remote.recorder.messages.lock().last().unwrap().1 == message)
         .await;
 }
+
+/// Sends `messages` once over a link of `bandwidth_mbit_per_s`, whose queue holds 100 ms, and waits for all of them.
+async fn expect_delivery_over_short_queue(
+    bandwidth_mbit_per_s: f64,
+    priority: Priority,
+    messages: Vec<Bytes>,
+) {
+    let bandwidth_mbit_per_s = Some(bandwidth_mbit_per_s);
+    let emulation = Emulation { bandwidth_mbit_per_s, ..build_emulation(40.0, 0.0).unwrap() };
+    let (local, remote) = start_pair(OTHER_REGION, |config| config.emulation = Some(emulation.clone()));
+    local.deliver_text(&remote, "connected").await;
+    local.transport.send_messages(OTHER_REGION, priority, messages.clone());
+    let list_received = || {
+        let received = remote.recorder.messages.lock().clone().into_iter().map(|(_, message)| message);
+        Vec::from_iter(received.filter(|message| message != "connected"))
+    };
+    wait_until("all messages", async || list_received().len() >= messages.len()).await;
+    let [mut received, mut expected] = [list_received(), messages];
+    received.sort();
+    expected.sort();
+    assert!(received == expected, "priority {priority:?}: messages differ");
+}
+
+#[tokio::test]
+async fn message_of_any_priority_crosses_a_link_whose_queue_is_smaller() {
+    // The queues hold 2.5 kB, 25 kB and 100 kB.
+    for (bandwidth_mbit_per_s, length) in [(0.2, 6_000), (2.0, 40_000), (8.0, 131_072), (8.0, 300_000)] {
+        let deliveries = [Priority::Control, Priority::Replication, Priority::Normal].map(|priority| {
+            expect_delivery_over_short_queue(
+                bandwidth_mbit_per_s,
+                priority,
+                vec![generate_message(0, length)],
+            )
+        });
+        futures::future::join_all(deliveries).await;
+    }
+}
+
+#[tokio::test]
+async fn burst_of_small_messages_crosses_a_link_whose_queue_is_smaller() {
+    let messages = Vec::from_iter((0..2_000).map(|index| generate_message(index, 500)));
+    expect_delivery_over_short_queue(10.0, Priority::Normal, messages).await;
+}

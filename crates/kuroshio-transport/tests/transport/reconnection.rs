@@ -134,3 +134,20 @@ async fn closes_idle_connections_unless_they_are_warm() {
         assert_eq!(*remote.recorder.disconnects.lock(), []);
     }
 }
+
+#[tokio::test]
+async fn reports_a_restart_whose_new_process_connects_before_the_old_connection_fails() {
+    let (local, remote) = start_pair(OTHER_REGION, |_| {});
+    local.deliver_text(&remote, "before restart").await;
+    remote.deliver_text(&local, "reply").await;
+    remote.transport.shut_down().await;
+    // At another port, the new process resets no connection.
+    let mut config = remote.config.clone();
+    config.listen_address.set_port(0);
+    let restarted = TestNode::start(config);
+    restarted.add_peer(&local);
+    restarted.deliver_text(&local, "after restart").await;
+    wait_until("the disconnect", async || !local.recorder.disconnects.lock().is_empty()).await;
+    local.deliver_text(&restarted, "second reply").await;
+    assert_eq!(*local.recorder.disconnects.lock(), [OTHER_REGION]);
+}
