@@ -31,6 +31,8 @@ struct Attempt {
     unsettled_count: u32,
     /// Whether a hedge has followed it, and its result is still awaited.
     is_hedged: bool,
+    /// The time of the latest transmission, if a timeout has caused it.
+    retry_us: Option<u64>,
 }
 
 /// The attempts of a request. The last one has the latest transmission.
@@ -42,15 +44,32 @@ impl Attempts {
         let index = self.0.iter().position(|attempt| attempt.hop == hop);
         let mut attempt = match index {
             Some(index) => self.0.remove(index),
-            None => Attempt { hop, start_us: now_us, send_count: 0, unsettled_count: 0, is_hedged: false },
+            None => Attempt {
+                hop,
+                start_us: now_us,
+                send_count: 0,
+                unsettled_count: 0,
+                is_hedged: false,
+                retry_us: None,
+            },
         };
         if index != Some(self.0.len()) || attempt.unsettled_count == 0 {
             attempt.start_us = now_us;
         }
         attempt.send_count += 1;
         attempt.unsettled_count += 1;
-        attempt.is_hedged = false;
+        (attempt.is_hedged, attempt.retry_us) = (false, None);
         self.0.push(attempt);
+    }
+
+    /// Records that a timeout has caused the latest transmission.
+    pub fn mark_latest_retried(&mut self, now_us: u64) {
+        self.0.last_mut().expect("only a request that was sent has a timeout").retry_us = Some(now_us);
+    }
+
+    /// Returns the time of the latest transmission through `hop`, if a timeout has caused it.
+    pub fn get_retry_us(&self, hop: Hop) -> Option<u64> {
+        self.0.iter().find(|attempt| attempt.hop == hop)?.retry_us
     }
 
     pub fn mark_latest_hedged(&mut self) {

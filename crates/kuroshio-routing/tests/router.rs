@@ -721,3 +721,36 @@ proptest! {
         prop_assert!(matches!(decoded, Ok(Message::Replica(SHARD, payload)) if payload == "vote"));
     }
 }
+
+/// Submits 5,000 requests whose first transmissions are lost or `queue_delay_us` late, and returns the retransmissions.
+fn count_retransmissions_of_burst(is_lost: bool, queue_delay_us: u64) -> u64 {
+    let mut network = Network::new(RouterConfig::default());
+    network.queue_delay_us = queue_delay_us;
+    // The echo of the operation 0 is an `Ok` result.
+    let request = build_request(Route { shard: SHARD, database: DatabaseId::FIRST_TENANT }, 0);
+    for caller in 0..5_000 {
+        network.get_router(GATEWAY).submit_request(Now::default(), caller, request.clone(), TIMEOUT_US);
+    }
+    if is_lost {
+        network.get_router(GATEWAY).take_outputs();
+    }
+    for _ in 0..TIMEOUT_US / 10_000 {
+        // The ingresses answer, so none has failed or is late.
+        for ingress in MEMBERS {
+            let (now, reply) = (network.now, encode_reply(u64::MAX, &ShardReply::NotLeader(None)));
+            deliver_message(network.get_router(GATEWAY), now, ingress, reply);
+        }
+        network.run_for_ms(10);
+    }
+    assert_eq!(network.results.values().filter(|(_, result)| is_ok_result(result)).count(), 5_000);
+    network.get_router(GATEWAY).get_metrics().retransmitted_count
+}
+
+#[test]
+fn lost_burst_is_retransmitted_once_and_a_queued_one_only_within_the_budget() {
+    assert_eq!(count_retransmissions_of_burst(true, 0), 5_000);
+    for queue_delay_ms in (150..1_500).step_by(50) {
+        let retransmitted_count = count_retransmissions_of_burst(false, queue_delay_ms * 1_000);
+        assert!(retransmitted_count < 1_500, "{retransmitted_count} with queue_delay_ms {queue_delay_ms}");
+    }
+}

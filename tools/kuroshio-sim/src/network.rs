@@ -22,8 +22,9 @@ use crate::random::Draw;
 const MIN_DELAY_US: u64 = 50;
 /// The range of the delay of a late message. It exceeds every timeout of the replicas and the routers.
 const LATE_DELAY_US: std::ops::RangeInclusive<u64> = 10_000..=8_000_000;
-/// The time to send a queue beyond which it drops messages.
-const MAX_QUEUE_US: u64 = 3_000_000;
+/// The time to send a queue beyond which it drops messages, on two kinds of link.
+pub(crate) const LONG_QUEUE: Duration = Duration::from_secs(3);
+pub(crate) const SHORT_QUEUE: Duration = Duration::from_millis(20);
 /// The time to send a queue at which a link's allowance is used up, and at which the link is congested.
 const TARGET_BACKLOG_US: u64 = 40_000;
 const CONGESTED_BACKLOG_US: u64 = 120_000;
@@ -61,6 +62,8 @@ pub enum LinkFault {
 /// The connections from a node whose rate is limited.
 struct CappedLink {
     bytes_per_s: u64,
+    /// The time to send a queue beyond which it drops messages.
+    max_queue_us: u64,
     /// The time at which each queue has been sent.
     idle_times_us: BTreeMap<(NodeId, MessagePriority), u64>,
     stream_idle_times_us: BTreeMap<(NodeId, MessagePriority), u64>,
@@ -87,12 +90,15 @@ impl Network {
         self.one_way_us = regions.map(convert_rtts).collect();
     }
 
-    pub fn set_link_rate(&mut self, from: NodeId, bytes_per_s: Option<u64>) {
+    pub fn set_link_rate(&mut self, from: NodeId, bytes_per_s: Option<u64>, max_queue: Duration) {
         match bytes_per_s {
             Some(bytes_per_s) => {
                 let (idle_times_us, stream_idle_times_us) = Default::default();
-                self.capped_links
-                    .insert(from, CappedLink { bytes_per_s, idle_times_us, stream_idle_times_us })
+                let max_queue_us = max_queue.as_micros() as u64;
+                self.capped_links.insert(
+                    from,
+                    CappedLink { bytes_per_s, max_queue_us, idle_times_us, stream_idle_times_us },
+                )
             }
             None => self.capped_links.remove(&from),
         };
@@ -148,7 +154,7 @@ impl Environment {
             let idle_times_us =
                 if is_streamed { &mut link.stream_idle_times_us } else { &mut link.idle_times_us };
             let idle_us = idle_times_us.entry((to, priority)).or_default();
-            if !is_streamed && *idle_us > self.time_us + MAX_QUEUE_US {
+            if !is_streamed && *idle_us > self.time_us + link.max_queue_us {
                 return;
             }
             let transfer_us = message.len() as u64 * 1_000_000 / link.bytes_per_s;

@@ -64,6 +64,7 @@ impl<C> Router<C> {
             self.measure_path(now_us, sender, token, report, &result);
         }
         let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else {
+            self.retry_budget.record_surplus_result();
             return self.stages.record_late_result(now_us, token, &result);
         };
         let state = self.shards.entry(request.route.shard).or_default();
@@ -86,6 +87,9 @@ impl<C> Router<C> {
         let known_leader = state.leader;
         if request.allows_read_server && is_ok_result(&result) {
             self.record_read_result(now_us, sender, token, &result);
+        }
+        if let Some(report) = report.filter(|_| is_ok_result(&result)) {
+            self.record_recovered_request(now_us, token, sender, report.hold_us);
         }
         let is_refusal = decode_refusal(&result).is_some();
         if is_refusal {

@@ -1,6 +1,6 @@
 //! The timers of pending requests: retransmission, detection of silent peers, and deadlines.
 
-use kuroshio_proto::{Now, RequestClass, UnknownReason};
+use kuroshio_proto::{NodeId, Now, RequestClass, UnknownReason};
 
 use super::transit::TRANSIT_CHECK_INTERVAL_US;
 use super::{
@@ -130,11 +130,33 @@ impl<C> Router<C> {
         let state = self.paths.get_peer(hop.get_node());
         let is_lost = is_read_server_silent || (state.has_failed() && matches!(hop, Hop::Relay(_)));
         if is_lost || (!state.is_link_full() && self.retry_budget.try_acquire_retry(now_us, request_bytes)) {
+            let send_count = self.pending[&token].attempts.count_transmissions();
             self.send_request(now_us, token);
+            if let Some(Pending { attempts, .. }) = self.pending.get_mut(&token)
+                && attempts.count_transmissions() > send_count
+                && !is_lost
+            {
+                attempts.mark_latest_retried(now_us);
+            }
         } else {
             // The request is probably still queued. Copies would sustain the overload after its cause ends.
             self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
             self.schedule_check(now_us, token);
+        }
+    }
+
+    /// Credits the retry budget if the result that `relay` has held for `hold_us` is the prompt answer to a retransmission. In a
+    /// queue, the relay would have received the original earlier, or the answer would take longer.
+    pub(super) fn record_recovered_request(&mut self, now_us: u64, token: u64, relay: NodeId, hold_us: u64) {
+        let Pending { request, attempts, .. } = &self.pending[&token];
+        let Some(retry_us) = attempts.get_retry_us(Hop::Relay(relay)) else { return };
+        let rtt_us = self.paths.get_rtt_us(relay);
+        let max_hold_us = self.get_path_rtt_us(request.route.shard, Hop::Relay(relay)) + OVERLOAD_MARGIN_US;
+        let latency_us = now_us.checked_sub(retry_us.saturating_add(hold_us));
+        if latency_us.is_some_and(|latency_us| (rtt_us / 2..=rtt_us + RELAY_MARGIN_US).contains(&latency_us))
+            && hold_us <= max_hold_us
+        {
+            self.retry_budget.record_recovery(now_us, request.operation.len());
         }
     }
 

@@ -6,6 +6,7 @@ use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::JobKind;
 use kuroshio_storage::{FileOperation, StorageError, StoreOperation};
 
+use crate::network::LONG_QUEUE;
 use crate::node::{NOMINAL_RATE, Node, Process, ProcessInput};
 use crate::{DiskImage, JobFault, LinkFault, NetworkConditions, RollbackScope, Simulation};
 
@@ -121,7 +122,12 @@ impl Simulation {
 
     /// Limits the rate of each connection from `node`, or ends the limit.
     pub fn set_link_rate(&mut self, node: NodeId, bytes_per_s: Option<u64>) {
-        self.environment.network.set_link_rate(node, bytes_per_s);
+        self.environment.network.set_link_rate(node, bytes_per_s, LONG_QUEUE);
+    }
+
+    /// Like [`Self::set_link_rate`], with queues that drop the messages behind a backlog of `max_queue`.
+    pub fn set_link_queue(&mut self, node: NodeId, bytes_per_s: u64, max_queue: Duration) {
+        self.environment.network.set_link_rate(node, Some(bytes_per_s), max_queue);
     }
 
     /// Tells `node` that its connection to `peer` was reset.

@@ -14,6 +14,7 @@ use strum::{EnumIter, IntoEnumIterator};
 
 use crate::config::draw_members;
 use crate::environment::Environment;
+use crate::network::{LONG_QUEUE, SHORT_QUEUE};
 use crate::node::NOMINAL_RATE;
 use crate::random::{Draw, Random};
 use crate::{
@@ -332,8 +333,9 @@ impl Simulation {
             FaultKind::LinkFailure => vec![(vec![node], vec![peer]), (vec![peer], vec![node])],
             FaultKind::CappedLink => {
                 let bytes_per_s = random.draw_logarithmic(500..=100_000);
-                tracing::info!(?side, bytes_per_s, "capping the links");
-                side.iter().for_each(|&node| self.set_link_rate(node, Some(bytes_per_s)));
+                let max_queue = if bytes_per_s.is_multiple_of(2) { SHORT_QUEUE } else { LONG_QUEUE };
+                tracing::info!(?side, bytes_per_s, ?max_queue, "capping the links");
+                side.iter().for_each(|&node| self.set_link_queue(node, bytes_per_s, max_queue));
                 return self.schedule_action(2 * duration, move |simulation| {
                     side.iter().for_each(|&node| simulation.set_link_rate(node, None))
                 });

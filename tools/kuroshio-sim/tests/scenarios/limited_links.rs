@@ -1,9 +1,10 @@
-//! Messages that occupy a link between regions for longer than any timeout cross it once.
+//! Messages that occupy a link between regions for longer than any timeout cross it once, and lost ones are sent again in time.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use kuroshio_proto::*;
-use kuroshio_sim::SimulationConfig;
+use kuroshio_sim::{LinkFault, Simulation, SimulationConfig};
 
 use crate::scenario::*;
 
@@ -173,4 +174,52 @@ fn commit_gets_a_reply_within_the_request_timeout_during_its_transfer() {
     let result = call_remote_gateway(&mut scenario, operation);
     let duration_ms = get_time_ms(&scenario) - start_ms;
     assert!(duration_ms < 10_500, "the reply was late: {result:?} after duration_ms {duration_ms}");
+}
+
+/// Sends `operations` through one remote gateway at once, and returns the number of those that fail.
+fn count_failures_of_burst(
+    scenario: &mut Scenario,
+    operations: Vec<Operation>,
+    inject_fault: impl FnOnce(&mut Simulation),
+) -> usize {
+    let (gateway, route) =
+        (scenario.simulation.get_handle().connect_gateway(REMOTE_NODES[0]), scenario.client.get_route());
+    let task = scenario.simulation.spawn_task(None, async move {
+        let calls =
+            operations.iter().map(|operation| gateway.call_operation(route, operation, REQUEST_TIMEOUT));
+        join_all(calls).await.iter().filter(|result| result.is_err()).count()
+    });
+    inject_fault(&mut scenario.simulation);
+    scenario.simulation.wait_for_task(task)
+}
+
+#[test]
+fn burst_whose_results_overflow_a_short_queue_is_only_delayed() {
+    let mut scenario = start_two_regions(|_| {});
+    let value = Value::Bytes(vec![7; 500].into());
+    scenario.commit_mutations(vec![Mutation::Set { key: key!["gold"], value, expiry: None }]);
+    for node in [A, B, C, GATEWAY, SPARE] {
+        scenario.simulation.set_link_queue(node, 12_500_000, 100 * MILLISECOND);
+    }
+    let reads = vec![build_gold_read(Consistency::Strong); 15_000];
+    assert_eq!(count_failures_of_burst(&mut scenario, reads, |_| {}), 0);
+    let metrics = scenario.simulation.get_router_metrics(REMOTE_NODES[0]);
+    assert!((3_500..30_000).contains(&metrics.retransmitted_count), "{metrics:?}");
+    scenario.finish();
+}
+
+#[test]
+fn burst_that_a_brief_outage_loses_is_only_delayed() {
+    let mut scenario = start_two_regions(|_| {});
+    scenario.commit_increments(1);
+    scenario.simulation.partition_nodes(&REMOTE_NODES, LinkFault::Drop);
+    let reads = vec![build_gold_read(Consistency::Strong); 15_000];
+    let failure_count = count_failures_of_burst(&mut scenario, reads, |simulation| {
+        simulation.run_for(100 * MILLISECOND);
+        simulation.heal_network();
+    });
+    assert_eq!(failure_count, 0);
+    let metrics = scenario.simulation.get_router_metrics(REMOTE_NODES[0]);
+    assert!((15_000..18_000).contains(&metrics.retransmitted_count), "{metrics:?}");
+    scenario.finish();
 }
