@@ -250,10 +250,9 @@ impl RowRead {
         allowed_read_count: Option<&mut usize>,
     ) -> Result<ReadProgress, ReadError> {
         let (request, header) = (&self.request, &descriptor.header);
-        // A view may lack the request records of its state.
+        // A view may lack the request records of its state, and its forwarding may be that of an earlier residence.
         if !can_serve_read(header, request) || find_first_request_id(request).is_some() {
-            let reply = header.get_forwarding().map(ShardReply::Moved);
-            return Ok(reply.map_or(ReadProgress::NeedsLeader, ReadProgress::Answered));
+            return Ok(ReadProgress::NeedsLeader);
         }
         let evidence =
             StateEvidence { sequence: header.sequence, is_confirmed: self.current_time_ms.is_some() };

@@ -432,3 +432,26 @@ fn large_move_is_aborted_before_either_shard_reaches_its_disk_reserve() {
         scenario.finish();
     }
 }
+
+#[test]
+fn follower_does_not_forward_an_eventual_read_by_the_state_of_an_earlier_residence() {
+    let ([follower, former_home, _], mut target) = (REMOTE_NODES, None);
+    let mut scenario = Scenario::start(|setup| {
+        (setup.config, setup.founders) = (SimulationConfig::new(&[5, 3], 20.0), vec![A, B, follower]);
+        setup.config.replica.apply_interval_us = 1_000_000;
+        target = Some(setup.config.add_shard(vec![former_home]));
+    });
+    scenario.commit_increments(1);
+    complete_move(&mut scenario, 1, target.unwrap());
+    scenario.simulation.run_for(5 * SECOND);
+    let route = Route { shard: scenario.shard, ..scenario.client.get_route() };
+    complete_move(&mut scenario, 2, route.shard);
+    // A read that the follower forwards gets no answer.
+    scenario.simulation.pause_node(former_home, false);
+    let (handle, read) = (scenario.simulation.get_handle(), build_gold_read(Consistency::Eventual));
+    let result = scenario
+        .simulation
+        .block_on(async move { handle.call_operation(follower, route, &read, SECOND).await });
+    assert_eq!(get_counters(&expect_read(result)), [1]);
+    scenario.finish();
+}
