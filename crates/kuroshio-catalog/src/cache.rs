@@ -8,12 +8,14 @@
 //!   database records beside it, and cannot reach a database that was deleted before the token was issued.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
-use futures::channel::mpsc;
-use kuroshio_proto::{DatabaseId, FenceSet, FenceSubject, Key, SecretId, ShardId};
+use futures::FutureExt;
+use futures::channel::{mpsc, oneshot};
+use futures::future::Shared;
+use kuroshio_proto::{DatabaseId, FenceSet, FenceSubject, Key, Route, SecretId, ShardId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
@@ -41,6 +43,16 @@ struct CachedDatabase {
     record: Arc<DatabaseRecord>,
     /// The sequence number that wrote `record`, or 0 once the feed has delivered it.
     write_sequence: u64,
+    /// Exists once a task has waited for the replacement of this entry, which drops the sender.
+    replacement: OnceLock<Box<(oneshot::Sender<()>, Replacement)>>,
+}
+
+type Replacement = Shared<oneshot::Receiver<()>>;
+
+impl CachedDatabase {
+    fn new(record: &Arc<DatabaseRecord>, write_sequence: u64) -> Self {
+        Self { record: record.clone(), write_sequence, replacement: OnceLock::new() }
+    }
 }
 
 struct CacheState {
@@ -120,6 +132,16 @@ impl CatalogCache {
         self.databases.get(name).map(|cached| cached.record.clone())
     }
 
+    /// Returns the route of `name`, and a future that completes when its record is replaced.
+    pub(crate) fn watch_route(&self, name: &str) -> Option<(Route, Replacement)> {
+        let cached = self.databases.get(name)?;
+        let create_channel = || {
+            let (sender, receiver) = oneshot::channel();
+            Box::new((sender, receiver.shared()))
+        };
+        Some((cached.record.route, cached.replacement.get_or_init(create_channel).1.clone()))
+    }
+
     pub(crate) fn count_database_names(&self) -> usize {
         self.databases.len()
     }
@@ -157,7 +179,7 @@ impl CatalogCache {
         if incarnation > known_incarnation.unwrap_or_default() {
             self.successions.record_deletion(record.route.database, incarnation);
         }
-        let build_entry = || CachedDatabase { record: record.clone(), write_sequence };
+        let build_entry = || CachedDatabase::new(record, write_sequence);
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(build_entry);
         if current.record.get_version() < record.get_version() {
             // A pending deletion is discarded if the shard has a later revision.
@@ -217,7 +239,7 @@ impl CatalogCache {
             }
             self.successions
                 .revert_deletions(record.route.database, record.get_current_or_next_incarnation());
-            *cached = CachedDatabase { record: record.clone(), write_sequence: 0 };
+            *cached = CachedDatabase::new(record, 0);
             true
         });
     }

@@ -228,6 +228,20 @@ impl Catalog {
         self.cache.get_visible_database(name)
     }
 
+    /// Completes when this node's copy names another shard for `name` than at this call.
+    pub fn wait_for_route_change<'a>(&'a self, name: &'a str) -> impl Future<Output = ()> + 'a {
+        let first_shard = self.cache.get_database(name).map(|record| record.route.shard);
+        async move {
+            while let Some((route, replacement)) = self.cache.watch_route(name) {
+                if first_shard.is_some_and(|shard| shard != route.shard) {
+                    return;
+                }
+                replacement.await.ok();
+            }
+            std::future::pending().await
+        }
+    }
+
     /// Calls `visit` for every database and tombstone in this node's copy, in random order.
     pub fn visit_databases(&self, visit: impl FnMut(&Arc<DatabaseRecord>)) {
         self.cache.visit_databases(visit);

@@ -4,6 +4,7 @@ mod common;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use common::{TestCluster, expect_commit, wait_until};
 use futures::future::{join, join_all};
@@ -12,6 +13,7 @@ use kuroshio_client::{
     Bundle, BundleBuilder, Commit, Database, MutationResult, RequestId, Survive, Value, generate_request_id,
     key,
 };
+use rustix::process::Signal;
 use serde_json::{Value as Json, json};
 
 fn build_increment() -> Bundle {
@@ -166,4 +168,37 @@ async fn long_poll_that_began_during_a_move_does_not_depend_on_the_former_home()
     let (reply, ()) = tokio::join!(tokio::time::timeout(common::WAIT_TIMEOUT, poll_past_seal), move_and_kill);
     let (status, page) = reply.unwrap();
     assert_eq!((status, &page["events"], &page["next_after"]), (200, &json!([]), &json!(1)), "{page}");
+}
+
+#[tokio::test]
+async fn waiting_polls_deliver_the_next_event_although_the_former_home_has_stopped() {
+    let flags = ["--regions=3", "--nodes-per-region=1", "--rtt-ms=150", "--set=memory_mib = 512"];
+    let cluster = TestCluster::start(&flags).await;
+    let [target, other, source] = [0, 1, 2].map(|index| &cluster.file.nodes[index]);
+    cluster.create_database("game", &source.region).await;
+    let client = cluster.connect_client(&target.region).await;
+    let wait_for_commit = async |gateway: &str, wait_ms: u32| {
+        let mut after = 0;
+        loop {
+            let path = format!("/v1/databases/game/changes?after={after}&wait_ms={wait_ms}");
+            let (status, page) = cluster.send_request(gateway, "GET", &path, None).await;
+            assert_eq!(status, 200, "wait_ms {wait_ms}: {page}");
+            if page["events"].to_string().contains("\"count\"") {
+                return Instant::now();
+            }
+            after = page["next_after"].as_u64().unwrap();
+        }
+    };
+    let polls = [target, other].map(|node| [900, 60_000].map(|wait_ms| wait_for_commit(&node.name, wait_ms)));
+    let move_and_commit = async {
+        client.move_database("game", &target.region, None).await.unwrap();
+        client.wait_for_move("game").await.unwrap();
+        cluster.signal_node(&source.name, Signal::STOP);
+        commit_bundle(&client.get_database("game"), generate_request_id(), build_increment()).await;
+        Instant::now()
+    };
+    let (arrival_times, commit_time) = join(join_all(polls.into_iter().flatten()), move_and_commit).await;
+    cluster.signal_node(&source.name, Signal::CONT);
+    let delay = arrival_times.into_iter().max().unwrap().saturating_duration_since(commit_time);
+    assert!(delay < Duration::from_secs(30), "delay is {delay:?}, expected far less than wait_ms");
 }

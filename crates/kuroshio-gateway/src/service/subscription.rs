@@ -4,6 +4,7 @@
 //! fails, the shard gives the exact answer. All sources deliver consecutive events from the subscriber's own position, so switching between them neither
 //! skips nor repeats one. The token is authenticated again before each page is delivered.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,6 @@ use kuroshio_proto::{
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::route_changes::follow_route_changes;
 use super::stream_pages::{StreamPager, compute_max_page_bytes};
 use super::{PageStream, Reservation, Service, Session};
 
@@ -111,8 +111,7 @@ impl Service {
         // At the shard, an omitted event would end the wait.
         let min_wait_ms = if request.filter.omits_empty_events() { 1 } else { MIN_SHARED_WAIT_MS };
         let Some(after) = request.get_position().filter(|_| request.wait_ms >= min_wait_ms) else {
-            let database = self.resolve_feed(&session, name).await?;
-            let page = self.fetch_page(&session, &database, request).await;
+            let page = self.poll_shard(&session, name, request).await;
             let result = self.release_page(&session, name, page).await;
             self.verify_session(&session)?;
             return result;
@@ -127,6 +126,24 @@ impl Service {
         let result =
             result.map_err(|_| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
         subscription.deliver_page(result.map(|(page, _)| page)).await
+    }
+
+    async fn poll_shard(
+        &self,
+        session: &Session,
+        name: &str,
+        mut request: ChangesRequest,
+    ) -> Result<FeedPage, RequestError> {
+        let (start_time, wait_ms) = (Instant::now(), request.wait_ms);
+        loop {
+            request.wait_ms = wait_ms.saturating_sub(start_time.elapsed().as_millis() as u32);
+            let fetch = pin!(async {
+                self.fetch_page(session, &self.resolve_feed(session, name).await?, request.clone()).await
+            });
+            if let Some(result) = self.run_until_move(name, fetch).await {
+                return result;
+            }
+        }
     }
 
     fn reserve_filter(&self, session: &Session, filter: &FeedFilter) -> Result<Option<Reservation>, Unknown> {
@@ -202,7 +219,11 @@ impl Service {
             return Ok((subscription.build_empty_page(), subscription.into()));
         };
         let mut subscription = start_stream(session, after);
-        let result = subscription.fetch_page(0).await;
+        let result = loop {
+            if let Some(result) = self.run_until_move(name, pin!(subscription.fetch_page(0))).await {
+                break result;
+            }
+        };
         let page = subscription.deliver_page(result.map(|(page, _)| page)).await?;
         Ok((page, subscription.into()))
     }
@@ -245,8 +266,12 @@ impl Subscription {
     }
 
     pub(super) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+        let (service, name) = (self.service.clone(), self.name.clone());
         loop {
-            let (after, result) = (self.after, self.read_page(deadline).await);
+            let after = self.after;
+            let Some(result) = service.run_until_move(&name, pin!(self.read_page(deadline))).await else {
+                continue;
+            };
             let page = self.deliver_page(result).await?;
             if !page.events.is_empty()
                 || page.position.sequence == after.sequence
@@ -299,14 +324,13 @@ impl Subscription {
         min_time_us: u64,
     ) -> Result<FeedPosition, RequestError> {
         let service = &self.service;
-        let send_query = |database| async move {
+        let fetch_end = async move {
             let request = ChangesRequest { limit: 1, ..ChangesRequest::default() };
             Ok(service
                 .fetch_changes(&database, request, &mut service.memory.in_flight.create_reservation(None))
                 .await?
                 .position)
         };
-        let fetch_end = follow_route_changes(database, || service.get_cached_route(&self.name), send_query);
         timeout(service.request_timeout, tail.confirm_end(min_time_us, fetch_end)).await.map_err(|_| {
             let message =
                 format!("no leader confirmed the end of the feed within {:?}", service.request_timeout);
@@ -369,7 +393,7 @@ impl Subscription {
         if self.pager.is_none()
             && page.as_ref().is_some_and(|page| page.position.sequence == self.after.sequence)
         {
-            // The database may have moved during the wait.
+            // The lease may have expired during the wait.
             let database = self.resolve_feed().await?;
             let end = Box::pin(self.confirm_feed_end(&tail, database, start_us)).await?;
             page = page
@@ -419,15 +443,9 @@ impl Subscription {
             ..ChangesRequest::default()
         }
         .with_position(self.after);
-        let (service, session, name) = (&self.service, &self.session, &self.name);
+        let (service, session) = (&self.service, &self.session);
         let Some(pager) = &mut self.pager else {
-            let start_time = Instant::now();
-            let send_query = |database| {
-                let wait_ms = wait_ms.saturating_sub(start_time.elapsed().as_millis() as u32);
-                let request = ChangesRequest { wait_ms, ..request.clone() };
-                async move { service.fetch_page(session, &database, request).await }
-            };
-            let page = follow_route_changes(database, || service.get_cached_route(name), send_query).await?;
+            let page = Box::pin(service.fetch_page(session, &database, request)).await?;
             let is_short = page.is_short(self.limit);
             return Ok((page, is_short));
         };
