@@ -16,7 +16,7 @@ use dashmap::DashMap;
 use foldhash::fast::RandomState;
 use futures::{TryFutureExt, future};
 use kuroshio_proto::DELETION_MARGIN;
-use kuroshio_proto::{DatabaseId, Now, RequestError, Unknown};
+use kuroshio_proto::{DatabaseId, Now, RequestError, ShardId, Unknown, UnknownReason};
 use parking_lot::RwLock;
 
 use crate::{AuthorizedDatabase, Catalog};
@@ -82,6 +82,21 @@ impl Catalog {
             || databases.get(&database.route.route.database).is_some_and(|start| self.is_lease_valid(*start));
         // A renewal follows the update of the copy, so the lease is read first.
         has_lease && !self.is_database_deleted(database)
+    }
+
+    /// Fails if the leader of `shard` cannot replace a lease, because its quorum needs another region and none answers.
+    pub fn require_reachable_quorum(&self, shard: ShardId) -> Result<(), Unknown> {
+        let needs_other_region = self.get_topology().shards.get(&shard).is_some_and(|record| {
+            let nodes = record.members.iter().chain(&record.departing_nodes);
+            2 * nodes.filter(|node| node.get_region() == self.get_own_region()).count()
+                <= record.members.len()
+        });
+        if needs_other_region && self.client.cluster.is_region_cut_off() {
+            let message = "this node reaches no other region, so it cannot rule out that the database was deleted or \
+                the token revoked";
+            return Err(Unknown::new(UnknownReason::Unavailable, message));
+        }
+        Ok(())
     }
 
     /// Obtains a lease from the leader of `database` within `timeout`, unless this node has one.

@@ -208,6 +208,11 @@ impl NodeCore {
         self.routers.list_detours(now)
     }
 
+    /// Returns whether the ingresses of all other regions have failed.
+    pub fn is_region_cut_off(&self) -> bool {
+        self.routers.is_region_cut_off()
+    }
+
     /// Returns the number of messages whose header could not be decoded.
     pub fn get_malformed_message_count(&self) -> u64 {
         self.malformed_message_count.load(Ordering::Relaxed)

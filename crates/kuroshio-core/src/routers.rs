@@ -163,6 +163,13 @@ impl Routers {
         self.partitions.iter().flat_map(|partition| partition.state.lock().router.list_detours(now)).collect()
     }
 
+    /// Only the router of a region's shards probes its ingresses, so one router's evidence suffices for a region.
+    pub fn is_region_cut_off(&self) -> bool {
+        let regions =
+            self.partitions.iter().map(|partition| partition.state.lock().router.list_reachable_regions());
+        regions.reduce(|left, right| &left & &right).is_some_and(|regions| regions.is_empty())
+    }
+
     pub fn sum_metrics(&self) -> RouterMetrics {
         self.partitions.iter().map(|partition| partition.state.lock().router.get_metrics()).sum()
     }

@@ -191,6 +191,10 @@ impl ClusterClient for Node {
         self.send_service_message(peer, ServiceId::Catalog, &message);
     }
 
+    fn is_region_cut_off(&self) -> bool {
+        self.core.is_region_cut_off()
+    }
+
     fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {
         let topology = self.get_catalog().get_topology();
         let mut cached = self.gateway_affinity.lock();

@@ -95,6 +95,11 @@ pub trait ClusterClient: Send + Sync + 'static {
         None
     }
 
+    /// Returns whether the ingresses of all other regions have failed.
+    fn is_region_cut_off(&self) -> bool {
+        false
+    }
+
     /// Called before a read of a TCP socket. If this returns `true`, the acknowledgment of the input waits until the
     /// node wakes `waker`, so that a write can carry it.
     fn defer_acknowledgment(&self, _waker: Waker) -> bool {

@@ -372,10 +372,10 @@ impl<C: EncodedCall> Exchange<C> {
             (Operation::Describe, _) => Dispatch::Incarnation(database),
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
             (Operation::Read(read), Some(record)) if !can_be_large(&read) => Dispatch::Routed(
-                build_read_request(record.route, Operation::Read(bind_read(catalog, &record, read))),
+                build_read_request(record.route, Operation::Read(bind_read(catalog, &record, read)?)),
             ),
             (Operation::Read(read), Some(record)) if !is_probably_large(&read) => {
-                let operation = build_read_operation(catalog, &record, read);
+                let operation = build_read_operation(catalog, &record, read)?;
                 Dispatch::LimitedRead(build_read_request(record.route, operation))
             }
             (Operation::Read(read), _) => {
@@ -470,21 +470,16 @@ impl<C: EncodedCall> Exchange<C> {
                 .await
                 .and_then(|database| {
                     drop(list_reservation);
-                    Ok((database, service.charge_decoded_read(&session, database.route, &request)?))
+                    let charge = service.charge_decoded_read(&session, database.route, &request)?;
+                    Ok((database, charge, build_read_operation(&service.catalog, &database, request)?))
                 });
-            let (database, _charge) = match admission {
+            let (database, _charge, operation) = match admission {
                 Ok(admission) => admission,
                 Err(error) => return queue.deliver_result(tag, Err(error), None, reservation),
             };
             let mut attempts = QueryAttempts::new(database.route, timeout);
             attempts.exceeds_connection_share = session.exceeds_connection_share;
-            let result = service
-                .run_query(
-                    &mut attempts,
-                    build_read_operation(&service.catalog, &database, request),
-                    &mut reservation,
-                )
-                .await;
+            let result = service.run_query(&mut attempts, operation, &mut reservation).await;
             queue.deliver_result(tag, result, attempts.credit_count, reservation);
         });
     }

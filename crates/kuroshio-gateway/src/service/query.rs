@@ -67,11 +67,16 @@ pub(super) fn is_leaderless_read(operation: &Operation) -> bool {
 }
 
 /// Returns `request` in a form that no replica answers from a deleted database.
-pub fn bind_read(catalog: &Catalog, database: &AuthorizedDatabase, mut request: ReadRequest) -> ReadRequest {
+pub fn bind_read(
+    catalog: &Catalog,
+    database: &AuthorizedDatabase,
+    mut request: ReadRequest,
+) -> Result<ReadRequest, Unknown> {
     if !request.get_freshness().requires_read_index() && !catalog.has_read_lease(database) {
+        catalog.require_reachable_quorum(database.route.route.shard)?;
         request.consistency = Consistency::Strong;
     }
-    ReadRequest { min_revision: database.min_revision, ..request }
+    Ok(ReadRequest { min_revision: database.min_revision, ..request })
 }
 
 /// Returns the first attempt of `request`.
@@ -79,12 +84,12 @@ pub fn build_read_operation(
     catalog: &Catalog,
     database: &AuthorizedDatabase,
     request: ReadRequest,
-) -> Operation {
-    let request = bind_read(catalog, database, request);
-    Operation::Read(ReadRequest {
+) -> Result<Operation, Unknown> {
+    let request = bind_read(catalog, database, request)?;
+    Ok(Operation::Read(ReadRequest {
         max_result_bytes: can_be_large(&request).then_some(MAX_UNRESERVED_READ_BYTES),
         ..request
-    })
+    }))
 }
 
 /// Returns the first attempt of `request`.
@@ -109,7 +114,7 @@ impl Service {
         let _charge = self.charge_decoded_read(session, database.route, &request)?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
         attempts.exceeds_connection_share = session.exceeds_connection_share;
-        let operation = build_read_operation(&self.catalog, database, request);
+        let operation = build_read_operation(&self.catalog, database, request)?;
         let result = self.run_query(&mut attempts, operation, reservation).await;
         self.verify_session(session)?;
         match result? {

@@ -141,6 +141,13 @@ impl PathTable {
         self.peers.get(&peer).is_some_and(PeerState::has_failed)
     }
 
+    /// Returns the other regions with a relay that has not failed.
+    pub fn list_reachable_regions(&self) -> BTreeSet<RegionId> {
+        let relays = self.regions.values().flat_map(|region| &region.relays);
+        let regions = relays.filter(|&&relay| !self.has_failed(relay)).map(|relay| relay.get_region());
+        regions.filter(|&region| region != self.node.get_region()).collect()
+    }
+
     pub fn is_late(&self, peer: NodeId) -> bool {
         self.peers.get(&peer).is_some_and(PeerState::is_late)
     }

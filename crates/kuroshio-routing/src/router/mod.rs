@@ -15,7 +15,7 @@ mod timeouts;
 mod transit;
 mod transmission;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -402,6 +402,11 @@ impl<C> Router<C> {
     /// Returns the detours that have recently returned a result.
     pub fn list_detours(&self, now: Now) -> Vec<Detour> {
         self.paths.list_detours(now.monotonic_us)
+    }
+
+    /// Returns the other regions with an ingress that has not failed.
+    pub fn list_reachable_regions(&self) -> BTreeSet<RegionId> {
+        self.paths.list_reachable_regions()
     }
 
     fn send_header(&mut self, peer: NodeId, header: &Header) {

@@ -157,3 +157,42 @@ async fn nodes_of_a_cut_off_region_stay_in_their_load_balancer_unless_they_are_i
         .await;
     wait_until("the isolated node fails /readyz", async || !cluster.is_node_ready(&inside[0]).await).await;
 }
+
+#[tokio::test]
+async fn cut_off_region_refuses_an_eventual_read_without_waiting_for_its_deadline() {
+    let cluster = TestCluster::start(&["--regions=3", "--rtt-ms=40"]).await;
+    Ledger::create_with_survival(&cluster, Survive::Region).await;
+    cluster.create_database("local", &cluster.file.regions[2]).await;
+    let send_eventual_read = async |gateway: &str, database: &str| {
+        let body = json!({"keys": [["key"]], "consistency": "eventual"});
+        cluster.send_request(gateway, "POST", &format!("/v1/databases/{database}/read"), Some(body)).await
+    };
+    let gateways = cluster.list_region_names(2);
+    let set_cut = async |is_cut: bool| {
+        for index in 0..3 {
+            let other_indexes = if index == 2 { 0..2 } else { 2..3 };
+            let peers = other_indexes.flat_map(|index| cluster.list_region_names(index));
+            let faults = Faults { blocked_peers: peers.filter(|_| is_cut).collect(), ..Faults::default() };
+            for sender in cluster.list_region_names(index) {
+                cluster.inject_faults(&sender, faults.clone()).await;
+            }
+        }
+    };
+    for gateway in &gateways {
+        cluster.read_once(gateway, DATABASE_NAME).await;
+        cluster.read_once(gateway, "local").await;
+    }
+    set_cut(true).await;
+    for gateway in &gateways {
+        wait_until("the refusal", async || {
+            let (status, reply) = send_eventual_read(gateway, DATABASE_NAME).await;
+            status == 503 && reply.to_string().contains("reaches no other region")
+        })
+        .await;
+        assert_eq!(send_eventual_read(gateway, "local").await.0, 200);
+    }
+    set_cut(false).await;
+    for gateway in &gateways {
+        wait_until("the result", async || send_eventual_read(gateway, DATABASE_NAME).await.0 == 200).await;
+    }
+}
