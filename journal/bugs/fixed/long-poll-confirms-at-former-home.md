@@ -7,4 +7,4 @@
 - **Test.** `long_poll_that_began_during_a_move_does_not_depend_on_the_former_home` in `crates/kuroshio/tests/moves.rs`.
 - **A second case.** That test later got one 503, which nine more runs did not reproduce. The probable cause: a request that the poll has already sent to the former home gets no `Moved` from a stopped region.
   An unanswered fetch or confirmation now restarts when the catalog's copy names another shard (`follow_route_changes`).
-  Streams, the tail's own poll, and polls with `after=now` or `wait_ms` below 1000 still wait for their timeout.
+  Streams, the tail's own poll, and polls with `after=now` or `wait_ms` below 1000 still waited for their timeout, until [a later fix](feed-stalls-at-former-home.md) replaced that function.
