@@ -103,15 +103,14 @@ impl RetainedUnits {
         })
     }
 
-    /// Returns the retained messages of the units in `lost_ranges`, and releases the units that the query covered.
-    pub fn handle_report(&mut self, lost_ranges: &[Range<u64>]) -> Vec<Bytes> {
-        let Some(Query::Sent { end_sequence }) = self.query else { return Vec::new() };
+    /// Passes the retained messages of the units in `lost_ranges` to `retransmit`, and releases the units that the query covered.
+    pub fn handle_report(&mut self, lost_ranges: &[Range<u64>], retransmit: impl FnMut(Bytes)) {
+        let Some(Query::Sent { end_sequence }) = self.query else { return };
         self.query = None;
         let find_index = |sequence| self.units.partition_point(|(_, unit)| unit.sequence < sequence);
         let lost_units = lost_ranges.iter().flat_map(|range| find_index(range.start)..find_index(range.end));
-        let messages = lost_units.flat_map(|index| self.units[index].1.restore_messages()).collect();
+        lost_units.flat_map(|index| self.units[index].1.restore_messages()).for_each(retransmit);
         self.release_units(|_, unit| unit.sequence < end_sequence);
-        messages
     }
 
     fn release_units(&mut self, predicate: impl Fn(Instant, &Unit) -> bool) {
@@ -155,7 +154,7 @@ mod tests {
         assert_eq!(units.poll_query(SendCounts { submitted_datagram_count: 1, ..ONE_LOSS }), None);
         let counts = SendCounts { submitted_datagram_count: 9, transmitted_datagram_count: 1, ..ONE_LOSS };
         assert_eq!([units.poll_query(counts), units.poll_query(counts)], [Some(1), None]);
-        assert!(units.handle_report(&[]).is_empty());
+        units.handle_report(&[], |_| panic!("no unit was lost"));
 
         sender.emit_messages(now, &["later".into()]);
         sender.cancel_copies();
@@ -190,7 +189,7 @@ mod tests {
                 receiver.handle_datagram(now, datagram.clone(), &mut messages).unwrap();
             }
             let lost_ranges = receiver.report_losses(now, units.poll_query(ONE_LOSS).unwrap());
-            messages.extend(units.handle_report(&lost_ranges));
+            units.handle_report(&lost_ranges, |message| messages.push(message));
             for datagram in sender.datagrams {
                 receiver.handle_datagram(now, datagram, &mut messages).unwrap();
             }

@@ -203,12 +203,11 @@ impl Session {
                 self.feedback.write_feedback(connection, &report)?;
             }
             Feedback::LossReport(ranges) => {
-                let messages = self.retained_units.handle_report(&ranges);
-                if !messages.is_empty() {
-                    let mut state = self.peer.state.lock();
-                    let queue = state.get_queue(QueueKind::Retransmission);
-                    messages.into_iter().for_each(|message| queue.push_message(now, message));
-                    state.signal_connections();
+                self.retained_units.handle_report(&ranges, |message| {
+                    self.peer.state.lock().get_queue(QueueKind::Retransmission).push_message(now, message)
+                });
+                if !ranges.is_empty() {
+                    self.peer.state.lock().signal_connections();
                 }
             }
         }
