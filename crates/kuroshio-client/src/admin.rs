@@ -1,5 +1,6 @@
 //! Administration, through unary calls that are retried on the next gateway until `total_timeout`.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -86,6 +87,7 @@ pub struct DatabaseDescription {
 }
 
 /// The state of a name to which all attempts of a change are bound.
+#[derive(Clone, Copy, Default)]
 struct NameVersion {
     /// 0, which no database has, if the name is unused or deleted.
     revision: u64,
@@ -139,7 +141,8 @@ pub(crate) fn require_confirmation(unconfirmed_nodes: &[String], risk: &str) -> 
 
 impl Client {
     /// Creates a database, or updates the given settings of an existing one. Returns false if it existed, which
-    /// includes its creation by an earlier attempt of this call. No delayed attempt changes a later database of the name.
+    /// includes its creation by an earlier attempt of this call. No attempt changes a later database of the name: a retry
+    /// that follows a deletion is a `Conflict`.
     pub async fn create_database(&self, definition: DatabaseDefinition) -> Result<bool, RequestError> {
         Ok(self.create_databases(vec![definition]).await? == [true])
     }
@@ -152,34 +155,62 @@ impl Client {
     ) -> Result<Vec<bool>, RequestError> {
         let mut created_flags = Vec::with_capacity(definitions.len());
         for chunk in definitions.chunks(CREATION_CHUNK_LENGTH) {
-            // Revision 0 changes no existing database, so the first creation of a name needs no description.
-            let databases = chunk.iter().map(|definition| v1::DatabaseDefinition {
-                revision: Some(0),
-                incarnation: Some(0),
-                ..definition.clone().into()
-            });
-            let mut request = v1::CreateDatabasesRequest { databases: databases.collect() };
-            let send = |mut stub: GatewayStub, request| async move { stub.create_databases(request).await };
-            let response = match self.call_unary(request.clone(), send).await {
-                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict => {
-                    for definitions in request.databases.chunks_mut(CONCURRENT_DESCRIPTION_COUNT) {
-                        let fetches: Vec<_> = definitions
-                            .iter()
-                            .map(|definition| self.fetch_version(&definition.name))
-                            .collect();
-                        for (version, definition) in try_join_all(fetches).await?.into_iter().zip(definitions)
-                        {
-                            definition.revision = Some(version.revision);
-                            definition.incarnation = Some(version.incarnation);
-                        }
-                    }
-                    self.call_unary(request, send).await?
-                }
-                result => result?,
-            };
-            created_flags.extend(response.created);
+            created_flags.extend(self.create_chunk(chunk).await?);
         }
         Ok(created_flags)
+    }
+
+    /// Binds every attempt to a version of each name, so none can create or change a later database.
+    async fn create_chunk(&self, definitions: &[DatabaseDefinition]) -> Result<Vec<bool>, RequestError> {
+        let attempt_count = AtomicU32::new(0);
+        let send_request = async |versions: &[NameVersion]| {
+            let databases =
+                definitions.iter().zip(versions).map(|(definition, version)| v1::DatabaseDefinition {
+                    revision: Some(version.revision),
+                    incarnation: Some(version.incarnation),
+                    ..definition.clone().into()
+                });
+            let send = |mut stub: GatewayStub, request| {
+                attempt_count.fetch_add(1, Ordering::Relaxed);
+                async move { stub.create_databases(request).await }
+            };
+            Ok(self
+                .call_unary(v1::CreateDatabasesRequest { databases: databases.collect() }, send)
+                .await?
+                .created)
+        };
+        // The descriptions of a long list would take many round trips, so its names are presumed to be new.
+        let first_versions = match definitions.len() <= CONCURRENT_DESCRIPTION_COUNT {
+            true => self.fetch_versions(definitions).await?,
+            false => vec![NameVersion::default(); definitions.len()],
+        };
+        match send_request(&first_versions).await {
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict => {
+                let versions = self.fetch_versions(definitions).await?;
+                let has_new_incarnation = versions
+                    .iter()
+                    .zip(&first_versions)
+                    .any(|(last, first)| last.incarnation != first.incarnation);
+                // An earlier attempt may have taken effect before a deletion.
+                if has_new_incarnation && attempt_count.load(Ordering::Relaxed) > 1 {
+                    return Err(cause.into());
+                }
+                send_request(&versions).await
+            }
+            result => result,
+        }
+    }
+
+    async fn fetch_versions(
+        &self,
+        definitions: &[DatabaseDefinition],
+    ) -> Result<Vec<NameVersion>, RequestError> {
+        let mut versions = Vec::with_capacity(definitions.len());
+        for chunk in definitions.chunks(CONCURRENT_DESCRIPTION_COUNT) {
+            let fetches = Vec::from_iter(chunk.iter().map(|definition| self.fetch_version(&definition.name)));
+            versions.extend(try_join_all(fetches).await?);
+        }
+        Ok(versions)
     }
 
     /// Changes the given settings of the database in `description`. If that database has been deleted since, the

@@ -46,6 +46,8 @@ export interface CallOptions {
   extendsDeadline?: boolean;
   /** The time from which the total timeout counts, if the application's call began with another request. */
   startMs?: number;
+  /** Is called before each attempt. */
+  recordAttempt?: () => void;
   signal?: AbortSignal;
 }
 
@@ -128,6 +130,7 @@ export class Call {
   startAttempt(carrier: Carrier): void {
     this.state = "sent";
     this.attemptCount++;
+    this.options.recordAttempt?.();
     // `push` would allocate room for 17 elements.
     this.carriers = this.carriers.length === 0 ? [carrier] : [...this.carriers, carrier];
     const { isSingleAttempt, waitMs = 0 } = this.options;

@@ -52,6 +52,11 @@ const MAX_ROTATION_ROUND_COUNT = 3;
 const CONCURRENT_DESCRIPTION_COUNT = 64;
 /** No database has this revision, so a request that names it changes no existing database. */
 const ABSENT_REVISION = "0";
+
+interface NameVersion {
+  revision: string;
+  incarnation: string;
+}
 const DELETION_FIELDS = { revision: parseUnsigned };
 const LIST_FIELDS = { after: allowUndefined(parseString), pageSize: allowUndefined(parsePositive) };
 
@@ -114,31 +119,51 @@ export class Client {
   }
 
   async #putDatabases(definitions: WireDefinition[]): Promise<boolean[]> {
-    const sendBatch = (databases: object[]) => {
-      const request = { method: "POST", path: "/v1/databases", body: JSON.stringify({ databases }) } as const;
-      return this.#sendRequest(request, (reply: { created: boolean[] }) => [...reply.created]);
-    };
     const createdFlags = [];
     for (const batch of splitIntoBatches(definitions, CREATION_BATCH_SIZE)) {
-      // Every attempt is bound, so none can create or change a later database. A new name needs no description.
-      const databases = batch.map((definition) => ({ ...definition, revision: ABSENT_REVISION, incarnation: "0" }));
-      try {
-        createdFlags.push(...(await sendBatch(databases)));
-      } catch (error) {
-        if (!hasReason(error, "conflict")) throw error;
-        for (const group of splitIntoBatches(databases, CONCURRENT_DESCRIPTION_COUNT)) {
-          await Promise.all(
-            group.map(async (database) => Object.assign(database, await this.#fetchVersion(database.name))),
-          );
-        }
-        createdFlags.push(...(await sendBatch(databases)));
-      }
+      createdFlags.push(...(await this.#putBatch(batch)));
     }
     return createdFlags;
   }
 
+  /** Binds every attempt to a version of each name, so none can create or change a later database. */
+  async #putBatch(definitions: WireDefinition[]): Promise<boolean[]> {
+    let attemptCount = 0;
+    const sendBatch = (versions: NameVersion[]) => {
+      const databases = definitions.map((definition, index) => ({ ...definition, ...versions[index] }));
+      const request = { method: "POST", path: "/v1/databases", body: JSON.stringify({ databases }) } as const;
+      const options = { waitMs: ADMIN_WAIT_MS, recordAttempt: () => attemptCount++ };
+      return this.#dispatcher.sendRequest(request, (reply: { created: boolean[] }) => [...reply.created], options);
+    };
+    // The descriptions of a long list would take many round trips, so its names are presumed to be new.
+    const firstVersions =
+      definitions.length <= CONCURRENT_DESCRIPTION_COUNT
+        ? await this.#fetchVersions(definitions)
+        : definitions.map(() => ({ revision: ABSENT_REVISION, incarnation: "0" }));
+    try {
+      return await sendBatch(firstVersions);
+    } catch (error) {
+      if (!hasReason(error, "conflict")) throw error;
+      const versions = await this.#fetchVersions(definitions);
+      const hasNewIncarnation = versions.some(
+        ({ incarnation }, index) => incarnation !== firstVersions[index]?.incarnation,
+      );
+      // An earlier attempt may have taken effect before a deletion.
+      if (hasNewIncarnation && attemptCount > 1) throw error;
+      return await sendBatch(versions);
+    }
+  }
+
+  async #fetchVersions(definitions: WireDefinition[]): Promise<NameVersion[]> {
+    const versions = [];
+    for (const batch of splitIntoBatches(definitions, CONCURRENT_DESCRIPTION_COUNT)) {
+      versions.push(...(await Promise.all(batch.map(({ name }) => this.#fetchVersion(name)))));
+    }
+    return versions;
+  }
+
   /** For an unused or deleted name, returns the incarnation that will have it next. */
-  async #fetchVersion(name: string): Promise<{ revision: string; incarnation: string }> {
+  async #fetchVersion(name: string): Promise<NameVersion> {
     try {
       const { revision, incarnation } = await this.describeDatabase(name);
       return { revision: String(revision), incarnation: String(incarnation) };

@@ -319,6 +319,29 @@ test("a delayed copy of a creation, an update or a move spares a later database 
   assert.equal((await client.describeDatabase(name)).maxCommitsPerS, 30);
 });
 
+test("the retry of a creation spares a later database of the name", async () => {
+  const otherClient = cluster.connectClient();
+  for (const nameCount of [1, 65]) {
+    const definitions = createRange(nameCount).map((index) => ({ name: `retried-${nameCount}-${index}`, homeRegion }));
+    const name = `retried-${nameCount}-0`;
+    let isReplyLost = false;
+    const client = cluster.connectClient({
+      fetch: async (url, init) => {
+        const response = await fetch(url, init);
+        if (init.method !== "POST" || isReplyLost) return response;
+        isReplyLost = true;
+        await otherClient.deleteDatabase(name);
+        await otherClient.createDatabase({ name, homeRegion, maxCommitsPerS: 30 });
+        throw new TypeError("the reply is lost");
+      },
+    });
+    const creation = client.createDatabases(definitions.map((definition) => ({ ...definition, maxCommitsPerS: 10 })));
+    await assert.rejects(creation, { reason: "conflict" });
+    assert.equal((await client.describeDatabase(name)).maxCommitsPerS, 30);
+    assert.deepEqual(await client.createDatabases(definitions), Array<boolean>(nameCount).fill(false));
+  }
+});
+
 test("databases are created, configured, listed and deleted", async () => {
   const client = cluster.connectClient();
   const names = createRange(5).map((index) => `zone-${index}`);

@@ -23,6 +23,7 @@ mod large_replies;
 mod late_retries;
 mod local_cluster;
 mod lost_changes;
+mod lost_replies;
 mod memory;
 mod open_requests;
 mod reconnection;
