@@ -202,6 +202,8 @@ async fn closes_the_connections_of_a_retired_authority() {
     for (peer, is_peer_rotated) in PEERS.into_iter().flat_map(|peer| [(peer, false), (peer, true)]) {
         let (local, remote) = start_pair(peer, |_| {});
         remote.add_peer(&local);
+        // An idle connection would close by itself.
+        remote.transport.keep_link_warm(LOCAL);
         remote.deliver_text(&local, "before rotation").await;
         let authority = ClusterAuthority::generate().unwrap();
         if is_peer_rotated {
