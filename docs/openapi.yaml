@@ -220,7 +220,7 @@ paths:
                   sequence: {oneOf: [$ref: "#/components/schemas/LargeInteger", type: "null"]}
                   size_bytes: {type: [integer, "null"], format: int64}
                   request_bytes: {type: [integer, "null"], format: int64}
-                  max_request_bytes: {type: integer, format: int64}
+                  max_request_bytes: {$ref: "#/components/schemas/LargeInteger"}
                   feed_bytes: {type: [integer, "null"], format: int64}
                   purge_count: {type: [integer, "null"], format: int64, description: The purges that have rows left to remove.}
                   erasure_count: {type: [integer, "null"], format: int64, description: The erasures that have stored records left to rewrite.}
@@ -401,7 +401,7 @@ paths:
                     zone: {type: string}
                     peer_address: {type: string}
                     client_url: {type: string}
-                    disk: {type: integer, format: int64}
+                    disk: {$ref: "#/components/schemas/LargeInteger"}
                     core_count: {type: integer, format: int64, minimum: 1}
                 drain_node: {type: string}
                 resume_node: {type: string}
@@ -503,10 +503,11 @@ paths:
             application/json:
               schema:
                 type: object
+                additionalProperties: false
                 required: [databases, match_count, unreachable_nodes]
                 properties:
                   databases: {type: array, items: {$ref: "#/components/schemas/RankedDatabase"}}
-                  match_count: {type: integer}
+                  match_count: {type: integer, format: int64}
                   unreachable_nodes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -678,12 +679,13 @@ components:
         application/json:
           schema:
             type: object
+            additionalProperties: true
             required: [regions, nodes, removed_nodes, shards]
             properties:
-              regions: {type: object, additionalProperties: {type: object, required: [name, rtt_ms]}}
-              nodes: {type: object, additionalProperties: {type: object, required: [spec, is_draining, is_dead]}}
+              regions: {type: object, additionalProperties: {type: object, additionalProperties: true, required: [name, rtt_ms]}}
+              nodes: {type: object, additionalProperties: {type: object, additionalProperties: true, required: [spec, is_draining, is_dead]}}
               removed_nodes: {type: array, items: {type: integer, format: int64}}
-              shards: {type: object, additionalProperties: {type: object, required: [id, survive, state, members]}}
+              shards: {type: object, additionalProperties: {type: object, additionalProperties: true, required: [id, survive, state, members]}}
     NodeStatus:
       description: The status of the serving node.
       content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
@@ -693,22 +695,29 @@ components:
         application/json:
           schema:
             type: object
+            additionalProperties: false
             required: [problems, notices, cluster_version, regions, nodes]
             properties:
               problems: {type: array, items: {}}
               notices: {type: array, items: {type: string}}
               cluster_version: {type: [integer, "null"], format: int64}
-              regions: {type: array, items: {type: object, required: [name, rtt_ms]}}
+              regions: {type: array, items: {type: object, additionalProperties: true, required: [name, rtt_ms]}}
               nodes:
                 type: array
                 items:
                   type: object
+                  additionalProperties: false
                   required: [name, region, status, error]
-                  properties: {status: {oneOf: [$ref: "#/components/schemas/NodeStatus", type: "null"]}}
+                  properties:
+                    name: {type: string}
+                    region: {type: string}
+                    status: {oneOf: [$ref: "#/components/schemas/NodeStatus", type: "null"]}
+                    error: {type: [string, "null"]}
 
   schemas:
     RankedDatabase:
       type: object
+      additionalProperties: false
       required: [name, leader, used_cores, size_bytes, feed_bytes, traffic_bytes_per_s, commits_per_s, reads_per_s, rejections_per_s,
         refusals_per_s, commit_latency, read_latency, read_replicas]
       properties:
@@ -727,10 +736,13 @@ components:
         read_replicas: {type: array, items: {type: string}}
     LatencyPercentiles:
       type: object
+      additionalProperties: false
       required: [p50_ms, p99_ms]
       properties: {p50_ms: {type: number}, p99_ms: {type: number}}
     NodeStatus:
       type: object
+      additionalProperties: true
+      properties: {name: {type: string}, zone: {type: string}, is_serving: {type: boolean}}
       required: [name, zone, version, protocol_version, min_protocol_version, cluster_version, is_serving, problems, warnings,
         used_cores, memory_bytes, disk, replicas, links, detours, latencies, databases]
     DatabaseName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
@@ -777,7 +789,7 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         value: {$ref: "#/components/schemas/Value"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
-        expires_at_ms: {type: integer, format: int64}
+        expires_at_ms: {$ref: "#/components/schemas/LargeInteger"}
 
     Range:
       type: object
@@ -1148,7 +1160,7 @@ components:
                   limit: {type: integer, format: int64, minimum: 1, maximum: 10000}
         consistency: {type: string, enum: [strong, eventual], default: strong}
         min_sequence:
-          type: integer
+          $ref: "#/components/schemas/LargeInteger"
           minimum: 0
           description: The lowest `sequence` that an eventual read accepts. If the database has not reached it, the read is strong.
 
@@ -1259,7 +1271,7 @@ components:
             properties:
               key: {$ref: "#/components/schemas/Key"}
               value: {oneOf: [$ref: "#/components/schemas/Value", type: "null"]}
-              expires_at_ms: {type: integer, format: int64}
+              expires_at_ms: {$ref: "#/components/schemas/LargeInteger"}
 
     Settings:
       type: object

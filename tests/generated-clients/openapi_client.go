@@ -1,4 +1,4 @@
-// Commits, fails a check, reads and polls the feed with the client of OpenAPI Generator's `go`.
+// Commits, fails a check, reads, polls the feed and calls the administrative routes with the client of OpenAPI Generator's `go`.
 package main
 
 import (
@@ -55,4 +55,22 @@ func main() {
 	page := requireReply(client.GetChanges(ctx, database).After("0").Prefix(`["gold"]`).OmitEmpty(true).Execute())
 	requireEqual(len(page.Events), 1)
 	requireEqual(requireReply(client.DescribeDatabase(ctx, database).Execute()).Name, database)
+
+	// A restored database has such sequence numbers, and this quota gives a max_request_bytes above 2^53.
+	largeName := database + "-large"
+	settings := openapi.NewSettings(requireReply(client.DescribeDatabase(ctx, database).Execute()).HomeRegion)
+	settings.MaxSizeBytes = &openapi.LargeInteger{Int64: openapi.PtrInt64(1<<53 - 1)}
+	settings.InitialSequence = &openapi.LargeInteger{Int64: openapi.PtrInt64(1 << 50)}
+	requireEqual(requireReply(client.PutDatabase(ctx, largeName).Settings(*settings).Execute()).Created, true)
+	requireEqual(requireReply(client.DescribeDatabase(ctx, largeName).Execute()).Name, largeName)
+	request = openapi.ReadRequest{Consistency: openapi.PtrString("eventual"), MinSequence: settings.InitialSequence}
+	requireEqual(*requireReply(client.ReadEntries(ctx, largeName).ReadRequest(request).Execute()).Sequence.Int64, 1<<50)
+
+	requireEqual(len(requireReply(client.GetTopology(ctx).Execute()).Nodes), 1)
+	nodeName := requireReply(client.GetNodeStatus(ctx).Execute()).Name
+	requireEqual(requireReply(client.GetClusterStatus(ctx).Execute()).Nodes[0].Name, nodeName)
+	requireEqual(requireReply(client.RankDatabases(ctx).Search(largeName).Execute()).Databases[0].Name, largeName)
+	requireEqual(len(requireReply(client.ListDatabases(ctx).Limit(1).Execute()).Databases), 1)
+	requireEqual(len(requireReply(client.ListTokens(ctx).Execute()).Tokens), 0)
+	requireEqual(len(requireReply(client.ConfirmTokens(ctx).Execute()).UnconfirmedNodes), 0)
 }

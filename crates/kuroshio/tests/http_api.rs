@@ -124,16 +124,36 @@ fn collect_field(elements: &Json, field: &str) -> Json {
     elements.as_array().unwrap().iter().map(|element| element[field].clone()).collect()
 }
 
-/// Client generators ignore such properties.
-#[test]
-fn openapi_file_has_no_properties_beside_a_reference() {
+fn visit_specification(visit: impl Fn(&Json)) {
     let specification: Json = serde_norway::from_str(OPENAPI_TEXT).unwrap();
     let mut values = vec![&specification];
     while let Some(value) = values.pop() {
-        assert!(value.get("$ref").and(value.get("properties")).is_none(), "{value}");
+        visit(value);
         values.extend(value.as_object().into_iter().flat_map(|object| object.values()));
         values.extend(value.as_array().into_iter().flatten());
     }
+}
+
+/// Client generators ignore such properties.
+#[test]
+fn openapi_file_has_no_properties_beside_a_reference() {
+    visit_specification(|value| assert!(value.get("$ref").and(value.get("properties")).is_none(), "{value}"));
+}
+
+/// A generated Go client refuses an undeclared field, and an integer beyond its format.
+#[test]
+fn openapi_file_declares_every_field_and_the_format_of_every_unbounded_integer() {
+    visit_specification(|value| {
+        let required_names = value["required"].as_array().into_iter().flatten().filter_map(Json::as_str);
+        let is_extended = value["additionalProperties"] == true || value["allOf"].is_array();
+        for name in required_names.filter(|_| value["type"] == "object" && !is_extended) {
+            assert!(value["properties"].get(name).is_some(), "{name} is undeclared in {value}");
+        }
+        assert!(
+            value["type"] != "integer" || value["format"] == "int64" || value["maximum"].is_u64(),
+            "{value}"
+        );
+    });
 }
 
 #[tokio::test]
