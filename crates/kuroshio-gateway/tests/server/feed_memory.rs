@@ -162,8 +162,8 @@ async fn unread_http1_stream_ends_while_its_memory_is_needed() {
     for _ in 0..200 {
         gateway.set_key(json!(["a"]), &"x".repeat(100_000)).await;
     }
-    let wait_for_release = wait_until("the page is released", async || {
-        memory.stream_pages.get_reserved_bytes() == other_pages.get_size_bytes()
-    });
-    tokio::time::timeout(Duration::from_secs(30), wait_for_release).await.expect("the connection is closed");
+    // A write fails once the gateway has closed its socket.
+    let wait_for_close = wait_until("a write fails", async || connection.write_all(b"\r\n").await.is_err());
+    tokio::time::timeout(Duration::from_secs(30), wait_for_close).await.expect("the connection is closed");
+    assert_eq!(memory.stream_pages.get_reserved_bytes(), other_pages.get_size_bytes());
 }
