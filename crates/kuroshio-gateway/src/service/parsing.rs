@@ -11,8 +11,8 @@ use super::{Reservation, Service, Session, convert_result};
 
 /// A larger body can take milliseconds to parse, which would delay the other tasks of the thread.
 const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
-/// The part that the fixed reservations of each request cover, and the step by which the reservation grows.
-const STEP_BYTES: usize = 8 << 10;
+/// The part that the fixed reservations of each request cover.
+const MAX_UNRESERVED_BYTES: usize = 8 << 10;
 
 /// Converts the text of a body, and reports its allocations to the meter.
 pub type BodyParser<T> = fn(&[u8], MemoryMeter) -> Result<T, InvalidRequest>;
@@ -34,20 +34,24 @@ struct ParserMemory {
 }
 
 impl ParserMemory {
+    /// The reservation doubles, and a refusal releases it at once. Otherwise concurrent parsers would fill the share together,
+    /// and then all fail.
     fn try_add_bytes(&mut self, size_bytes: usize) -> bool {
         self.used_bytes += size_bytes;
-        let target_bytes =
-            self.reservation.get_budget().measure_buffer(self.used_bytes / STEP_BYTES * STEP_BYTES);
-        if let missing_bytes @ 1.. = target_bytes.saturating_sub(self.reservation.get_size_bytes())
-            && self.refusal.is_none()
-        {
+        if self.used_bytes <= MAX_UNRESERVED_BYTES || self.refusal.is_some() {
+            return self.refusal.is_none();
+        }
+        let target_bytes = self.reservation.get_budget().measure_buffer(self.used_bytes.next_power_of_two());
+        if let missing_bytes @ 1.. = target_bytes.saturating_sub(self.reservation.get_size_bytes()) {
             // At the priority `Bulk`, the share of a token ends just before the largest buffer.
             let priority = if target_bytes > SMALL_RESULT_BYTES {
                 MemoryPriority::Medium
             } else {
                 MemoryPriority::Small
             };
-            self.refusal = self.reservation.add_bytes_within(missing_bytes, priority).err();
+            if let Err(refusal) = self.reservation.add_bytes_within(missing_bytes, priority) {
+                (self.reservation, self.refusal) = (self.reservation.create_sibling(), Some(refusal));
+            }
         }
         self.refusal.is_none()
     }
