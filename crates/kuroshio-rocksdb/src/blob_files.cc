@@ -20,6 +20,7 @@ struct rocksdb_column_family_handle_t {
 };
 
 struct BlobFile {
+  uint64_t number;
   uint64_t size_bytes;
   uint64_t garbage_bytes;
 };
@@ -121,13 +122,28 @@ extern "C" uint64_t kuroshio_estimate_blob_bytes(rocksdb_t* database, rocksdb_co
   return sample_count * kSampleIntervalBytes;
 }
 
+// Returns the size of the blobs that the tables above the last level refer to, or 0 if a table cannot be read.
+extern "C" uint64_t kuroshio_estimate_upper_blob_bytes(rocksdb_t* database, rocksdb_column_family_handle_t* family) {
+  std::vector<std::unique_ptr<TablePropertiesCollection>> levels;
+  if (!database->rep->GetPropertiesOfTablesByLevel(family->rep, &levels).ok()) return 0;
+  uint64_t sample_count = 0;
+  for (size_t level = 0; level + 1 < levels.size(); ++level) {
+    for (const auto& [path, table] : *levels[level]) {
+      const auto samples = table->user_collected_properties.find(kSamplesProperty);
+      if (samples != table->user_collected_properties.end()) sample_count += samples->second.size() / kSampleBytes;
+    }
+  }
+  return sample_count * kSampleIntervalBytes;
+}
+
 // Stores up to `capacity` files in `files`, oldest first, and returns the number of all files.
 extern "C" size_t kuroshio_list_blob_files(rocksdb_t* database, rocksdb_column_family_handle_t* family, BlobFile* files,
                                            size_t capacity) {
   ColumnFamilyMetaData metadata;
   database->rep->GetColumnFamilyMetaData(family->rep, &metadata);
   for (size_t index = 0; index < std::min(capacity, metadata.blob_files.size()); ++index) {
-    files[index] = {metadata.blob_files[index].total_blob_bytes, metadata.blob_files[index].garbage_blob_bytes};
+    const BlobMetaData& file = metadata.blob_files[index];
+    files[index] = {file.blob_file_number, file.total_blob_bytes, file.garbage_blob_bytes};
   }
   return metadata.blob_files.size();
 }

@@ -29,7 +29,7 @@ const SAMPLE_TOMBSTONE_COUNT: u64 = 16_384;
 /// The mean number of rounds for which a scan counts. RocksDB's own compactions remove its tombstones unnoticed.
 const SCAN_ROUND_COUNT: u64 = 16;
 /// RocksDB rewrites the files of its last level by itself, once no snapshot needs their tombstones.
-const LAST_LEVEL: i32 = 6;
+pub(crate) const LAST_LEVEL: i32 = 6;
 /// The key, in the default column family, of [`PendingDeletions`]. Each batch with a range deletion also writes it.
 pub(crate) const PENDING_DELETIONS_KEY: &str = "pending_deletions";
 
@@ -76,13 +76,16 @@ impl TableGarbage {
         table: Table,
         files: &[&LiveFile],
         size_bytes: u64,
+        uncounted_garbage: Option<GarbageRange>,
         max_copy_bytes: u64,
     ) -> Option<(GarbageRange, u64)> {
         let mut tombstones = Vec::new();
         if table == Table::Data {
             tombstones.extend(iter_stored_tombstones(files, size_bytes));
         }
-        let ranges = [&self.deleted_ranges.0[..], &self.scanned_ranges.0, &tombstones].concat();
+        let ranges =
+            [&self.deleted_ranges.0[..], &self.scanned_ranges.0, &tombstones, uncounted_garbage.as_slice()]
+                .concat();
         let max_input_bytes = match table {
             Table::Requests | Table::History => u64::MAX,
             Table::Data | Table::Replica | Table::Metadata => MAX_LEVELED_COMPACTION_BYTES,
@@ -247,10 +250,13 @@ impl RocksStore {
                 all_files.iter().filter(|file| file.column_family_name == get_family_name(table)).collect();
             let size_bytes = self.get_file_bytes(table)?;
             let max_copy_bytes = self.get_max_copy_bytes(table);
+            let uncounted_garbage =
+                (table == Table::Data).then(|| self.find_uncounted_garbage(&files)).flatten();
             let span = self.reclamation.tables.lock()[table as usize].select_due_span(
                 table,
                 &files,
                 size_bytes,
+                uncounted_garbage,
                 max_copy_bytes,
             );
             if let Some((span, output_bytes)) = span
@@ -266,7 +272,7 @@ impl RocksStore {
                 self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
             }
         }
-        self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?);
+        self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?)?;
         if self.reclamation.compaction_count.load(Ordering::Relaxed) > compaction_count {
             self.save_pending_deletions()?;
         }
@@ -283,7 +289,7 @@ mod tests {
         let (file, mut garbage) = (crate::garbage::tests::build_file(6, 0, 99, 100), TableGarbage::default());
         garbage.deleted_ranges.add_range(&[0], &[20], DELETED_RANGE_REWRITE_RATIO * (20 << 20));
         let is_compacted = [79, 79, 79, 80, 80].map(|max_copy_mib| {
-            garbage.select_due_span(Table::Data, &[&file], 100 << 20, max_copy_mib << 20).is_some()
+            garbage.select_due_span(Table::Data, &[&file], 100 << 20, None, max_copy_mib << 20).is_some()
         });
         assert_eq!(is_compacted, [false, false, false, false, true]);
     }

@@ -5,9 +5,11 @@ use std::fs::{self, File};
 use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use kuroshio_budget::{DiskBudget, DiskSpace};
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{
     Direction, Prefetch, ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
@@ -134,6 +136,34 @@ fn overwritten_values_take_at_most_half_of_the_live_size_and_snapshots_keep_thei
     fixture.flush_rows(0..16, DOCUMENT_BYTES);
     fixture.assert_reclaimed(TOTAL_BYTES * 3 / 2);
     assert!(scan_rows(&*snapshot, Direction::Reverse, ReadMode::Blocking).unwrap() == rows);
+}
+
+#[test]
+fn overwritten_values_leave_the_disk_without_an_automatic_compaction() {
+    for (step, value_bytes) in [(1, DOCUMENT_BYTES), (2, 100)] {
+        let mut fixture = Fixture::new();
+        for _ in 0..2 {
+            fixture.flush_rows((0..DOCUMENT_COUNT).step_by(step), value_bytes);
+            let live_bytes: usize = fixture.rows.values().map(Bytes::len).sum();
+            fixture.assert_reclaimed(live_bytes as u64 * 17 / 10);
+        }
+    }
+}
+
+#[test]
+fn deleted_range_leaves_the_disk_in_several_collections_and_across_restarts() {
+    let mut fixture = Fixture::new();
+    let max_bytes = delete_first_documents(&mut fixture);
+    for _ in 0..8 {
+        // A collection can then rewrite only one of the four files.
+        let budget = Arc::new(DiskBudget::default());
+        budget.set_space(DiskSpace::new(TOTAL_BYTES / 3, 0));
+        drop(fixture.store);
+        fixture.store =
+            RocksStore::open_with_budget(fixture.directory.path(), RocksOptions::default(), budget).unwrap();
+        (0..2).for_each(|_| fixture.store.reclaim_garbage().unwrap());
+    }
+    fixture.assert_reclaimed(max_bytes);
 }
 
 #[test]

@@ -356,6 +356,42 @@ fn automatic_compactions_wait_for_free_space() {
 }
 
 #[test]
+fn automatic_compactions_resume_after_a_failed_write_of_the_options() {
+    let directory = tempfile::tempdir().unwrap();
+    let budget = std::sync::Arc::new(DiskBudget::default());
+    let store = RocksStore::open_with_budget(directory.path(), OPTIONS, budget.clone()).unwrap();
+    let mut batch = WriteBatch::default();
+    for table in Table::ALL {
+        (0..100u32).for_each(|index| batch.put_key(table, &index.to_be_bytes(), &[1; 1000]));
+    }
+    store.write_batch(&batch).and_then(|()| store.flush_writes()).unwrap();
+    let file_bytes = store.get_statistics().unwrap().table_file_bytes[Table::Replica as usize];
+    // A directory with the name of the temporary file makes its creation fail.
+    let paths =
+        Vec::from_iter((0..200).map(|number| directory.path().join(format!("OPTIONS-{number:06}.dbtmp"))));
+    paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+    budget.set_space(DiskSpace::new(0, 1 << 20));
+    store.reserve_compaction_space().unwrap_err();
+
+    paths.iter().for_each(|path| drop(fs::remove_dir(path)));
+    budget.set_space(DiskSpace::new(1 << 30, 1 << 20));
+    store.reserve_compaction_space().unwrap();
+    for _ in 0..40 {
+        store.write_batch(&batch).and_then(|()| store.flush_writes()).unwrap();
+    }
+    let get_max_file_bytes = || store.get_statistics().unwrap().table_file_bytes.into_iter().max().unwrap();
+    let is_compacted = (0..3000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        get_max_file_bytes() < 30 * file_bytes
+    });
+    assert!(
+        is_compacted,
+        "the tables have {:?} bytes, in files of {file_bytes}",
+        store.get_statistics().unwrap().table_file_bytes
+    );
+}
+
+#[test]
 fn every_column_family_has_automatic_compactions() {
     let directory = create_flushed_store();
     let options = fs::read_to_string(find_newest_file(directory.path(), "OPTIONS-")).unwrap();

@@ -13,13 +13,14 @@ use crate::error::convert_error;
 
 /// The automatic compactions of one table.
 pub(super) struct CompactionState {
-    is_enabled: bool,
+    /// `None` after a failed change: RocksDB applies an option before it writes the file of options.
+    is_enabled: Option<bool>,
     reservation: DiskReservation,
 }
 
 impl CompactionState {
     pub fn new(budget: &Arc<DiskBudget>) -> Self {
-        Self { is_enabled: false, reservation: budget.create_reservation(SpaceKind::Temporary) }
+        Self { is_enabled: Some(false), reservation: budget.create_reservation(SpaceKind::Temporary) }
     }
 }
 
@@ -27,7 +28,7 @@ impl RocksStore {
     /// Enables the automatic compactions of the tables that get their reservation, and disables the others. Those of an
     /// unfinished upgrade stay disabled. Call it after each measurement of the disk. It blocks.
     pub fn reserve_compaction_space(&self) -> Result<(), StorageError> {
-        let is_upgrading = self.has_pending_upgrade()?;
+        let (is_upgrading, mut first_error) = (self.has_pending_upgrade()?, None);
         for (table, state) in Table::ALL.into_iter().zip(&mut *self.compaction_states.lock()) {
             let input_bytes = self.get_max_input_bytes(table)?;
             let is_enabled =
@@ -36,19 +37,18 @@ impl RocksStore {
             if is_enabled {
                 state.reservation.set_size(input_bytes);
             }
-            if state.is_enabled != is_enabled {
+            if state.is_enabled != Some(is_enabled) {
                 let option = ("disable_auto_compactions", if is_enabled { "false" } else { "true" });
-                self.database
-                    .set_options_cf(get_family(&self.database, table), &[option])
-                    .map_err(convert_error)?;
-                state.is_enabled = is_enabled;
+                let result = self.database.set_options_cf(get_family(&self.database, table), &[option]);
+                state.is_enabled = result.is_ok().then_some(is_enabled);
+                first_error = first_error.or(result.err());
             }
             // A compaction that has begun cannot be stopped.
             if !is_enabled && self.get_property(table, properties::NUM_RUNNING_COMPACTIONS)? == 0 {
                 state.reservation.set_remaining_size(0);
             }
         }
-        Ok(())
+        first_error.map(convert_error).map_or(Ok(()), Err)
     }
 
     /// Returns the most that a manual compaction of `table` may write. It shares the space of the automatic ones, which
