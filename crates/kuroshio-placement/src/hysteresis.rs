@@ -16,6 +16,8 @@ pub(super) enum Condition {
     UnfoundedShard(ShardId),
     /// The member of the shard is no voter, and has no spare disk space or does not reach the leader.
     StalledMember(ShardId, NodeId),
+    /// The shard needs a transfer, and no leader has reported its size to this controller.
+    UnreportedShard(ShardId),
     /// The shard's preferred leader is healthy and does not lead.
     DisplacedLeader(ShardId),
     /// A replica of the shard could be in a better failure domain.
@@ -70,6 +72,8 @@ pub(super) struct Hysteresis {
     transfer_expiries_ms: BTreeMap<(NodeId, ShardId), u64>,
     /// For each target shard and database, its stored bytes and the time until which a report may omit them.
     incoming_databases: BTreeMap<(ShardId, DatabaseId), (u64, u64)>,
+    /// The last reported size of each shard. The report of a new leader lacks it for up to an interval.
+    pub shard_sizes_bytes: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Debug, Default)]

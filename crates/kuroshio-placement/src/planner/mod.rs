@@ -176,6 +176,7 @@ pub(super) fn plan_round(
     hysteresis: &mut Hysteresis,
 ) -> Plan {
     let mut planner = Planner::new(topology, region, config, observation, hysteresis);
+    planner.record_shard_sizes();
     planner.count_unfinished_moves();
     planner.mark_dead_nodes();
     for shard in topology.iter_region_shards(region).chain(planner.list_adopted_shards()) {

@@ -57,12 +57,29 @@ impl Planner<'_> {
         self.transfers.iter().filter(move |transfer| transfer.receiver == node).map(|transfer| transfer.shard)
     }
 
+    pub(super) fn record_shard_sizes(&mut self) {
+        let sizes_bytes = &mut self.hysteresis.shard_sizes_bytes;
+        sizes_bytes.retain(|shard, _| self.topology.shards.contains_key(shard));
+        for &shard in self.observation.statuses.keys() {
+            sizes_bytes
+                .extend(self.observation.get_shard_report(shard).map(|report| (shard, report.size_bytes)));
+        }
+    }
+
+    /// Returns whether a transfer of `shard` must wait for the report of its size. The wait is bounded, so that a leader
+    /// that cannot report prevents no repair.
+    fn awaits_size_report(&mut self, shard: ShardId) -> bool {
+        let delay_ms = u32::try_from(self.get_transfer_retention_ms()).unwrap_or(u32::MAX);
+        !self.hysteresis.shard_sizes_bytes.contains_key(&shard)
+            && !self.hysteresis.confirm_condition(Condition::UnreportedShard(shard), delay_ms)
+    }
+
     /// Returns the size of `shard`, and of the other replicas and the databases whose space the report of `node` may omit.
     pub(super) fn sum_incoming_bytes(&self, node: NodeId, shard: Option<ShardId>) -> u64 {
         let shards = self.iter_incoming_shards(node).chain(self.hysteresis.iter_recent_transfers(node));
         let shards = BTreeSet::from_iter(shards.chain(shard)).into_iter();
-        let reports = shards.filter_map(|shard| self.observation.get_shard_report(shard));
-        reports.map(|report| report.size_bytes).chain(self.move_bytes.get(&node).copied()).sum()
+        let sizes_bytes = shards.filter_map(|shard| self.hysteresis.shard_sizes_bytes.get(&shard));
+        sizes_bytes.chain(self.move_bytes.get(&node)).sum()
     }
 
     /// Makes `node` the last choice for replicas, and no choice for balance, during a backoff.
@@ -135,7 +152,7 @@ impl Planner<'_> {
     }
 
     /// Replaces `old_member`, or adds a member if it is `None`. It does nothing, and returns false, while the
-    /// leader or all of `candidates` have `max_transfer_count` other transfers.
+    /// leader or all of `candidates` have `max_transfer_count` other transfers, or the shard's size is awaited.
     pub(super) fn start_transfer(
         &mut self,
         shard: &ShardRecord,
@@ -144,6 +161,9 @@ impl Planner<'_> {
         candidates: &[NodeId],
         max_transfer_count: usize,
     ) -> bool {
+        if self.awaits_size_report(shard.id) {
+            return false;
+        }
         let count_received = |node: &NodeId| self.iter_incoming_shards(*node).count();
         let led_count = self.count_led_transfers(status.leader);
         let receiver = candidates.iter().copied().min_by_key(count_received);
@@ -291,7 +311,7 @@ impl Planner<'_> {
             && receivers
                 .iter()
                 .all(|&node| self.iter_incoming_shards(node).count() < MAX_REPAIR_TRANSFER_COUNT);
-        if has_capacity && !self.adds_domain_deficit(shard, &members) {
+        if has_capacity && !self.adds_domain_deficit(shard, &members) && !self.awaits_size_report(shard.id) {
             let create_transfer = |&receiver| Transfer { shard: shard.id, leader: status.leader, receiver };
             self.transfers.extend(receivers.iter().map(create_transfer));
             self.set_members(shard, members);

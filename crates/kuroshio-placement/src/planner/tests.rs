@@ -37,6 +37,8 @@ struct Model {
     capacities_bytes: BTreeMap<NodeId, u64>,
     saturated_nodes: BTreeSet<NodeId>,
     shard_reports: BTreeMap<ShardId, ShardReport>,
+    /// Whether the reports have no shards, as just after changes of their leaders.
+    omits_shard_reports: bool,
     /// Each database with its request rate and its size.
     databases: Vec<(DatabaseRecord, f64, u64)>,
     /// The highest relative deviation of a sample from a database's request rate.
@@ -66,6 +68,7 @@ impl Model {
             capacities_bytes: BTreeMap::new(),
             saturated_nodes: BTreeSet::new(),
             shard_reports: BTreeMap::new(),
+            omits_shard_reports: false,
             databases: Vec::new(),
             rate_noise: 0.0,
             request_cpu_us: 0,
@@ -217,7 +220,10 @@ impl Model {
             .keys()
             .filter(|&&node| is_visible(node) && !self.stopped_nodes.contains(&node))
         {
-            let led_shards = observation.statuses.iter().filter(|(_, status)| status.leader == node);
+            let led_shards = observation
+                .statuses
+                .iter()
+                .filter(|(_, status)| status.leader == node && !self.omits_shard_reports);
             let shards = led_shards
                 .map(|(id, _)| (*id, self.shard_reports.get(id).cloned().unwrap_or_default()))
                 .collect();

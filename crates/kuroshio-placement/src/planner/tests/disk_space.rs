@@ -25,6 +25,30 @@ fn balance_leaves_space_for_the_growth_of_the_reserve() {
 }
 
 #[test]
+fn repair_after_a_leader_change_sends_no_replica_to_a_node_that_cannot_hold_it() {
+    for is_controller_new in [false, true] {
+        let (mut model, ..) = add_small_node(SHARD_BYTES);
+        model.stopped_nodes.insert(NodeId(0));
+        model.run_for(120_000);
+        if is_controller_new {
+            model.hysteresis.shard_sizes_bytes.clear();
+        }
+        model.omits_shard_reports = true;
+        model.run_for(if is_controller_new { 3 * ROUND_MS } else { 120_000 });
+        assert_eq!(model.transfer_count, 0, "is_controller_new is {is_controller_new}");
+    }
+}
+
+#[test]
+fn shard_whose_size_is_never_reported_is_repaired() {
+    let (mut model, ..) = add_small_node(1 << 40);
+    model.omits_shard_reports = true;
+    model.stopped_nodes.insert(NodeId(0));
+    model.run_for(120_000);
+    assert_eq!(model.count_replicas(NodeId(0)), 0);
+}
+
+#[test]
 fn balance_counts_a_replica_that_the_report_still_omits() {
     let (mut model, node, _) = add_small_node(3 * SHARD_BYTES);
     assert!((0..100).any(|_| model.run_round() && model.transfer_count > 0));
