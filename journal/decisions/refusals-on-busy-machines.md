@@ -22,7 +22,7 @@ The SDK and the benchmark were not at fault: in a model, single stalls of 200 an
    is lifted only if a voter lacks committed entries.
 
 **`5120ffbb` removed the first half of change 3, with its two tests.** In [two runs on VMs](../measurements/fleet-81.md#fourth-attempt) the move of a hot database took over 5 minutes instead of 33 s,
-and filled a disk. The figures below for the repair of a zone include the removed rule.
+and filled a disk. The figures below for the repair of a zone include the removed rule. It has [returned for repairs only](../bugs/fixed/repair-displaces-requests.md).
 
 ## Measurements
 
@@ -54,6 +54,5 @@ Not built: a floor below 4 MiB/s, and a snapshot without its credit of twice the
 
 ## Limits
 
-- On nodes that are about 80% busy, the snapshots of a repair can displace requests.
 - After a variable delay, an overload of few, expensive requests has a queue of up to 200 ms, which returns to its usual length within 20 s.
 - A leader that lacks capacity for over a second still causes refusals, as `overload_timeout` states. In the model, 62% of the offered rate for 1.5 s did.

@@ -293,6 +293,10 @@ impl NodeCore {
             }
             Ok(SpeedMessage::Answer { round_us, timely_age_us }) => {
                 monitor.record_answer(now_us, round_us, timely_age_us);
+                // Whatever their cause, late samples show that the node has no spare time for repairs.
+                if monitor.is_sample_late {
+                    self.budget.get_bulk_rate().record_lateness(now_us);
+                }
                 self.publish_speed(monitor.get_speed(now_us), outputs);
             }
             Err(_) => {}

@@ -79,7 +79,7 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
         add_gauge "gateway_reserved_bytes" "Memory of the gateway's requests, results and feed tails" = node.gateway_memory.get_reserved_bytes();
         add_gauge "node_result_bytes" "Memory of the read results that replicas collect or have not sent" = node.budget.get_result_budget().get_reserved_bytes();
-        add_gauge "node_bulk_limit_bytes_per_second" "The current limit of snapshots and moves" = node.budget.get_bulk_rate().get_bytes_per_s();
+        add_gauge "node_bulk_limit_bytes_per_second" "The current limit of snapshots; moves get at least this rate" = node.budget.get_bulk_rate().get_bytes_per_s();
         add_gauge "node_has_reload_failed" "Whether the last SIGHUP failed" = u8::from(node.credentials.has_reload_failed());
     });
     register_metrics!(registry, [(Labels::new(), node.feeds.wait())], |feeds| {

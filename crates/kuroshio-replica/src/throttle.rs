@@ -51,7 +51,8 @@ impl Context {
             throttle.credit_bytes = throttle.credit_bytes.saturating_sub(size_bytes);
             return;
         }
-        let delay_us = self.budget.get_bulk_rate().reserve_bytes(self.clock.now.monotonic_us, size_bytes);
+        let delay_us =
+            self.budget.get_bulk_rate().reserve_repair_bytes(self.clock.now.monotonic_us, size_bytes);
         throttle.reserved_until_us =
             time_us + delay_us.max(size_bytes * 1_000_000 / self.config.max_snapshot_bytes_per_s);
     }

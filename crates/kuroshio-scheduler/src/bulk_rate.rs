@@ -4,6 +4,10 @@
 //! limit, and falls in each period whose highest latency exceeds the baseline. The two factors balance when a quarter of the
 //! periods are slow, so the baseline is the same quantile of the periods without a transfer. A latency that stays high at
 //! the lowest rate has another cause, and becomes the new baseline.
+//!
+//! That rule alone fails on a saturated node: overload control holds the latency constant, so a transfer displaces requests
+//! without raising it. Repairs therefore have a second limit, which a backlog or a late node lowers whatever the baseline,
+//! also before a transfer starts. Moves are exempt from it, because a move must outpace the writes of its database.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -33,6 +37,9 @@ struct State {
     bytes_per_s: u64,
     /// The time up to which the rate is used.
     reserved_until_us: u64,
+    /// The second limit of repairs, and the time up to which it is used.
+    repair_bytes_per_s: u64,
+    repair_reserved_until_us: u64,
     /// The bytes reserved in the current period.
     period_bytes: u64,
     /// The highest latency of each recent period that no transfer above the floor affected.
@@ -46,6 +53,7 @@ pub struct BulkRate {
     period_number: AtomicU64,
     max_latency_us: AtomicU64,
     has_backlog: AtomicBool,
+    is_late: AtomicBool,
 }
 
 impl Default for BulkRate {
@@ -53,6 +61,8 @@ impl Default for BulkRate {
         let state = State {
             bytes_per_s: INITIAL_BYTES_PER_S,
             reserved_until_us: 0,
+            repair_bytes_per_s: MAX_BYTES_PER_S,
+            repair_reserved_until_us: 0,
             period_bytes: 0,
             baseline_latencies_us: VecDeque::new(),
         };
@@ -61,6 +71,7 @@ impl Default for BulkRate {
             period_number: 0.into(),
             max_latency_us: 0.into(),
             has_backlog: false.into(),
+            is_late: false.into(),
         }
     }
 }
@@ -72,9 +83,10 @@ impl std::fmt::Debug for BulkRate {
 }
 
 impl BulkRate {
-    /// Returns the current rate.
+    /// Returns the current rate of repairs. That of moves is at least as high.
     pub fn get_bytes_per_s(&self) -> u64 {
-        self.state.lock().bytes_per_s
+        let state = self.state.lock();
+        state.bytes_per_s.min(state.repair_bytes_per_s)
     }
 
     /// Records the latency of a commit or a sync that has just ended.
@@ -91,14 +103,26 @@ impl BulkRate {
         self.has_backlog.store(true, Relaxed);
     }
 
+    /// Records that the event loops do not keep up with their input, which lowers only the rate of repairs.
+    pub fn record_lateness(&self, now_us: u64) {
+        self.advance_period(now_us);
+        self.is_late.store(true, Relaxed);
+    }
+
     /// Reserves the rate for `size_bytes`, after all earlier reservations. Returns the time until this one has ended.
     pub fn reserve_bytes(&self, now_us: u64, size_bytes: u64) -> u64 {
         self.advance_period(now_us);
-        let mut state = self.state.lock();
-        let start_us = state.reserved_until_us.max(now_us.saturating_sub(MAX_BURST_US));
-        state.reserved_until_us = start_us + size_bytes * 1_000_000 / state.bytes_per_s;
+        let state = &mut *self.state.lock();
         state.period_bytes += size_bytes;
-        state.reserved_until_us.saturating_sub(now_us)
+        extend_reservation(&mut state.reserved_until_us, now_us, size_bytes, state.bytes_per_s)
+    }
+
+    /// Like [`Self::reserve_bytes`], for a snapshot or old entries.
+    pub fn reserve_repair_bytes(&self, now_us: u64, size_bytes: u64) -> u64 {
+        let shared_delay_us = self.reserve_bytes(now_us, size_bytes);
+        let state = &mut *self.state.lock();
+        extend_reservation(&mut state.repair_reserved_until_us, now_us, size_bytes, state.repair_bytes_per_s)
+            .max(shared_delay_us)
     }
 
     fn advance_period(&self, now_us: u64) {
@@ -107,12 +131,35 @@ impl BulkRate {
         {
             let (latency_us, has_backlog) =
                 (self.max_latency_us.swap(0, Relaxed), self.has_backlog.swap(false, Relaxed));
-            self.state.lock().end_period(now_us, latency_us, has_backlog);
+            let mut state = self.state.lock();
+            state.end_period(now_us, latency_us, has_backlog);
+            state.adjust_repair_rate(self.is_late.swap(false, Relaxed) || has_backlog);
         }
     }
 }
 
+/// Moves `end_us` by the duration of `size_bytes`, and returns the time from `now_us` until then.
+fn extend_reservation(end_us: &mut u64, now_us: u64, size_bytes: u64, bytes_per_s: u64) -> u64 {
+    *end_us = now_us.saturating_sub(MAX_BURST_US).max(*end_us) + size_bytes * 1_000_000 / bytes_per_s;
+    end_us.saturating_sub(now_us)
+}
+
+fn decrease_rate(bytes_per_s: u64) -> u64 {
+    MIN_BYTES_PER_S.max(bytes_per_s * (100 - DECREASE_PERCENT) / 100)
+}
+
+fn increase_rate(bytes_per_s: u64) -> u64 {
+    MAX_BYTES_PER_S.min(bytes_per_s * (100 + INCREASE_PERCENT) / 100)
+}
+
 impl State {
+    fn adjust_repair_rate(&mut self, is_saturated: bool) {
+        self.repair_bytes_per_s = match is_saturated {
+            true => decrease_rate(self.repair_bytes_per_s.min(self.bytes_per_s)),
+            false => increase_rate(self.repair_bytes_per_s),
+        };
+    }
+
     /// `latency_us` is 0 for a period without a commit or a sync.
     fn end_period(&mut self, now_us: u64, latency_us: u64, has_backlog: bool) {
         let used_bytes_per_s = std::mem::take(&mut self.period_bytes) * (1_000_000 / PERIOD_US);
@@ -127,9 +174,9 @@ impl State {
         if idle_us > IDLE_TIMEOUT_US {
             self.bytes_per_s = INITIAL_BYTES_PER_S;
         } else if !is_idle && (has_backlog || latency_us > self.compute_max_latency_us()) {
-            self.bytes_per_s = MIN_BYTES_PER_S.max(self.bytes_per_s * (100 - DECREASE_PERCENT) / 100);
+            self.bytes_per_s = decrease_rate(self.bytes_per_s);
         } else if used_bytes_per_s >= self.bytes_per_s * 3 / 5 {
-            self.bytes_per_s = MAX_BYTES_PER_S.min(self.bytes_per_s * (100 + INCREASE_PERCENT) / 100);
+            self.bytes_per_s = increase_rate(self.bytes_per_s);
         }
     }
 

@@ -7,6 +7,7 @@ struct Node {
     rate: BulkRate,
     now_us: u64,
     has_backlog: bool,
+    is_late: bool,
 }
 
 impl Node {
@@ -19,6 +20,9 @@ impl Node {
             self.rate.record_latency(self.now_us, get_latency_us(self.rate.get_bytes_per_s() >> 20));
             if self.has_backlog {
                 self.rate.record_backlog(self.now_us);
+            }
+            if self.is_late {
+                self.rate.record_lateness(self.now_us);
             }
             for (resume_us, sent_bytes) in resume_times_us.iter_mut().zip(&mut sent_bytes) {
                 while *resume_us <= self.now_us {
@@ -71,9 +75,7 @@ fn backlog_of_the_store_leaves_only_the_floor() {
     assert_eq!(node.measure_rates(|_| 10_000), [4]);
 }
 
-/// Shows journal/bugs/open/repair-displaces-requests.md.
 #[test]
-#[should_panic(expected = "the transfer ignores the earlier backlog")]
 fn transfer_starts_at_the_floor_during_a_backlog_and_accelerates_after_it() {
     let mut node = Node { has_backlog: true, ..Node::with_baseline(10_000) };
     node.measure_rates::<0>(|_| 10_000);
@@ -81,4 +83,14 @@ fn transfer_starts_at_the_floor_during_a_backlog_and_accelerates_after_it() {
     node.has_backlog = false;
     node.measure_rates::<0>(|_| 10_000);
     assert_eq!(node.rate.get_bytes_per_s(), 32 << 20);
+}
+
+#[test]
+fn late_node_lowers_the_rate_of_repairs_but_not_that_of_moves() {
+    let mut node = Node { is_late: true, ..Node::with_baseline(10_000) };
+    let [move_mib_per_s] = node.measure_rates(|_| 10_000);
+    assert!(move_mib_per_s > 1_000, "move_mib_per_s is {move_mib_per_s}");
+    let delay_us = node.rate.reserve_repair_bytes(node.now_us, 4 << 20);
+    assert!(delay_us > 900_000, "4 MiB of a repair have delay_us {delay_us}");
+    assert!(node.rate.reserve_bytes(node.now_us, 256 << 10) < 100_000, "the repair delays the move");
 }

@@ -151,9 +151,7 @@ fn start_filled_scenario(adjust_setup: impl FnOnce(&mut Setup)) -> Scenario {
     scenario
 }
 
-/// Shows journal/bugs/open/repair-displaces-requests.md.
 #[test]
-#[should_panic(expected = "with delay_ms 16, expected 3000..6000")]
 fn snapshot_takes_only_the_lowest_rate_of_late_nodes_and_finishes() {
     // The delay is constant, like that under overload control, so it is the baseline of the commit latency.
     for (delay_ms, expected_ms) in [(8, 0..1_500), (16, 3_000..6_000)] {
