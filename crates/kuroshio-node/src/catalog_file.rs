@@ -8,10 +8,12 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, FutureExt};
+use futures::future::{self, BoxFuture, FutureExt};
+use kuroshio_budget::{DiskBudget, DiskPriority, SpaceKind};
 use kuroshio_catalog::ControlStorage;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,22 +21,38 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 #[derive(Debug, Clone)]
 pub(crate) struct FileControlStorage {
     path: PathBuf,
+    budget: Arc<DiskBudget>,
 }
 
 impl FileControlStorage {
     /// Uses the file at `path`, whose directory must exist, and a temporary file beside it.
     pub(crate) fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into() }
+        Self { path: path.into(), budget: Arc::default() }
+    }
+
+    /// Makes each write reserve its space from `budget`, or fail.
+    pub(crate) fn with_budget(self, budget: Arc<DiskBudget>) -> Self {
+        Self { budget, ..self }
     }
 
     fn spawn_write(
         &self,
         write: fn(&Path, &[u8]) -> io::Result<()>,
+        priority: DiskPriority,
         frame: Bytes,
     ) -> BoxFuture<'static, io::Result<()>> {
+        let size_bytes = (HEADER_BYTES + size_of::<u64>() + frame.len()) as u64;
+        let Some(reservation) = self.budget.try_reserve(SpaceKind::Temporary, priority, size_bytes) else {
+            let message = format!("the disk has no unreserved space for {size_bytes} bytes");
+            return future::ready(Err(io::Error::new(ErrorKind::StorageFull, message))).boxed();
+        };
         let (path, (sender, receiver)) = (self.path.clone(), oneshot::channel());
         let thread = std::thread::Builder::new().name("catalog-write".into());
-        let spawn_result = thread.spawn(move || drop(sender.send(write(&path, &frame))));
+        let spawn_result = thread.spawn(move || {
+            let result = write(&path, &frame);
+            drop(reservation);
+            _ = sender.send(result);
+        });
         async move {
             spawn_result?;
             receiver.await.map_err(io::Error::other)?
@@ -53,11 +71,11 @@ impl ControlStorage for FileControlStorage {
     }
 
     fn append_frame(&self, frame: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.spawn_write(append_to_file, frame)
+        self.spawn_write(append_to_file, DiskPriority::Log, frame)
     }
 
     fn replace_frames(&self, frame: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.spawn_write(replace_file, frame)
+        self.spawn_write(replace_file, DiskPriority::Reclamation, frame)
     }
 }
 
@@ -164,6 +182,18 @@ mod tests {
         assert_eq!(FileControlStorage::new(path).load_frames().unwrap(), ["first", "second"]);
         block_on(storage.replace_frames("third".into())).unwrap();
         assert_eq!(storage.load_frames().unwrap(), ["third"]);
+    }
+
+    #[test]
+    fn write_without_disk_space_fails_and_keeps_the_copy() {
+        let (_directory, _, storage) = create_storage();
+        storage.budget.set_space(kuroshio_budget::DiskSpace::new(2 << 20, 128 << 20));
+        let frame = Bytes::from(vec![0; 3 << 19]);
+        for write in [storage.append_frame(frame.clone()), storage.replace_frames(frame)] {
+            assert_eq!(block_on(write).unwrap_err().kind(), ErrorKind::StorageFull);
+        }
+        block_on(storage.append_frame("third".into())).unwrap();
+        assert_eq!(storage.load_frames().unwrap(), ["first", "second", "third"]);
     }
 
     #[test]

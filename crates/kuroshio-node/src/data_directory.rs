@@ -6,6 +6,7 @@
 
 mod ownership;
 mod read_errors;
+mod startup_space;
 mod version_file;
 
 use std::fs::{self, File};
@@ -125,6 +126,9 @@ impl DataDirectory {
         let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
         let mut directory =
             Self { path: path.to_owned(), identity, lock_file, version_record: Mutex::default() };
+        if let Err(error) = directory.release_startup_space(directory.measure_space()?.0) {
+            tracing::warn!(%error, "cannot release the disk space that is kept for a start");
+        }
         for file_path in directory.list_owner_paths().into_iter().chain([path.join(IDENTITY_FILE)]) {
             quarantine_unreadable_file(&file_path)?;
         }

@@ -191,7 +191,9 @@ impl Node {
             self_reference: self_reference.clone(),
             config,
         });
-        let catalog_storage = Arc::new(FileControlStorage::new(node.directory.get_catalog_path()));
+        let catalog_storage = Arc::new(
+            FileControlStorage::new(node.directory.get_catalog_path()).with_budget(node.disk_budget.clone()),
+        );
         node.catalog.get_or_init(|| Catalog::new(id, node.spec.clone(), node.clone(), catalog_storage));
         let feed_memory = node.gateway_memory.share_feed_memory();
         node.feeds

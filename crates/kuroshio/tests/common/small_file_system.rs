@@ -54,6 +54,13 @@ impl SmallFileSystem {
         }
     }
 
+    /// Extends the foreign file until not even a page is left.
+    pub fn fill_completely(&self) {
+        let mut file = File::options().create(true).append(true).open(self.path.join("foreign")).unwrap();
+        let error = std::io::copy(&mut std::io::repeat(0), &mut file).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    }
+
     pub fn remove_foreign_file(&self) {
         fs::remove_file(self.path.join("foreign")).unwrap();
     }

@@ -297,6 +297,25 @@ async fn deleted_database_leaves_a_full_disk_that_is_the_source_of_a_snapshot() 
 }
 
 #[tokio::test]
+async fn node_starts_twice_on_a_disk_that_a_foreign_file_has_filled() {
+    let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    cluster.create_database(DATABASE_NAME, &cluster.file.regions[0]).await;
+    let name = cluster.file.nodes[0].name.clone();
+    let database = cluster.connect_gateway(&name, WAIT_TIMEOUT).await.get_database(DATABASE_NAME);
+    expect_commit(database.commit(BundleBuilder::new().set_value(key!["gold"], Value::Int(7))).await);
+    cluster.stop_node(&name, Signal::TERM).await;
+    let disk = SmallFileSystem::adopt_directory(cluster.get_data_directory(&name), 200);
+    for _ in 0..2 {
+        disk.fill_completely();
+        cluster.restart_node(&name);
+        cluster.wait_until_ready().await;
+        let entry = database.get_entry(key!["gold"]).await.unwrap();
+        assert_eq!(entry.map(|entry| entry.value), Some(Value::Int(7)));
+        cluster.stop_node(&name, Signal::TERM).await;
+    }
+}
+
+#[tokio::test]
 async fn status_names_a_database_before_it_outgrows_the_disk_of_a_follower() {
     let Fixture { cluster, database, leader, follower, other, .. } = &Fixture::start(&[]).await;
     let expected = format!("and {follower} can store at most");
