@@ -248,6 +248,8 @@ impl Replica {
             }
         }
         replica.process_raft_changes();
+        // The first turn waits for the node's clock, and other writers must not take this space meanwhile.
+        replica.context.update_entry_reservation();
         if replica.identity.first_version.is_some() {
             replica.begin_recovery();
         }
