@@ -50,7 +50,7 @@ checks were short because they reserved nothing, and the budget has to be passed
 
 ## Limits
 
-- The catalog file, the log's manifest and the empty frame of a start have no reservation. They rely on the last 1/256 of the floor, 512 KiB by default.
+- The manifests of the log and of RocksDB, the watermark files and the empty frame of a start have no reservation. They rely on the last 1/256 of the floor, 512 KiB by default.
 - The sizes of flushes and of range compactions are estimates. A foreign file that takes reserved space can still end a running write.
 - A range deletion reserves its worst case: four times the database, and at most 80 MB. With less unreserved space it is refused, which it was not before.
 - Pops and deletes are still refused once they have used their allowance, because their records and feed events take space before they free any.

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub const ENTRY_SPACE_FACTOR: u64 = 4;
 /// The space that priorities leave to each other is a fraction of [`DiskSpace::margin_bytes`], or of this if it is less.
 const MAX_FLOOR_BYTES: u64 = 128 << 20;
+/// The credit of entries that a leader needs for the changes of the control plane. The smallest margin leaves them twice this.
+const MIN_LEADER_CREDIT_BYTES: u64 = 128 << 10;
 
 /// The purpose of a write. As a disk fills, the priorities are refused in about this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +60,16 @@ pub struct DiskCredit([u64; DiskPriority::ALL.len()]);
 impl DiskCredit {
     /// The credit of a disk that has not been measured.
     pub const UNLIMITED: Self = Self([u64::MAX; DiskPriority::ALL.len()]);
+
+    /// Takes the credit of each priority from `get_bytes`.
+    pub fn from_priorities(get_bytes: impl FnMut(DiskPriority) -> u64) -> Self {
+        Self(DiskPriority::ALL.map(get_bytes))
+    }
+
+    /// Returns whether the disk accepts no request, and too few entries for a leader.
+    pub fn is_exhausted(&self) -> bool {
+        !self.has_space(DiskPriority::Read) && self.get_bytes(DiskPriority::Log) < MIN_LEADER_CREDIT_BYTES
+    }
 
     /// Returns the credit of `priority`.
     pub fn get_bytes(&self, priority: DiskPriority) -> u64 {
@@ -147,7 +159,7 @@ impl DiskSpace {
             subtract_reserve(margin_bytes / 4 * (4 - quarter_count))
                 .max(allowance_bytes.saturating_sub(removal_bytes))
         };
-        DiskCredit(DiskPriority::ALL.map(|priority| match priority {
+        DiskCredit::from_priorities(|priority| match priority {
             DiskPriority::Growth => {
                 subtract_floor(floor_bytes / 4).min(subtract_reserve(self.fixed_reserve_bytes))
             }
@@ -172,7 +184,7 @@ impl DiskSpace {
                 let flush_bytes = if self.can_flush() { self.flush_bytes } else { 0 };
                 self.free_bytes.saturating_sub(flush_bytes + log_write_bytes + floor_bytes / 256)
             }
-        }))
+        })
     }
 }
 

@@ -433,8 +433,10 @@ impl Catalog {
         let secret = hash.map(|hash| hash.get_secret_id());
         let mut mutations = build_fence_mutations(secret.map(FenceSubject::InvalidSecret));
         mutations.push(record.build_mutation());
-        let bundle =
-            Bundle { checks: vec![Check::Versionstamp { key: record.build_key(), expected }], mutations };
+        let mut checks = vec![Check::Versionstamp { key: record.build_key(), expected }];
+        let is_creation = current.is_none() && next_hash.is_some();
+        checks.extend(is_creation.then(Check::for_catalog_growth));
+        let bundle = Bundle { checks, mutations };
         let Some(commit) = self.client.commit_bundle(bundle).await? else { return Ok(false) };
         // A suspension ends the token's streams, which a change of its bindings alone must not.
         if current.map(|current| current.record.hash) != next_hash {

@@ -1,7 +1,7 @@
 //! Reads and writes of the catalog database, and bulk operations on any shard.
 //!
-//! Every failure of the catalog database becomes `Unavailable`. In particular its own `DatabaseNotFound`, before
-//! the bootstrap, must never reach a client as the answer about another database.
+//! Every failure of the catalog database but `DiskFull` becomes `Unavailable`. In particular its own `DatabaseNotFound`,
+//! before the bootstrap, must never reach a client as the answer about another database.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -69,6 +69,13 @@ pub struct CatalogClient {
 
 pub(crate) fn build_catalog_error(cause: impl Display) -> Unknown {
     Unknown::new(UnknownReason::Unavailable, format!("the catalog is unavailable: {cause}"))
+}
+
+fn convert_commit_error(error: RequestError) -> Unknown {
+    match error {
+        RequestError::Unknown(error) if error.reason == UnknownReason::DiskFull => error,
+        error => build_catalog_error(error),
+    }
 }
 
 /// Returns the error for a response of another type than its operation has.
@@ -234,9 +241,11 @@ impl CatalogClient {
                     results[tag as usize] = decode_result(&result);
                 }
             }
-            open_indexes.retain(
-                |&index| matches!(&results[index], Err(RequestError::Unknown(error)) if error.reason.is_retryable()),
-            );
+            open_indexes.retain(|&index| {
+                matches!(&results[index], Err(RequestError::Unknown(error)) if error.reason.is_retryable()
+                    // The catalog's disks get no space within the timeout.
+                    && (error.reason, requests[index].route) != (UnknownReason::DiskFull, CATALOG_ROUTE))
+            });
             if open_indexes.is_empty() {
                 break;
             }
@@ -315,7 +324,7 @@ impl CatalogClient {
         self.correct_catalog_lead(&results).await;
         results
             .into_iter()
-            .map(|result| match result.map_err(build_catalog_error)? {
+            .map(|result| match result.map_err(convert_commit_error)? {
                 Response::Outcome(Outcome::Committed(commit)) => Ok(Some(commit)),
                 Response::Outcome(Outcome::NotCommitted(rejection)) => match rejection.reason {
                     RejectionReason::CheckFailed | RejectionReason::OutOfBounds => Ok(None),
@@ -337,23 +346,37 @@ impl CatalogClient {
         &self,
         writes: &[(Option<Versionstamp>, Record)],
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
-        self.swap_limited_records(writes, None).await
+        self.swap_checked_records(writes, None, None).await
     }
 
     /// Like [`Self::swap_records`]. A bundle that would raise [`Record::InsertedNameCount`] above `max_inserted_count`
-    /// has the result `Ok(None)`.
+    /// has the result `Ok(None)`. Insertions fail at the disk reserve.
     pub(crate) async fn swap_limited_records(
         &self,
         writes: &[(Option<Versionstamp>, Record)],
         max_inserted_count: Option<i64>,
     ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
-        let bundles = writes.chunks(MAX_CHECK_COUNT).map(|writes| Bundle {
+        let has_insertion = writes.iter().any(|(expected, _)| expected.is_none());
+        self.swap_checked_records(writes, max_inserted_count, has_insertion.then(Check::for_catalog_growth))
+            .await
+    }
+
+    /// Adds `shared_check` to each bundle.
+    async fn swap_checked_records(
+        &self,
+        writes: &[(Option<Versionstamp>, Record)],
+        max_inserted_count: Option<i64>,
+        shared_check: Option<Check>,
+    ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
+        let bundle_write_count = MAX_CHECK_COUNT - usize::from(shared_check.is_some());
+        let bundles = writes.chunks(bundle_write_count).map(|writes| Bundle {
             checks: writes
                 .iter()
                 .map(|(expected, record)| Check::Versionstamp {
                     key: record.build_key(),
                     expected: *expected,
                 })
+                .chain(shared_check.clone())
                 .collect(),
             mutations: (writes.iter().map(|(_, record)| record.build_mutation()))
                 .chain(build_name_addition(writes, max_inserted_count))
@@ -363,7 +386,7 @@ impl CatalogClient {
         let results = self.commit_bundles(bundles).await.into_iter();
         results
             .map(|result| result.map(|commit| commit.map(|commit| commit.versionstamp)))
-            .flat_map(|result| std::iter::repeat_n(result, MAX_CHECK_COUNT))
+            .flat_map(|result| std::iter::repeat_n(result, bundle_write_count))
             .take(writes.len())
             .collect()
     }

@@ -461,7 +461,9 @@ impl Lifecycle {
                     let (name, shard) = (record.name, record.route.shard);
                     let message =
                         format!("shard {shard} has not confirmed the change to database {name:?}: {error}");
-                    Unknown::new(UnknownReason::Unavailable, message)
+                    let is_disk_full =
+                        matches!(&error, RequestError::Unknown(error) if error.reason == UnknownReason::DiskFull);
+                    Unknown::new(if is_disk_full { UnknownReason::DiskFull } else { UnknownReason::Unavailable }, message)
                 });
             }
         }

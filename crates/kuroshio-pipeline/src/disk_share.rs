@@ -36,6 +36,8 @@ impl DiskCharge {
 pub(crate) struct DiskShare {
     /// The least credit among the reachable followers.
     pub follower_credit: DiskCredit,
+    /// The credit that a quorum of the voters has. It admits creations, which one full disk must not stop.
+    pub quorum_credit: DiskCredit,
     /// The least credit among all replicas at the start of this iteration, and the same less the space of `unproposed_bytes`.
     total_credit: DiskCredit,
     credit: DiskCredit,
@@ -57,6 +59,7 @@ impl DiskShare {
     pub fn new(budget: &Arc<DiskBudget>) -> Self {
         Self {
             follower_credit: DiskCredit::UNLIMITED,
+            quorum_credit: DiskCredit::UNLIMITED,
             total_credit: budget.get_credit(),
             credit: budget.get_credit(),
             proposal_credit_bytes: budget.get_credit().get_bytes(DiskPriority::Log),

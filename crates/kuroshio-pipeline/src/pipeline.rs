@@ -212,6 +212,19 @@ impl Pipeline {
         self.context.disk.follower_credit = credit;
     }
 
+    /// Sets the credit that a quorum of the voters has, which creations of databases and tokens need.
+    pub fn set_quorum_disk_credit(&mut self, credit: DiskCredit) {
+        self.context.disk.quorum_credit = credit;
+    }
+
+    /// Returns whether [`Self::poll_entry`] withholds an entry, and all later ones, because it does not fit on the disk.
+    pub fn is_entry_withheld(&self) -> bool {
+        self.context
+            .writer
+            .measure_next_entry()
+            .is_some_and(|size_bytes| size_bytes > self.context.disk.get_max_entry_bytes())
+    }
+
     /// Returns `false` if a disk refuses growth, and no batch from before that remains to be polled.
     pub fn can_propose_growth(&self) -> bool {
         self.context.disk.can_propose_growth()

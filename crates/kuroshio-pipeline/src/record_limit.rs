@@ -172,6 +172,5 @@ pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>, row_bounds: RowB
 
 /// Returns an upper bound of the size by which the rows of `request` grow its database.
 pub(crate) fn compute_max_row_bytes(request: &Request) -> u64 {
-    let footprints = request.get_bundle().into_iter().flat_map(Bundle::iter_footprints);
-    (request.cost_bytes + footprints.map(|footprint| footprint.max_growth_bytes).sum::<usize>()) as u64
+    (request.cost_bytes + request.get_bundle().map_or(0, Bundle::compute_max_growth_bytes)) as u64
 }

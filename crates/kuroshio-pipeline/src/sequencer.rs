@@ -101,6 +101,8 @@ pub(crate) enum Refusal {
         priority: DiskPriority,
         required_bytes: u64,
     },
+    /// The bundle would add a database or a token to the catalog, most of whose voters refuse growth.
+    CatalogFull,
     /// The `max_revision` of the request's first copy belongs to another database of this name.
     Fenced,
     /// The commit time is so far ahead of the clocks that a key of the bundle would outlive its TTL.

@@ -180,16 +180,23 @@ impl Writer {
         *state = UnpolledEntry::Encoded(entry);
     }
 
+    /// Returns the size of the oldest unpolled entry, unless it is being encoded.
+    pub fn measure_next_entry(&self) -> Option<u64> {
+        match self.unpolled_entries.front()? {
+            UnpolledEntry::Draft(draft) => Some(draft.size_bytes as u64),
+            UnpolledEntry::Encoded(entry) => Some(entry.payload.len() as u64),
+            UnpolledEntry::Encoding => None,
+        }
+    }
+
     /// Returns the oldest entry, unless it is being encoded or exceeds `max_bytes`.
     pub fn poll_entry(&mut self, max_bytes: u64) -> Option<EncodedEntry> {
-        let entry = match self.unpolled_entries.front_mut()? {
-            UnpolledEntry::Draft(draft) if draft.size_bytes as u64 <= max_bytes => {
-                std::mem::take(draft).encode_entry()
-            }
-            UnpolledEntry::Encoded(entry) if entry.payload.len() as u64 <= max_bytes => std::mem::take(entry),
-            _ => return None,
+        self.measure_next_entry().filter(|&size_bytes| size_bytes <= max_bytes)?;
+        let entry = match self.unpolled_entries.pop_front()? {
+            UnpolledEntry::Draft(draft) => draft.encode_entry(),
+            UnpolledEntry::Encoded(entry) => entry,
+            UnpolledEntry::Encoding => unreachable!("an entry that is being encoded has no size"),
         };
-        self.unpolled_entries.pop_front();
         self.first_unpolled_number += 1;
         self.polled_entries.push_back(entry.batches.iter().map(|batch| batch.database).collect());
         Some(entry)

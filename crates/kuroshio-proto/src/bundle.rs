@@ -119,6 +119,14 @@ pub enum Check {
     },
 }
 
+impl Check {
+    /// Returns the check that marks a bundle of the catalog as the creation of databases or of a token, which its leader
+    /// refuses at the disk reserve. The catalog never has this key, so the check passes, also in earlier releases.
+    pub fn for_catalog_growth() -> Self {
+        Self::Versionstamp { key: crate::key!["growth"], expected: None }
+    }
+}
+
 /// The time at which a written key becomes absent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {

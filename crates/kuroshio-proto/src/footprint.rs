@@ -151,26 +151,64 @@ impl Bundle {
         self.iter_footprints().map(|footprint| footprint.effect).max().unwrap_or(SpaceEffect::Grows)
     }
 
+    /// Returns an upper bound of the sum of `select_bytes` over the mutations, each of which has its own bound. The patches
+    /// of a bundle together write at most [`MAX_PATCHED_BYTES`], and its pops and claims take at most
+    /// [`MAX_RANGE_KEY_COUNT`] entries.
+    fn sum_bounds(&self, mut select_bytes: impl FnMut(&Mutation, &Footprint) -> usize) -> usize {
+        let (mut patch_bytes, mut entry_bytes, mut max_bytes_per_entry, mut other_bytes) = (0, 0, 0, 0);
+        for mutation in &self.mutations {
+            let footprint = mutation.get_footprint();
+            let size_bytes = select_bytes(mutation, &footprint);
+            if matches!(mutation, Mutation::Patch { .. }) {
+                patch_bytes += size_bytes;
+            } else if footprint.max_entry_count > 0 {
+                entry_bytes += size_bytes;
+                max_bytes_per_entry = max_bytes_per_entry.max(size_bytes.div_ceil(footprint.max_entry_count));
+            } else {
+                other_bytes += size_bytes;
+            }
+        }
+        // A result has a fixed part, which takes no more than one entry does.
+        let max_entry_count = MAX_RANGE_KEY_COUNT as usize + self.mutations.len();
+        patch_bytes.min(MAX_PATCHED_BYTES)
+            + entry_bytes.min(max_entry_count * max_bytes_per_entry)
+            + other_bytes
+    }
+
     /// Returns an upper bound of the results or failed checks, if no stored key has more than `entry_bytes` with its value.
     pub fn compute_max_outcome_bytes(&self, entry_bytes: usize) -> usize {
-        let (mut result_bytes, mut entry_count) = (0, 0);
-        for footprint in self.iter_footprints() {
-            result_bytes += footprint.max_result_bytes;
-            entry_count += footprint.max_entry_count;
-        }
+        let result_bytes = self.sum_bounds(|_, footprint| footprint.max_result_bytes);
+        let entry_count: usize = self.iter_footprints().map(|footprint| footprint.max_entry_count).sum();
         let check_bytes = (self.checks.len() * entry_bytes).min(MAX_FAILED_CHECK_BYTES);
         (result_bytes + (entry_count * entry_bytes).min(MAX_RESULT_BYTES))
             .max(check_bytes + self.checks.len() * MAX_ELEMENT_BYTES)
     }
 
+    /// Returns an upper bound of the size by which the rows grow, beyond the size of the request.
+    pub fn compute_max_growth_bytes(&self) -> usize {
+        self.sum_bounds(|_, footprint| footprint.max_growth_bytes)
+    }
+
     /// Returns an upper bound of the keys and values in the feed event that are in neither the request nor the outcome, if no
     /// stored key has more than `key_bytes`.
     pub fn compute_max_feed_bytes(&self, key_bytes: usize) -> usize {
-        let (mut deleted_bytes, mut written_bytes) = (0, 0);
-        for Footprint { effect, max_feed_bytes, .. } in self.iter_footprints() {
-            *if effect == SpaceEffect::Deletes { &mut deleted_bytes } else { &mut written_bytes } +=
-                max_feed_bytes;
-        }
-        deleted_bytes.min(MAX_RANGE_KEY_COUNT as usize * key_bytes) + written_bytes
+        let deletions = self.iter_footprints().filter(|footprint| footprint.effect == SpaceEffect::Deletes);
+        let deleted_bytes: usize = deletions.map(|footprint| footprint.max_feed_bytes).sum();
+        deleted_bytes.min(MAX_RANGE_KEY_COUNT as usize * key_bytes) + self.compute_max_written_feed_bytes()
+    }
+
+    /// Returns the part of [`Self::compute_max_feed_bytes`] that is not caused by deletions.
+    pub fn compute_max_written_feed_bytes(&self) -> usize {
+        let mut claimed_key_bytes = 0;
+        let other_bytes = self.sum_bounds(|mutation, footprint| match mutation {
+            Mutation::Claim { .. } => {
+                claimed_key_bytes += footprint.max_feed_bytes;
+                0
+            }
+            _ if footprint.effect == SpaceEffect::Deletes => 0,
+            _ => footprint.max_feed_bytes,
+        });
+        // The former keys of claimed entries count toward the limit of the results.
+        other_bytes + claimed_key_bytes.min(MAX_RESULT_BYTES)
     }
 }

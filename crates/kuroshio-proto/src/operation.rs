@@ -271,7 +271,7 @@ pub struct ShardStatus {
     pub learners: Vec<NodeId>,
     /// The voters and learners that answer the leader and have caught up.
     pub healthy_nodes: Vec<NodeId>,
-    /// The other members that are or recently were slow.
+    /// The other members that are or recently were slow, or whose disks have no space for entries.
     pub slow_nodes: Vec<NodeId>,
 }
 

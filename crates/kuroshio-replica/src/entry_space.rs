@@ -21,6 +21,11 @@ pub(crate) fn select_append_priority(credit: &DiskCredit, lag_bytes: u64, is_awa
 }
 
 impl Context {
+    /// Returns whether this node's disk has too little space for the entries of a leader.
+    pub fn is_disk_exhausted(&self) -> bool {
+        self.config.disk_budget.get_credit().is_exhausted()
+    }
+
     /// Returns whether this follower has reserved the space of the entries of `append`.
     pub fn try_reserve_append(&mut self, append: &Append) -> bool {
         if append.entries.is_empty() {

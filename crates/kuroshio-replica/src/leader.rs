@@ -8,6 +8,7 @@
 mod append_transit;
 mod append_window;
 mod catch_up;
+mod disk_credit;
 mod heartbeats;
 mod quorum_clock;
 mod read_index;
@@ -19,7 +20,7 @@ mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::{DiskCredit, ENTRY_SPACE_FACTOR};
+use kuroshio_budget::ENTRY_SPACE_FACTOR;
 use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_proto::ReplyAddress;
 use kuroshio_storage::{LogReader, StorageError};
@@ -57,6 +58,8 @@ pub(crate) struct Leader {
     was_quorum_lagging: bool,
     /// While the pipeline refuses growth, the index after which its entries count as removals.
     last_growth_index: Option<u64>,
+    /// The time since which the pipeline's next entry does not fit on the disk.
+    withheld_since_us: Option<u64>,
     /// The pipeline's running jobs, by their number.
     running_jobs: BTreeMap<u64, RunningJob>,
     job_count: u64,
@@ -96,6 +99,7 @@ impl Leader {
             unapplied_indexes: VecDeque::new(),
             was_quorum_lagging: false,
             last_growth_index: None,
+            withheld_since_us: None,
             running_jobs: BTreeMap::new(),
             job_count: 0,
             round: 0,
@@ -263,10 +267,9 @@ impl Leader {
     pub fn advance_pipeline(&mut self, context: &mut Context) -> Result<(), StorageError> {
         self.confirm_barriers(context);
         self.report_applied_entries(context.store.applied.index, context.raft.store());
+        self.update_disk_credit(context);
         let Some(pipeline) = &mut self.pipeline else { return Ok(()) };
         let (term, now, time_us) = (self.term, context.clock.now, context.clock.time_us);
-        let credits = self.peers.values().filter_map(|peer| peer.find_disk_credit(context));
-        pipeline.set_follower_disk_credit(credits.fold(DiskCredit::UNLIMITED, DiskCredit::intersect_credit));
         pipeline.advance_stages(now)?;
         let mut has_repeated_turn = false;
         while let Some(barrier) = pipeline.poll_read_barrier() {
@@ -306,6 +309,8 @@ impl Leader {
                 context.config.disk_budget.record_removal(ENTRY_SPACE_FACTOR * proposed_bytes);
             }
         }
+        self.withheld_since_us =
+            pipeline.is_entry_withheld().then(|| self.withheld_since_us.unwrap_or(time_us));
         context.outbox.replies.append(&mut pipeline.take_replies());
         context
             .outbox

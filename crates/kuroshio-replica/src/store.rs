@@ -80,7 +80,9 @@ impl Context {
     }
 
     pub fn is_storage_stalled(&self) -> bool {
-        self.get_storage_delay_us() >= self.config.timing.stall_timeout_us / 2 || self.is_log_stalled()
+        self.get_storage_delay_us() >= self.config.timing.stall_timeout_us / 2
+            || self.is_log_stalled()
+            || self.is_disk_exhausted()
     }
 
     /// Returns whether the node's log has stalled for so long that even an idle replica should not lead.

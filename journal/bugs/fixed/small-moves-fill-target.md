@@ -8,6 +8,7 @@ Found by a model-run test of moves to a nearly full region.
 
 **Fix.** A target exempts only 64 KiB, which admits tombstones and nearly empty databases.
 
-**What remains.** About 2,000 such moves can still use up the margin, [as creations can](../open/database-creation-fills-disk.md).
+About 2,000 such moves could still use up the margin. So within 32 MiB of the reserve, a target now refuses every unsealed chunk above 1 KiB.
+Empty databases and tombstones, which a drain must move, still stop only at the reserve.
 
 **Test.** `target_near_its_disk_reserve_takes_only_a_nearly_empty_database`.

@@ -74,6 +74,13 @@ impl Database {
                 context.gate.token_fences.merge_fences(&fences);
                 QueryKind::Fences { known_checksum, has_fences: fences != FenceSet::default() }
             }
+            // A creation is small, so it may use a part of the margin. Its database can then move to other disks.
+            Operation::Configure { .. }
+                if !context.disk.quorum_credit.has_space(DiskPriority::Expiry) && self.is_unused_tenant() =>
+            {
+                let message = "the disks of the shard's voters have no space for another database".to_owned();
+                return context.gate.send_reply(waiter, encode_unknown(UnknownReason::DiskFull, message));
+            }
             Operation::Configure { revision, settings } => {
                 // A copy has no effect, and no request id joins it to the original. Each would take its own batch.
                 let is_copy = self.committed.header.is_active() && revision <= self.committed.header.revision;
@@ -104,6 +111,12 @@ impl Database {
             }
             None => self.queue_query(query),
         }
+    }
+
+    /// Returns whether this is a tenant's database of which the shard stores no descriptor.
+    fn is_unused_tenant(&self) -> bool {
+        let header = &self.evaluated.header;
+        !self.id.is_system() && header.state == DatabaseState::Absent && header.get_forwarding().is_none()
     }
 
     /// Attaches `read` to `waiter` and returns the waiter, or refuses the request.
@@ -314,6 +327,16 @@ impl Database {
                 UnknownReason::Conflict,
                 "the restore would record a wrong outcome for a request id; upgrade the command line"
                     .to_owned(),
+            ),
+            Refusal::CatalogFull => encode_unknown(
+                UnknownReason::DiskFull,
+                "the disks of the catalog's voters are at their free-space reserve; no database or token can be added"
+                    .to_owned(),
+            ),
+            // The leader hands over, so a retry can succeed.
+            Refusal::DiskFull { required_bytes, .. } if self.id.is_system() => encode_unknown(
+                UnknownReason::Unavailable,
+                format!("the leader's disk has no space for an entry that needs {required_bytes} bytes"),
             ),
             Refusal::DiskFull { priority, required_bytes } => {
                 let credit = context.disk.get_credit();

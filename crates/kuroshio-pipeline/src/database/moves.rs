@@ -42,6 +42,10 @@ const MAX_CHUNK_BYTES: usize = 4 << 20;
 /// The space above the disk reserve that large moves leave to the commits of other databases. It covers the unacknowledged
 /// chunks of a transfer.
 const MOVE_DISK_MARGIN_BYTES: u64 = 128 << 20;
+/// The part of that margin that small moves leave too, because they add up.
+const SMALL_MOVE_DISK_MARGIN_BYTES: u64 = MOVE_DISK_MARGIN_BYTES / 4;
+/// A chunk up to this size takes no more space than a creation does. Tombstones and empty databases have no larger one.
+const MAX_EMPTY_CHUNK_BYTES: usize = 1 << 10;
 
 /// The state of a database that takes part in a move, or has requests that wait for one.
 #[derive(Default)]
@@ -77,6 +81,17 @@ fn encode_invalid_request(message: String) -> Bytes {
 
 fn is_near_disk_reserve(context: &Context) -> bool {
     context.disk.get_credit().get_bytes(DiskPriority::Growth) < MOVE_DISK_MARGIN_BYTES
+}
+
+fn has_chunk_space(chunk: &MoveChunk, context: &Context) -> bool {
+    let (credit, size_bytes) = (context.disk.get_credit(), ENTRY_SPACE_FACTOR * chunk.writes.len() as u64);
+    // A sealed move cannot be aborted, and has only the writes of about one round trip left.
+    if chunk.is_sealed {
+        return credit.permits_write(DiskPriority::Delete, size_bytes);
+    }
+    credit.permits_write(DiskPriority::Growth, size_bytes)
+        && (chunk.writes.len() <= MAX_EMPTY_CHUNK_BYTES
+            || credit.get_bytes(DiskPriority::Growth) >= SMALL_MOVE_DISK_MARGIN_BYTES)
 }
 
 impl Header {
@@ -174,14 +189,8 @@ impl Database {
         let refusal = match &step {
             MoveStep::WriteChunk(chunk) => match validate_chunk(chunk) {
                 Err(error) => Some(encode_invalid_request(format!("chunk is malformed: {error}"))),
-                // A sealed move cannot be aborted, and has only the writes of about one round trip left.
-                Ok(())
-                    if !context.disk.get_credit().permits_write(
-                        if chunk.is_sealed { DiskPriority::Delete } else { DiskPriority::Growth },
-                        ENTRY_SPACE_FACTOR * chunk.writes.len() as u64,
-                    ) =>
-                {
-                    let message = "the disk of a replica of the target is at its free-space reserve";
+                Ok(()) if !has_chunk_space(chunk, context) => {
+                    let message = "the disk of a replica of the target is near its free-space reserve";
                     Some(encode_unknown(UnknownReason::DiskFull, message.to_owned()))
                 }
                 Ok(()) => None,

@@ -2,6 +2,7 @@
 
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::SpaceEffect;
+use kuroshio_proto::limits::MAX_OUTPUT_BYTES;
 
 use crate::disk_share::DiskCharge;
 use crate::format::row_bounds::RowBounds;
@@ -20,11 +21,10 @@ pub(super) fn compute_disk_charge(
     charge.max_expansion_bytes = bundle.compute_max_feed_bytes(row_bounds.key_bytes) as u64;
     if charge.max_expansion_bytes > 0 {
         // Deletions copy only keys of the database.
-        let writes = bundle.iter_footprints().filter(|footprint| footprint.effect != SpaceEffect::Deletes);
-        let written_bytes =
-            charge.input_bytes + writes.map(|footprint| footprint.max_feed_bytes as u64).sum::<u64>();
+        let written_bytes = charge.input_bytes + bundle.compute_max_written_feed_bytes() as u64;
         let stored_bytes = usage.evaluated.size_bytes + usage.reserved_row_bytes;
-        charge.max_expansion_bytes = charge.max_expansion_bytes.min(stored_bytes + written_bytes);
+        charge.max_expansion_bytes =
+            charge.max_expansion_bytes.min(stored_bytes + written_bytes).min(MAX_OUTPUT_BYTES as u64);
     }
     if !bundle.checks.is_empty() || bundle.iter_footprints().any(|footprint| footprint.returns_entries()) {
         charge.max_expansion_bytes += max_record_bytes;

@@ -1,7 +1,8 @@
 //! Decides whether a bundle or cancellation takes a sequence number, and reserves what its evaluation may write.
 
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
-use kuroshio_proto::{Bundle, Expiry};
+use kuroshio_proto::{Bundle, Check, DatabaseId, Expiry};
 
 use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
 use crate::format::descriptor::select_earliest;
@@ -66,6 +67,12 @@ impl Sequencer {
         }
         if let (Some(bundle), None) = (bundle, load_id) {
             require_timely_expiries(bundle, cut)?;
+        }
+        if !cut.context.disk.quorum_credit.has_space(DiskPriority::Growth)
+            && cut.database == DatabaseId::CATALOG
+            && bundle.is_some_and(|bundle| bundle.checks.contains(&Check::for_catalog_growth()))
+        {
+            return Err(Refusal::CatalogFull);
         }
         let purges = bundle.into_iter().flat_map(Bundle::iter_background_ranges);
         let purges = Vec::from_iter(purges.map(|range| (self.header.sequence + 1, range.get_size_bytes())));

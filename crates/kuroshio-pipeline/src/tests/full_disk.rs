@@ -223,3 +223,27 @@ fn stamped_bundle_waits_while_a_foreign_file_has_taken_its_space() {
     host.run_until_idle();
     assert!(matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_)))));
 }
+
+#[test]
+fn bundle_reserves_no_more_than_the_limits_of_one_evaluation_permit() {
+    let build_mutations: [fn(u32) -> Mutation; 3] = [
+        |index| {
+            let operation = PatchOperation { path: "/gold".into(), action: PatchAction::Remove };
+            Mutation::Patch { key: key![index], operations: vec![operation] }
+        },
+        |index| Mutation::Claim { prefix: key!["queue", index], count: 1000, min_count: 0, lease_ms: 1000 },
+        |index| Mutation::Pop {
+            prefix: key!["queue", index],
+            count: 1000,
+            min_count: 0,
+            into: Some(key!["taken"]),
+        },
+    ];
+    for build_mutation in build_mutations {
+        let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+        host.set_free_disk_bytes(NO_GROWTH_BYTES + (8 << 20), false);
+        let token = host.send_mutations(DATABASE, (0..1000).map(build_mutation).collect());
+        host.run_until_idle();
+        assert!(matches!(host.replies[&token], Ok(Response::Outcome(_))), "{:?}", host.replies[&token]);
+    }
+}

@@ -1,5 +1,6 @@
 //! The leader's heartbeat rounds, and what their replies permit: quiescence, and the stop of a voter.
 
+use kuroshio_budget::DiskPriority;
 use kuroshio_proto::NodeId;
 
 use super::Leader;
@@ -129,6 +130,7 @@ impl Leader {
         let (membership, last_index) = (&context.membership, context.get_last_position().index);
         self.pipeline.is_some()
             && self.running_jobs.is_empty()
+            && self.withheld_since_us.is_none()
             && !self.quorum_clock.is_round_awaited()
             && self.transfer.is_none()
             && !self.is_voter_stopping
@@ -139,6 +141,8 @@ impl Leader {
             && self.peers.values().all(|peer| {
                 context.outages.get_failure(peer.address.node).is_none()
                     && peer.log_stall_us == 0
+                    // Only a heartbeat reply shows that the space has returned.
+                    && peer.find_disk_credit(context).is_none_or(|credit| credit.has_space(DiskPriority::Growth))
                     && self.is_member_healthy(context, peer.address)
                     && context.get_matched_index(peer.address.id) == last_index
             })

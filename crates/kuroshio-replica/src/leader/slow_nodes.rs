@@ -73,7 +73,11 @@ impl Peer {
 impl Leader {
     /// Returns the nodes of the other members that should not become the leader.
     pub(super) fn list_slow_nodes(&self, context: &Context) -> Vec<NodeId> {
-        self.peers.values().filter(|peer| peer.is_slow(context)).map(|peer| peer.address.node).collect()
+        let is_unsuitable = |peer: &&Peer| {
+            peer.is_slow(context)
+                || peer.find_disk_credit(context).is_some_and(|credit| credit.is_exhausted())
+        };
+        self.peers.values().filter(is_unsuitable).map(|peer| peer.address.node).collect()
     }
 
     /// Begins a transfer if this node is slow and another would be faster.

@@ -119,8 +119,12 @@ impl Leader {
         if self.transfer.is_some() {
             return None;
         }
-        let job_delay_us =
-            self.running_jobs.values_mut().map(|job| job.measure_delay_us(time_us)).fold(0, u64::max);
+        let withheld_us = self.measure_withheld_us(context);
+        let job_delay_us = self
+            .running_jobs
+            .values_mut()
+            .map(|job| job.measure_delay_us(time_us))
+            .fold(withheld_us, u64::max);
         let storage_delay_us = context.get_storage_delay_us();
         if context.clock.age_us - stalls.last_stall_us > STALL_BACKOFF_RESET_US {
             stalls.exponent = 0;

@@ -80,7 +80,10 @@ impl Replica {
 
     pub(super) fn advance_leader(&mut self) -> Result<(), StorageError> {
         let is_stopping = self.handover.is_some();
-        let should_transfer = self.check_request_outage() || is_stopping || self.context.is_log_stalled();
+        let should_transfer = self.check_request_outage()
+            || is_stopping
+            || self.context.is_log_stalled()
+            || self.context.is_disk_exhausted();
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
         let is_voter_stopping = leader.check_stopping_voters(&self.context, is_stopping);
         self.context.throttle.is_bypassed = leader.is_quorum_lagging(&self.context);

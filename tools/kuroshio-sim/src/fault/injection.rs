@@ -232,6 +232,11 @@ impl Simulation {
         process.measure_disk(&node.disk, &environment.config);
     }
 
+    /// Returns the free space on the disk of `node`.
+    pub fn measure_free_disk_bytes(&mut self, node: NodeId) -> u64 {
+        self.get_node(node).0.disk.get_free_bytes()
+    }
+
     /// Undoes [`Self::write_foreign_file`].
     pub fn remove_foreign_file(&mut self, node: NodeId) {
         let (node, environment) = self.get_node(node);

@@ -10,6 +10,7 @@ mod domain_loss;
 mod feed;
 mod feed_relays;
 mod follower_reads;
+mod full_disks;
 mod graceful_stops;
 mod limited_links;
 mod log_relocation;

@@ -371,7 +371,8 @@ fn target_at_its_disk_reserve_takes_only_the_chunks_of_a_sealed_source() {
 
 #[test]
 fn target_near_its_disk_reserve_takes_only_a_nearly_empty_database() {
-    for (row_count, expected) in [(1u32, true), (50, false)] {
+    for (row_count, spare_mib, expected) in [(1u32, 64, true), (50, 64, false), (1, 16, false), (0, 16, true)]
+    {
         let mut target = None;
         let mut scenario = Scenario::start(|setup| {
             setup.config = SimulationConfig::new(&[5, 3], RTT_MS.into());
@@ -383,11 +384,12 @@ fn target_near_its_disk_reserve_takes_only_a_nearly_empty_database() {
             scenario.commit_mutations(vec![Mutation::Set { key: key!["item", index], value, expiry: None }]);
         }
         // The reserve is 256 MiB.
-        scenario.simulation.write_foreign_file(REMOTE_NODES[1], (256 + 64) << 20);
+        scenario.simulation.write_foreign_file(REMOTE_NODES[1], (256 + spare_mib) << 20);
         scenario.simulation.run_for(SECOND);
         let task =
             scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target.unwrap()));
         assert_eq!(scenario.simulation.wait_for_task(task), expected, "row_count is {row_count}");
+        scenario.commit_increments(1);
         scenario.finish();
     }
 }
