@@ -134,6 +134,11 @@ async fn node_without_any_space_stops_and_recovers_every_commit() {
     assert_eq!(read_counter(&game).await, Value::Int(1));
     deployment.signal_node(0, Signal::KILL);
     deployment.wait_for_exit(0).await;
+    // Without the space that is kept for it, a start fails.
+    let mut filler = File::options().append(true).open(&filler_path).unwrap();
+    fs::remove_file(file_system.path.join("startup-space")).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(1), &mut filler).unwrap_err().kind(), io::ErrorKind::StorageFull);
+    drop(filler);
     deployment.start_node(0);
     assert!(!deployment.wait_for_exit(0).await);
     assert!(deployment.read_log(0).contains("No space left on device"));
