@@ -38,6 +38,8 @@ ISOLATION_COMMAND = [
     'ip link set lo up || exit 2; "$@"; exit $?',
     "sh",
 ]
+# Python and Node.js also exit with 1 after an uncaught exception.
+UNCAUGHT_EXCEPTION = re.compile(rb"^(Traceback \(most recent call last\)|Node\.js v\d)", re.MULTILINE)
 EXPECTED_RESULT = "expected failure"
 
 
@@ -65,8 +67,7 @@ def run_test(path: Path) -> str:
         process = subprocess.run(
             command, check=False, cwd=ROOT, env=environment, stdin=subprocess.DEVNULL, capture_output=True
         )
-    # An uncaught Python exception also exits with 1.
-    has_shown_bug = process.returncode == 1 and b"Traceback (most recent call last)" not in process.stderr
+    has_shown_bug = process.returncode == 1 and not UNCAUGHT_EXCEPTION.search(process.stderr)
     result = EXPECTED_RESULT if has_shown_bug else "ERROR" if process.returncode else "UNEXPECTED SUCCESS"
     print(f"{result}: {path.stem}", flush=True)
     if result == "ERROR":
