@@ -633,3 +633,24 @@ fn limit_ends_soon_if_a_stall_leaves_a_longer_path() {
     let goodput_percent = model.compute_goodput_percent(&(start_ms..model.time_ms));
     assert!(goodput_percent >= 90, "goodput_percent is {goodput_percent}");
 }
+
+#[test]
+fn low_load_database_waits_for_the_region_window_that_a_high_load_database_fills() {
+    let mut model = Model::new(1, 300);
+    // The results arrive in batches, like those behind a slow link, so the window has no credit for most of the time.
+    let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
+    for time_ms in 0..20_000 {
+        model.service_per_ms = if time_ms % 100 == 0 { 100 } else { 0 };
+        (0..2).for_each(|_| model.submit_operation(HIGH_LOAD_DATABASE, &commit));
+        if time_ms % 110 == 0 {
+            model.submit_operation(LOW_LOAD_DATABASE, &commit);
+        }
+        model.advance_server();
+    }
+    let count_refusals = |database| {
+        let completions = model.completions.iter().filter(|completion| completion.call.database == database);
+        completions.filter(|completion| completion.is_refused).count()
+    };
+    assert!(count_refusals(HIGH_LOAD_DATABASE) > 10_000);
+    assert_eq!(count_refusals(LOW_LOAD_DATABASE), 0);
+}

@@ -125,6 +125,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         self.flows.contains_key(&key)
     }
 
+    /// Returns the number of items that wait in the flow of `key`.
+    pub fn count_flow_items(&self, key: K) -> usize {
+        self.flows.get(&key).map_or(0, |flow| flow.entries.len())
+    }
+
     /// Returns `false` during an overload in which the flow of `key` has a waiting item. That counts as a refusal.
     pub fn check_admission(&mut self, now_us: u64, key: K) -> bool {
         let is_refused = self.has_flow(key) && self.detector.is_overloaded(now_us);

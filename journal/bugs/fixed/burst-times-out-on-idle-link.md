@@ -6,6 +6,9 @@
   It cannot repair what a send queue has dropped, a restarted relay has lost, or a peer of `3fea47d4` has missed. For those, each retransmission that a relay answers promptly earns
   two more. The relay's `hold_us` shows that it did not have the original, and a second result cancels the credit, so a queue earns nothing.
 - **Rejected.** Exempting all requests after QUIC has reported a loss. At 1% loss that is always, and it shows nothing about lost results.
+- **Side effect.** The retransmissions lengthen the first seconds of a lasting overload of a slow link, so the region's window limited it more often. That window refused about a third of the commits of a
+  light database, whose requests waited over 30 ms for the next batch of credits; `a94ce624` did so in 1 of 8 runs. A light flow now waits while fewer than 8 flows do
+  (`low_load_database_waits_for_the_region_window_that_a_high_load_database_fills`).
 - **Limit.** Requests that go directly to a replica have no `hold_us`, and earn no credit.
 - **Result.** The burst takes 1.5 s at 100 Mbit/s, and 5.7 s at 20 Mbit/s (one run each).
 - **Tests.** `burst_of_small_messages_crosses_a_link_whose_queue_is_smaller` in the transport, `lost_burst_is_retransmitted_once_and_a_queued_one_only_within_the_budget` in the router,

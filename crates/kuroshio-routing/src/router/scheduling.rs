@@ -38,6 +38,8 @@ const REGION_POLICY: WindowPolicy = WindowPolicy {
 /// of a lighter flow is probably the queue of another.
 const HIGH_LOAD_REQUEST_COUNT: usize = 32;
 const HIGH_LOAD_SHARE_DIVISOR: usize = 4;
+/// While fewer flows wait for a region's window, its overload is not the sum of light flows.
+const MANY_FLOWS_COUNT: usize = 8;
 /// The transmissions after which the refusal of a later stage is final.
 const MAX_REFUSED_SEND_COUNT: u32 = 8;
 /// The time after an answer to an expired request for which the timeouts of its flow count as refusals.
@@ -278,8 +280,12 @@ impl<C> Router<C> {
         (pending.target, pending.resend_at_us) = (Target::Queued, u64::MAX);
         // The router itself bounds the memory.
         let cost_us = pending.request.estimate_cost_us();
-        let limits =
-            ItemLimits { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable: true };
+        // Behind a slow link, credits arrive in batches, so even the first item of a light flow is late.
+        let is_refusable = matches!(key, StageKey::Flow(_))
+            || pending.permits.flow.is_some()
+            || stage.queue.count_flow_items(pending.request.get_flow()) >= HIGH_LOAD_REQUEST_COUNT
+            || stage.queue.iter_keys().take(MANY_FLOWS_COUNT).count() == MANY_FLOWS_COUNT;
+        let limits = ItemLimits { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable };
         stage.queue.push_item(now_us, pending.request.get_flow(), token, limits);
         let sweep_us = stage.queue.get_sweep_deadline_us();
         self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);
