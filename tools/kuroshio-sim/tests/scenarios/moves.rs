@@ -440,14 +440,15 @@ fn follower_does_not_forward_an_eventual_read_by_the_state_of_an_earlier_residen
     let ([follower, former_home, _], mut target) = (REMOTE_NODES, None);
     let mut scenario = Scenario::start(|setup| {
         (setup.config, setup.founders) = (SimulationConfig::new(&[5, 3], 20.0), vec![A, B, follower]);
-        setup.config.replica.apply_interval_us = 1_000_000;
         target = Some(setup.config.add_shard(vec![former_home]));
     });
     scenario.commit_increments(1);
     complete_move(&mut scenario, 1, target.unwrap());
     scenario.simulation.run_for(5 * SECOND);
     let route = Route { shard: scenario.shard, ..scenario.client.get_route() };
+    scenario.simulation.partition_nodes(&[follower], LinkFault::Drop);
     complete_move(&mut scenario, 2, route.shard);
+    scenario.simulation.heal_network();
     // A read that the follower forwards gets no answer.
     scenario.simulation.pause_node(former_home, false);
     let (handle, read) = (scenario.simulation.get_handle(), build_gold_read(Consistency::Eventual));
