@@ -71,6 +71,8 @@ pub struct Catalog {
     pub(crate) peers: Arc<PeerClient>,
     pub(crate) server: PeerServer,
     pub(crate) announced_contacts: RwLock<Contacts>,
+    /// See [`Self::set_connected_peers`].
+    pub(crate) connected_peers: RwLock<Vec<NodeId>>,
     pub(crate) confirmations: ConfirmationQueue,
     pub(crate) read_leases: ReadLeases,
     pub(crate) token_lease: TokenLease,
@@ -139,6 +141,7 @@ impl Catalog {
             peers,
             server: PeerServer::new(),
             announced_contacts: RwLock::default(),
+            connected_peers: RwLock::default(),
             confirmations: ConfirmationQueue::new(),
             read_leases: ReadLeases::default(),
             token_lease: TokenLease::default(),

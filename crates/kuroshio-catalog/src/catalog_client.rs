@@ -177,11 +177,7 @@ impl CatalogClient {
     }
 
     /// Returns the output of `task`, or `None` if it has not completed after `timeout`.
-    pub(crate) async fn run_with_timeout<T>(
-        &self,
-        timeout: Duration,
-        task: impl Future<Output = T>,
-    ) -> Option<T> {
+    pub async fn run_with_timeout<T>(&self, timeout: Duration, task: impl Future<Output = T>) -> Option<T> {
         match future::select(std::pin::pin!(task), self.cluster.sleep_for(timeout)).await {
             Either::Left((output, _)) => Some(output),
             Either::Right(_) => None,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, Wake};
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::task::AtomicWaker;
 use kuroshio_proto::{IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId};
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus, Role};
@@ -39,6 +40,14 @@ impl ShardInput {
     /// Returns the input that runs `call` on the replica.
     pub fn from_call(call: impl FnOnce(&mut Replica, Now) + Send + 'static) -> Self {
         Self::Call(Box::new(call))
+    }
+
+    /// Returns an input that runs `query`, and the receiver of its result.
+    pub fn from_query<T: Send + 'static>(
+        query: impl FnOnce(&mut Replica) -> T + Send + 'static,
+    ) -> (Self, oneshot::Receiver<T>) {
+        let (sender, receiver) = oneshot::channel();
+        (Self::from_call(move |replica, _| drop(sender.send(query(replica)))), receiver)
     }
 }
 

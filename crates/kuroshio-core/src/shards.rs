@@ -65,9 +65,11 @@ impl TopologyView {
 
     fn select_remote_watermark_policy(&self, shard: ShardId) -> RemoteWatermarkPolicy {
         let spans_regions = self.topology.shards.get(&shard).is_some_and(ShardRecord::spans_regions);
-        if !self.has_remote_watermarks || list_watermark_regions(&self.topology, shard).is_empty() {
+        let lacks_keeper = list_watermark_regions(&self.topology, shard).is_empty();
+        // A cluster of several nodes may have gained a keeper since the time of this topology.
+        if !self.has_remote_watermarks || (lacks_keeper && self.topology.nodes.len() == 1) {
             RemoteWatermarkPolicy::NotKept
-        } else if spans_regions || shard == get_control_shard(shard.get_region()) {
+        } else if lacks_keeper || spans_regions || shard == get_control_shard(shard.get_region()) {
             RemoteWatermarkPolicy::Attempted
         } else {
             RemoteWatermarkPolicy::Required

@@ -1,7 +1,8 @@
 //! Finds a shard that two separate sets of voters serve, as after an override of nodes that were only cut off.
 //!
 //! If each side has declared the nodes of the other dead and replaced them, the replicas exchange no message. So a node asks
-//! the dead nodes for their status, and the voters of another history that its replicas have heard of.
+//! the dead nodes for their status, and the voters of another history that its replicas have heard of. Machine images do not know
+//! the later nodes at all, so a node also asks the connected peers that its topology lacks.
 //! Neither history is chosen: both refuse tenants until one is stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,7 +72,7 @@ impl ConflictDetector {
 }
 
 impl Node {
-    /// Sends no message while no node is dead, and no replica has heard of another history.
+    /// Sends no message while no node is dead or unknown, and no replica has heard of another history.
     pub(crate) async fn monitor_histories(&self) {
         let (mut detector, mut refusing_shards) = (ConflictDetector::default(), BTreeSet::new());
         loop {
@@ -100,7 +101,7 @@ impl Node {
         }
     }
 
-    /// Returns the dead nodes of the regions in which this node's shards have members, and the foreign voters.
+    /// Returns the dead nodes of the regions in which this node's shards have members, the foreign voters and the unknown peers.
     fn list_surveyed_nodes(&self) -> BTreeSet<NodeId> {
         let (topology, reports) = (self.get_catalog().get_topology(), self.core.list_shard_reports());
         let members = reports.values().flat_map(|report| &report.status.members);
@@ -108,7 +109,14 @@ impl Node {
         let nodes =
             topology.nodes.iter().filter(|(id, node)| node.is_dead && regions.contains(&id.get_region()));
         let foreign_voters = reports.values().flat_map(|report| &report.status.foreign_voters);
-        nodes.map(|(id, _)| id).chain(foreign_voters).copied().filter(|&id| id != self.id).collect()
+        let unknown_peers = self.iter_connected_peers().filter(|peer| !topology.nodes.contains_key(peer));
+        nodes
+            .map(|(id, _)| id)
+            .chain(foreign_voters)
+            .copied()
+            .chain(unknown_peers)
+            .filter(|&id| id != self.id)
+            .collect()
     }
 }
 

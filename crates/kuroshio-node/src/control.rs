@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::{self, BoxFuture};
 use kuroshio_core::{ShardInput, TopologyView};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, EntryPosition, RegionId, ShardId};
+use kuroshio_proto::{DiskId, EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
 
 use crate::node::Node;
@@ -52,6 +52,11 @@ impl Node {
         }
     }
 
+    pub(crate) fn iter_connected_peers(&self) -> impl Iterator<Item = NodeId> {
+        let links = self.get_transport().list_links().into_iter();
+        links.filter(|(_, link)| link.is_connected).map(|(peer, _)| peer)
+    }
+
     async fn sample_shard(&self, shard: ShardId) -> Option<ShardSample> {
         let receiver = self.update_core(|core, _, outputs| core.sample_databases(shard, outputs));
         let databases = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, receiver).await.ok()?.ok()?;
@@ -83,16 +88,20 @@ impl PlacementHost for Node {
         reports.filter(|(_, report)| report.status.needs_remote_watermark).map(|(shard, _)| shard).collect()
     }
 
-    fn deliver_remote_watermark(
-        &self,
-        shard: ShardId,
-        position: Option<EntryPosition>,
-        distant_position: Option<EntryPosition>,
-    ) {
-        let call = ShardInput::from_call(move |replica, _| {
-            replica.handle_remote_watermark(position, distant_position)
-        });
+    fn list_connected_peers(&self) -> BoxFuture<'_, Vec<NodeId>> {
+        Box::pin(std::future::ready(self.iter_connected_peers().collect()))
+    }
+
+    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>, is_conclusive: bool) {
+        let call =
+            ShardInput::from_call(move |replica, _| replica.handle_remote_watermark(position, is_conclusive));
         self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
+    }
+
+    fn verify_remote_watermark(&self, shard: ShardId, position: EntryPosition) -> BoxFuture<'_, bool> {
+        let (call, result) = ShardInput::from_query(move |replica| replica.verify_remote_watermark(position));
+        self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
+        Box::pin(async { result.await.unwrap_or(false) })
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

@@ -166,17 +166,18 @@ pub trait PlacementHost: Send + Sync {
     /// Returns the shards that the node leads, each with its last committed entry.
     fn list_led_positions(&self) -> Vec<(ShardId, EntryPosition)>;
 
-    /// Returns the shards whose replicas need their remote watermark: after a restart, and to detect an earlier loss.
+    /// Returns the peers that have a connection to the node.
+    fn list_connected_peers(&self) -> BoxFuture<'_, Vec<NodeId>>;
+
+    /// Returns the shards whose restarted replicas need their remote watermark.
     fn list_unverified_shards(&self) -> Vec<ShardId>;
 
-    /// Passes the remote watermark to the replica of `shard`. `position` is `None` if no control shard has answered.
-    /// `distant_position` is the answer of another region's, or else of the only one that keeps the watermark.
-    fn deliver_remote_watermark(
-        &self,
-        shard: ShardId,
-        position: Option<EntryPosition>,
-        distant_position: Option<EntryPosition>,
-    );
+    /// Passes the remote watermark to the replica of `shard`. `position` is `None` if no control shard has answered. With
+    /// `is_conclusive`, that of another region has, or the cluster has one node.
+    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>, is_conclusive: bool);
+
+    /// Returns whether the node leads `shard`, and has found no loss of commits in the remote watermark `position`.
+    fn verify_remote_watermark(&self, shard: ShardId, position: EntryPosition) -> BoxFuture<'_, bool>;
 }
 
 /// What the tasks of placement share.

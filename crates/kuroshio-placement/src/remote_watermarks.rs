@@ -2,6 +2,10 @@
 //!
 //! A leader writes it to the control shards of the home region and of one other region: once per interval while it changes, and
 //! at once in a new term, which follows every start of a voter. A node reads both for each replica that needs them.
+//! Before the first write of a term to a control shard, the leader compares its history with the watermark there.
+//!
+//! The topology of a restarted node may be an image's, which lacks the later regions and nodes. So without the answer of another
+//! region, the node first waits for peers to connect, and for the topology of those that it does not know.
 //!
 //! The key has the shard and the term, and the value is the maximum of the indexes. So the last key of a shard holds its highest
 //! position, in whatever order the writes arrive.
@@ -27,6 +31,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first read has opened the links. A silent region delays each further answer of the home region by this time.
 const REPEATED_READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time for which a write waits for a replica's comparison. A stalled one must not delay the other shards for long.
+const COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
+/// The intervals after which unchanged positions are written again, because a control shard may have lost them.
+const REFRESH_INTERVAL_COUNT: u64 = 15;
+/// The time after the start within which running peers connect.
+const DISCOVERY_DELAY_MS: u64 = 2_000;
+/// The time after the start at which an unknown peer no longer delays a recovery. It may have no copy of the catalog.
+const DISCOVERY_TIMEOUT_MS: u64 = 15_000;
 /// The shards of one write. They fit in a bundle.
 const MAX_SHARD_COUNT: usize = 256;
 
@@ -64,20 +76,22 @@ impl Placement<'_> {
     async fn write_watermarks_periodically(&self, is_home: bool) {
         let client = self.catalog.get_client();
         let mut written_positions: BTreeMap<(RegionId, ShardId), EntryPosition> = BTreeMap::new();
-        let mut next_write_ms = 0;
+        let (mut next_write_ms, mut interval_count) = (0, 0);
         loop {
             client.get_cluster().sleep_for(POLL_INTERVAL).await;
             let (topology, time_ms) = (self.catalog.get_topology(), self.read_time_ms());
             let is_due = time_ms >= next_write_ms;
             if is_due {
                 next_write_ms = time_ms + u64::from(self.config.interval_ms);
+                interval_count += 1;
+                if interval_count % REFRESH_INTERVAL_COUNT == 0 {
+                    written_positions.values_mut().for_each(|position| position.index = 0);
+                }
             }
             let mut updates: BTreeMap<RegionId, Vec<_>> = BTreeMap::new();
             let mut positions = self.host.list_led_positions();
             // The founding of a control shard can be repeated under the same id.
             positions.retain(|(shard, _)| topology.shards.get(shard).is_some_and(ShardRecord::is_founded));
-            let unverified_shards = self.host.list_unverified_shards();
-            positions.retain(|(shard, _)| is_home || !unverified_shards.contains(shard));
             for (shard, position) in positions {
                 let regions = list_watermark_regions(&topology, shard).into_iter();
                 for region in regions.filter(|&region| (region == shard.get_region()) == is_home) {
@@ -90,7 +104,12 @@ impl Placement<'_> {
             }
             let writes = updates.iter().flat_map(|(&region, updates)| {
                 updates.chunks(MAX_SHARD_COUNT).map(move |updates| async move {
-                    self.write_watermarks(region, updates).await.then_some((region, updates))
+                    let checks = updates.iter().map(|&update @ (shard, _, is_new_term)| async move {
+                        (!is_new_term || self.may_overwrite_watermark(region, shard).await).then_some(update)
+                    });
+                    let updates = Vec::from_iter(future::join_all(checks).await.into_iter().flatten());
+                    (!updates.is_empty() && self.write_watermarks(region, &updates).await)
+                        .then_some((region, updates))
                 })
             });
             for (region, updates) in future::join_all(Vec::from_iter(writes)).await.into_iter().flatten() {
@@ -98,6 +117,13 @@ impl Placement<'_> {
                     .extend(updates.iter().map(|&(shard, position, _)| ((region, shard), position)));
             }
         }
+    }
+
+    /// Returns whether the watermark of `shard` in `region` is known to be no evidence of a loss.
+    async fn may_overwrite_watermark(&self, region: RegionId, shard: ShardId) -> bool {
+        let Some(position) = self.read_watermark(region, shard, CALL_TIMEOUT).await else { return false };
+        let comparison = self.host.verify_remote_watermark(shard, position);
+        self.catalog.get_client().run_with_timeout(COMPARISON_TIMEOUT, comparison).await == Some(true)
     }
 
     /// Returns whether the write has committed. Each of `updates` tells whether its term is new.
@@ -140,24 +166,48 @@ impl Placement<'_> {
     }
 
     pub(super) async fn run_watermark_reader(&self) {
-        let mut is_repeated = false;
+        let start_ms = self.read_time_ms();
+        future::join(self.discover_peers(start_ms), self.read_watermarks_periodically(start_ms)).await;
+    }
+
+    async fn discover_peers(&self, start_ms: u64) {
+        while self.read_time_ms() < start_ms + DISCOVERY_TIMEOUT_MS {
+            self.catalog.set_connected_peers(self.host.list_connected_peers().await);
+            self.catalog.get_client().get_cluster().sleep_for(POLL_INTERVAL).await;
+        }
+        self.catalog.set_connected_peers(Vec::new());
+    }
+
+    async fn read_watermarks_periodically(&self, start_ms: u64) {
+        let cluster = self.catalog.get_client().get_cluster();
+        let (mut topology, mut is_repeated) = (self.catalog.get_topology(), false);
         loop {
-            let (topology, shards) = (&self.catalog.get_topology(), self.host.list_unverified_shards());
+            let (known_topology, shards) = (&*topology, self.host.list_unverified_shards());
             let timeout = if is_repeated { REPEATED_READ_TIMEOUT } else { CALL_TIMEOUT };
             is_repeated = !shards.is_empty();
             let lookups = shards.into_iter().map(|shard| async move {
-                let regions = list_watermark_regions(topology, shard).into_iter();
-                let positions =
-                    future::join_all(regions.map(|region| self.read_watermark(region, shard, timeout))).await;
-                let distant_position = positions.last().copied().flatten();
-                self.host.deliver_remote_watermark(
-                    shard,
-                    positions.into_iter().flatten().max(),
-                    distant_position,
-                );
+                let regions = list_watermark_regions(known_topology, shard);
+                let reads = regions.iter().map(|&region| self.read_watermark(region, shard, timeout));
+                let positions = future::join_all(reads).await;
+                let is_conclusive = known_topology.nodes.len() == 1
+                    || (regions.iter().zip(&positions))
+                        .any(|(&region, position)| region != shard.get_region() && position.is_some());
+                if !is_conclusive {
+                    let delay_ms = (start_ms + DISCOVERY_DELAY_MS).saturating_sub(self.read_time_ms());
+                    cluster.sleep_for(Duration::from_millis(delay_ms)).await;
+                }
+                if is_conclusive || self.catalog.list_unknown_peers(known_topology).is_empty() {
+                    self.host.deliver_remote_watermark(
+                        shard,
+                        positions.into_iter().flatten().max(),
+                        is_conclusive,
+                    );
+                }
             });
             future::join_all(lookups).await;
-            self.catalog.get_client().get_cluster().sleep_for(POLL_INTERVAL).await;
+            // The replicas receive this topology during the sleep, and so before a result that relies on it.
+            topology = self.catalog.get_topology();
+            cluster.sleep_for(POLL_INTERVAL).await;
         }
     }
 

@@ -3,7 +3,7 @@
 //! that share a connection share its rate, and a message waits only for those of its own and of higher priorities.
 //! Between regions, large and bulk messages use a stream, which never drops them and which other messages overtake.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,12 +75,14 @@ pub(crate) struct Network {
     /// By sender and receiver, with the held messages.
     disrupted_links: BTreeMap<(NodeId, NodeId), (LinkFault, Vec<Bytes>)>,
     capped_links: BTreeMap<NodeId, CappedLink>,
+    /// The nodes that have a process.
+    pub running_nodes: BTreeSet<NodeId>,
 }
 
 impl Network {
     pub fn new(regions: &[RegionSpec], conditions: NetworkConditions) -> Self {
-        let (one_way_us, disrupted_links, capped_links) = Default::default();
-        let mut network = Self { conditions, one_way_us, disrupted_links, capped_links };
+        let (one_way_us, disrupted_links, capped_links, running_nodes) = Default::default();
+        let mut network = Self { conditions, one_way_us, disrupted_links, capped_links, running_nodes };
         network.set_regions(regions.iter());
         network
     }
@@ -110,6 +112,13 @@ impl Network {
 
     pub fn list_disrupted_links(&self) -> Vec<(NodeId, NodeId)> {
         self.disrupted_links.keys().copied().collect()
+    }
+
+    /// Returns the other running nodes whose links to and from `node` are intact.
+    pub fn list_connected_peers(&self, node: NodeId) -> Vec<NodeId> {
+        let is_intact =
+            |peer| [(node, peer), (peer, node)].iter().all(|link| !self.disrupted_links.contains_key(link));
+        self.running_nodes.iter().copied().filter(|&peer| peer != node && is_intact(peer)).collect()
     }
 
     pub fn get_one_way_us(&self, from: NodeId, to: NodeId) -> u64 {

@@ -1,9 +1,10 @@
 //! The nodes through which a node finds the cluster after all nodes of its own topology have left.
 //!
 //! They come from its specification, and from its region's controller, which announces some to each node that does not
-//! report. A contact is only asked for a copy like any other peer, so an outdated one does no harm.
+//! report. A starting node also counts the unknown peers that connect to it.
+//! A contact is only asked for a copy like any other peer, so an outdated one does no harm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::NodeId;
 
@@ -18,6 +19,10 @@ pub type Contacts = BTreeMap<NodeId, String>;
 
 fn build_contact(node: &NodeRecord) -> (NodeId, String) {
     (node.spec.id, node.spec.peer_address.clone())
+}
+
+fn is_node_unknown(topology: &Topology, node: NodeId) -> bool {
+    !topology.nodes.contains_key(&node) && !topology.removed_nodes.contains(&node)
 }
 
 impl Catalog {
@@ -38,8 +43,16 @@ impl Catalog {
     pub fn list_contacts(&self, topology: &Topology) -> Contacts {
         let specified_nodes = self.spec.later_topology.iter().flat_map(|topology| topology.nodes.values());
         let contacts = specified_nodes.map(build_contact).chain(self.announced_contacts.read().clone());
-        contacts
-            .filter(|(node, _)| !topology.nodes.contains_key(node) && !topology.removed_nodes.contains(node))
-            .collect()
+        contacts.filter(|&(node, _)| is_node_unknown(topology, node)).collect()
+    }
+
+    /// Takes the peers that have a connection to this node. They need no address to be asked for a copy.
+    pub fn set_connected_peers(&self, peers: Vec<NodeId>) {
+        *self.connected_peers.write() = peers;
+    }
+
+    /// Returns those peers of [`Self::set_connected_peers`] that have joined after `topology`.
+    pub fn list_unknown_peers(&self, topology: &Topology) -> BTreeSet<NodeId> {
+        self.connected_peers.read().iter().copied().filter(|&node| is_node_unknown(topology, node)).collect()
     }
 }

@@ -119,7 +119,9 @@ impl<'a> SourceSelector<'a> {
             let region_nodes = self.topology.iter_region_nodes(self.catalog.node.get_region());
             let mut sample = self.sample_nodes(region_nodes.map(|node| node.spec.id));
             sample.extend(self.sample_nodes(self.topology.nodes.keys().copied()));
-            sample.extend(self.sample_nodes(self.catalog.list_contacts(&self.topology).into_keys()));
+            let mut contacts = self.catalog.list_unknown_peers(&self.topology);
+            contacts.extend(self.catalog.list_contacts(&self.topology).into_keys());
+            sample.extend(self.sample_nodes(contacts.into_iter()));
             statuses.extend(peers.probe_peers(sample).await);
         }
         PeerSurvey::new(candidates, statuses)

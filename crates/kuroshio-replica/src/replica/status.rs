@@ -56,9 +56,9 @@ pub struct ReplicaStatus {
     pub lacks_commits: bool,
     /// What the recovery lacks apart from `waiting_for`.
     pub missing_evidence: Option<MissingEvidence>,
-    /// Whether it has restarted, and the most distant shard that keeps its remote watermark has not answered.
+    /// Whether it has restarted, and has no conclusive read of its remote watermark.
     pub lacks_remote_watermark: bool,
-    /// Whether the host must read the remote watermark, and must not overwrite that of another region.
+    /// Whether the host must read the remote watermark for a recovery.
     pub needs_remote_watermark: bool,
     /// Whether an override has retired it, and no leader has confirmed that the shard has its commits.
     pub retains_overridden_data: bool,
@@ -222,9 +222,7 @@ impl Replica {
             lacks_commits: self.is_log_outdated() || self.has_lost_commits(),
             missing_evidence: self.find_missing_evidence(),
             lacks_remote_watermark: self.lacks_remote_watermark(),
-            needs_remote_watermark: self.role.is_recovering()
-                || self.awaits_log_comparison()
-                || self.has_lost_commits(),
+            needs_remote_watermark: self.role.is_recovering(),
             retains_overridden_data: self.retains_overridden_data(),
             foreign_voters: self.list_foreign_voters(),
             lacks_vote: !self.context.is_voter(),

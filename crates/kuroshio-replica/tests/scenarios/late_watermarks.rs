@@ -12,7 +12,7 @@ fn fail_watermark_read(cluster: &mut Cluster, index: usize) {
             remote_watermark_policy: RemoteWatermarkPolicy::Attempted,
             ..CatalogView::default()
         });
-        replica.handle_remote_watermark(None, None);
+        replica.handle_remote_watermark(None, false);
     });
 }
 
@@ -33,14 +33,17 @@ fn get_led_position(cluster: &Cluster) -> EntryPosition {
 
 /// Answers the leaders' reads with `watermark`, and returns whether the last leader reports a loss.
 fn is_loss_reported(cluster: &mut Cluster, watermark: EntryPosition) -> bool {
-    for _ in 0..3 {
+    let (sender, verdicts) = std::sync::mpsc::channel();
+    for sender in std::iter::repeat_n(sender, 3) {
         let leader = cluster.find_leader().unwrap();
         cluster.call_replica(leader, move |replica, _| {
-            replica.handle_remote_watermark(Some(watermark), Some(watermark))
+            sender.send(replica.verify_remote_watermark(watermark)).unwrap()
         });
         cluster.run_for(2 * SECOND);
     }
-    cluster.get_status(cluster.find_leader().unwrap()).lacks_commits
+    let is_reported = cluster.get_status(cluster.find_leader().unwrap()).lacks_commits;
+    assert_eq!(Vec::from_iter(verdicts), [!is_reported; 3], "the permissions to overwrite {watermark:?}");
+    is_reported
 }
 
 /// Returns a shard that has resumed on images, their committed position, and the position that `extend_history` returns.
@@ -80,7 +83,6 @@ fn loss_is_reported_after_a_truncation_and_a_restart() {
             cluster.run_for(SECOND);
             resume_without_watermark(&mut cluster);
         }
-        assert!(cluster.get_status(cluster.find_leader().unwrap()).needs_remote_watermark);
         let is_reported = is_loss_reported(&mut cluster, positions[usize::from(has_loss)]);
         assert_eq!(is_reported, has_loss, "is_restarted is {is_restarted}");
     }
@@ -101,7 +103,6 @@ fn loss_is_reported_by_a_leader_that_has_installed_a_snapshot() {
         fail_watermark_read(&mut cluster, 3);
         cluster.call_leader(&Operation::Shard(ShardOperation::TransferLeadership(get_node_id(3)))).unwrap();
         cluster.wait_until(|cluster| cluster.find_leader() == Some(3));
-        assert!(cluster.get_status(3).needs_remote_watermark);
         assert_eq!(is_loss_reported(&mut cluster, positions[usize::from(has_loss)]), has_loss);
     }
 }

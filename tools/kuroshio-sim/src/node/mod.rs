@@ -141,6 +141,7 @@ impl Node {
                         environment.fault_model.record_absence(shard, id, audit);
                     }
                 }
+                environment.network.running_nodes.insert(self.id);
                 // The start has read the whole log, so no damage is latent.
                 (self.process, self.has_corruption_fault) = (Some(process), false);
             }
@@ -230,6 +231,7 @@ impl Node {
         self.former_shards.append(&mut process.opened_shards);
         self.disk.watermarks = process.stored_watermarks;
         self.pause = None;
+        environment.network.running_nodes.remove(&self.id);
         environment.executor.drop_tasks(self.id);
         if environment.random.random() {
             self.disk.store.simulate_crash();

@@ -6,7 +6,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt};
 use kuroshio_core::ShardInput;
 use kuroshio_placement::{NodeSample, PlacementHost};
-use kuroshio_proto::{DiskId, EntryPosition, RegionId, ShardId};
+use kuroshio_proto::{DiskId, EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
 use parking_lot::Mutex;
 
@@ -55,16 +55,22 @@ impl PlacementHost for SimulatedPlacementHost {
             .collect()
     }
 
-    fn deliver_remote_watermark(
-        &self,
-        shard: ShardId,
-        position: Option<EntryPosition>,
-        distant_position: Option<EntryPosition>,
-    ) {
-        let call = ShardInput::from_call(move |replica, _| {
-            replica.handle_remote_watermark(position, distant_position)
-        });
+    fn list_connected_peers(&self) -> BoxFuture<'_, Vec<NodeId>> {
+        let (sender, receiver) = oneshot::channel();
+        self.handle.send_input(self.process, ProcessInput::ListConnectedPeers(sender));
+        receiver.map(Result::unwrap_or_default).boxed()
+    }
+
+    fn deliver_remote_watermark(&self, shard: ShardId, position: Option<EntryPosition>, is_conclusive: bool) {
+        let call =
+            ShardInput::from_call(move |replica, _| replica.handle_remote_watermark(position, is_conclusive));
         self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
+    }
+
+    fn verify_remote_watermark(&self, shard: ShardId, position: EntryPosition) -> BoxFuture<'_, bool> {
+        let (call, result) = ShardInput::from_query(move |replica| replica.verify_remote_watermark(position));
+        self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
+        Box::pin(async { result.await.unwrap_or(false) })
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

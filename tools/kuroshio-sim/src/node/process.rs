@@ -76,6 +76,7 @@ pub(crate) enum ProcessInput {
     ApplyTopology,
     AnnounceStop,
     SampleNode(oneshot::Sender<NodeSample>),
+    ListConnectedPeers(oneshot::Sender<Vec<NodeId>>),
     ListDetouredRegions(oneshot::Sender<BTreeSet<RegionId>>),
     /// The CPU time of a slice has passed.
     FinishSlice(TaskId, Vec<NodeOutput>, Option<SliceEnd>),
@@ -98,6 +99,7 @@ impl ProcessInput {
             | Self::RunSpeedRound
             | Self::ApplyTopology
             | Self::AnnounceStop
+            | Self::ListConnectedPeers(_)
             | Self::ListDetouredRegions(_)
             | Self::SampleNode(_) => Some(TaskId::Node),
             Self::Shard(..)
@@ -485,6 +487,9 @@ impl Process {
                 };
                 let delay_us = self.convert_deadline(now, core.run_speed_round(now, usage, outputs));
                 environment.schedule_input(delay_us, self.id, ProcessInput::RunSpeedRound);
+            }
+            ProcessInput::ListConnectedPeers(sender) => {
+                drop(sender.send(environment.network.list_connected_peers(self.id.node)))
             }
             ProcessInput::ListDetouredRegions(sender) => drop(sender.send(core.list_detoured_regions(now))),
             ProcessInput::SampleNode(sender) => self.sample_node(sender, outputs, environment),

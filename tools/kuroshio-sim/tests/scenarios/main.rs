@@ -21,6 +21,7 @@ mod move_targets;
 mod moves;
 mod new_regions;
 mod old_disks;
+mod outdated_topologies;
 mod outvoted_clocks;
 mod overload;
 mod paths;

@@ -30,24 +30,19 @@ pub(super) enum RemoteRead {
     Pending,
     Failed,
     Answered,
-    /// The control shard of another region has answered, or the cluster has none.
+    /// The control shard of another region has answered, or the cluster has one node.
     Conclusive,
 }
 
 impl Replica {
-    /// Takes the result of a read of the remote watermark, which is `None` if no shard has answered. `distant_position` is
-    /// the answer of the most distant shard that keeps it. The host repeats the read while the status asks for it.
-    pub fn handle_remote_watermark(
-        &mut self,
-        position: Option<EntryPosition>,
-        distant_position: Option<EntryPosition>,
-    ) {
-        let result = match (position, distant_position) {
-            (_, Some(_)) => RemoteRead::Conclusive,
-            (Some(_), None) => RemoteRead::Answered,
-            (None, None) => RemoteRead::Failed,
+    /// Takes the result of a read of the remote watermark, which is `None` if no shard has answered. `is_conclusive` tells
+    /// whether a shard has answered that shares no machine with this one. The host repeats the read while the status asks for it.
+    pub fn handle_remote_watermark(&mut self, position: Option<EntryPosition>, is_conclusive: bool) {
+        let result = match position {
+            Some(_) if is_conclusive => RemoteRead::Conclusive,
+            Some(_) => RemoteRead::Answered,
+            None => RemoteRead::Failed,
         };
-        distant_position.into_iter().for_each(|position| self.compare_log(position));
         self.rollback_guard.finished_read_count = self.rollback_guard.finished_read_count.saturating_add(1);
         if self.role.is_recovering() {
             self.rollback_guard.remote_read = self.rollback_guard.remote_read.max(result);

@@ -13,7 +13,6 @@ use rand::Rng;
 
 use super::Round;
 use super::evidence::RemoteRead;
-use super::late_evidence::LogComparison;
 use crate::entry_log::EntryPosition;
 use crate::term_gaps::SKIPPED_TERM_COUNTS;
 use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
@@ -34,7 +33,8 @@ pub(in crate::replica) struct RollbackGuard {
     pub(super) finished_read_count: u32,
     /// See `CatalogView::max_remote_read_count`.
     pub(super) max_read_count: u32,
-    pub(super) log_comparison: LogComparison,
+    /// The last term in which this replica, as the leader, found that its history lacks a remote watermark.
+    pub(super) loss_report_term: Option<u64>,
     /// The newest record that the host or an answer has reported.
     pub placement: Placement,
     awaited_catalog_nodes: Vec<NodeId>,
