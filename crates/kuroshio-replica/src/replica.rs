@@ -150,7 +150,11 @@ impl Replica {
             Body::HistoryQuery { generation, last } => self.handle_history_query(sender, generation, last),
             Body::HistoryConfirmation if is_addressed => self.context.history.overridden = None,
             Body::HistoryConfirmation => {}
-            Body::Heartbeat(_) if !is_addressed || self.check_recovery_overdue() => {
+            Body::Heartbeat(heartbeat)
+                if !is_addressed
+                    || self.check_recovery_overdue()
+                    || self.has_lost_acknowledged_entries(sender, &heartbeat) =>
+            {
                 self.context.outbox.send_message_as(
                     header.recipient,
                     sender,

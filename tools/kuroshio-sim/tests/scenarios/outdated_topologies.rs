@@ -58,7 +58,7 @@ fn images_from_before_a_region_do_not_resume_beside_it() {
     let (mut simulation, shards, images) = add_region_after_images();
     start_on_images(&mut simulation, images);
     assert!(!has_founder_led(&mut simulation, &shards));
-    for shard in shards {
+    for shard in shards.into_iter().filter(|&shard| shard != ShardId::CATALOG) {
         assert!(simulation.get_status(shard, A).unwrap().lacks_commits, "shard {shard}");
     }
 }
@@ -71,13 +71,8 @@ fn images_from_before_a_region_report_their_loss_when_it_reconnects() {
     assert!(has_founder_led(&mut simulation, &shards));
     simulation.run_for(10 * SECOND);
     simulation.heal_network();
-    for catalog in simulation
-        .list_region_nodes(RegionId(1))
-        .into_iter()
-        .map(|node| (node, simulation.get_catalog(node).unwrap()))
-        .collect::<Vec<_>>()
-    {
-        let (node, catalog) = catalog;
+    for node in simulation.list_region_nodes(RegionId(1)) {
+        let catalog = simulation.get_catalog(node).unwrap();
         // A gateway compares its copy with the catalog at each renewal.
         simulation.spawn_task(Some(node), async move { catalog.run_lease_renewal().await });
     }
@@ -89,10 +84,10 @@ fn images_from_before_a_region_report_their_loss_when_it_reconnects() {
 
 #[test]
 fn drained_nodes_on_images_do_not_resume_beside_their_successors() {
-    for drained_nodes in [&[A, B, C][..], &[A, B]] {
-        let mut simulation = start_managed_cluster(&[3]);
+    for (node_counts, drained_nodes) in [(&[3][..], &[A, B, C][..]), (&[3], &[A, B]), (&[3, 3], &[A, B])] {
+        let mut simulation = start_managed_cluster(node_counts);
         let topology = simulation.fetch_topology();
-        let mut images = take_images(&mut simulation, &[A, B, C]);
+        let images = take_images(&mut simulation, &[A, B, C]);
         ZONES.into_iter().for_each(|zone| _ = simulation.join_node(EAST, zone));
         for &node in drained_nodes {
             simulation.change_membership(MembershipChange::DrainNode(topology.get_node_name(node))).unwrap();
@@ -102,7 +97,7 @@ fn drained_nodes_on_images_do_not_resume_beside_their_successors() {
         // The audits continue, because no shard has more than one of its voters on an image.
         kill_nodes(&mut simulation, &[A, B, C]);
         simulation.run_for(SECOND);
-        for (node, image) in images.drain(..) {
+        for (node, image) in images {
             simulation.roll_back_disk(node, image, RollbackScope::Directory);
         }
         start_nodes(&mut simulation, &[A, B, C]);

@@ -8,7 +8,7 @@
 use super::Round;
 use crate::entry_log::EntryPosition;
 use crate::membership::Address;
-use crate::message::Body;
+use crate::message::{Body, Heartbeat};
 use crate::{RemoteWatermarkPolicy, Replica};
 
 /// What a restarted replica lacks apart from the answers of nodes.
@@ -53,7 +53,8 @@ impl Replica {
     /// Records a message that only a replica sends which has completed its recovery, if no quorum excludes such replicas.
     pub(in crate::replica) fn record_running_voter(&mut self, sender: Address, term: u64, body: &Body) {
         let is_evidence = match body {
-            Body::Heartbeat(_) => true,
+            // An unknown leader has not answered the round, and may show that all the known voters are outdated.
+            Body::Heartbeat(_) => self.context.history.get_latest().find_member(sender.id).is_some(),
             Body::VoteRequest { .. } => {
                 !self.context.history.get_latest().has_quorum(|voter| voter != sender)
             }
@@ -62,6 +63,20 @@ impl Replica {
         if is_evidence {
             self.recovery.running_term = self.recovery.running_term.max(term);
         }
+    }
+
+    /// Returns whether the unknown leader `sender` counts on entries that this voter has lost. Former voters on images have
+    /// then answered the recovery in its place, so only a readmission ends that count.
+    pub(in crate::replica) fn has_lost_acknowledged_entries(
+        &self,
+        sender: Address,
+        heartbeat: &Heartbeat,
+    ) -> bool {
+        heartbeat.commit_index > self.context.get_last_position().index
+            && self.context.is_voter()
+            && !self.role.is_recovering()
+            && !self.context.store.is_installing
+            && self.context.history.get_latest().find_member(sender.id).is_none()
     }
 
     /// Returns whether every voter that had a commit may have restarted. A term up to those of the answers may be from
