@@ -54,3 +54,13 @@ Runs with controllers and several regions restore an image, stop the rest of its
 - The step first ended after 2 s, before the read from the stopped region had timed out. Only 3 of 17 runs reached the refusal, which its coverage counter showed.
 - Seed 4415, 1 of 500 runs with controllers, lost commits. The other region's clocks were an hour ahead, so it refused the writes' request ids as expired.
   The write is idempotent, so it is now repeated under an id from that region's time.
+
+## Images that predate the topology
+
+The topology on an image names the keepers of that time. [An added region](../bugs/fixed/image-before-added-region.md) and [added nodes](../bugs/fixed/images-of-drained-nodes-commit.md) showed that.
+
+| Option | Result |
+|---|---|
+| Only report the loss afterwards | It remains for later nodes that are unreachable. Alone, it would serve old data beside nodes that know better |
+| Wait until every connected peer is known | A new node has no copy of the catalog, and cannot get one while the catalog's voters wait for it |
+| Wait 2 s for connections, and at most 15 s for the topology of an unknown peer | Chosen. A root asks its contacts only after the catalog has been silent for 5 s |
