@@ -227,6 +227,53 @@ fn count_min_zones(topology: &Topology) -> usize {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn drained_nodes_that_have_resumed_on_images_refuse_requests_beside_their_successors() {
+    let mut cluster = start_cluster(1, 3).await;
+    cluster.create_database("game", "us-east").await;
+    let (founders, successors) = (["us-east-1", "us-east-2", "us-east-3"], ["new-a", "new-b", "new-c"]);
+    let list_paths = |cluster: &TestCluster, name| {
+        (cluster.get_data_directory(name).parent().unwrap().to_owned(), cluster.directory.path().join(name))
+    };
+    join_all(founders.map(|name| cluster.kill_node(name))).await;
+    for name in founders {
+        let (machine_directory, image_directory) = list_paths(&cluster, name);
+        copy_directory(&machine_directory, &image_directory).unwrap();
+        cluster.restart_node(name);
+    }
+    cluster.wait_until_ready().await;
+    let (port, _reservation) = reserve_base_port();
+    for ((index, name), zone) in (0..).zip(successors).zip(["a", "b", "c"]) {
+        cluster.add_node(name, "us-east", zone, port + index).await;
+    }
+    cluster.wait_until_ready().await;
+    for name in founders {
+        cluster.run_command(&format!("drain {name}")).await.unwrap();
+    }
+    let is_drained = |topology: &Topology| founders.iter().all(|name| count_replicas(topology, name) == 0);
+    cluster.wait_for_placement("the founders have no replica", is_drained).await;
+
+    join_all(founders.iter().chain(&successors).map(|name| cluster.kill_node(name))).await;
+    for name in founders {
+        let (machine_directory, image_directory) = list_paths(&cluster, name);
+        copy_directory(&image_directory, &machine_directory).unwrap();
+        cluster.restart_node(name);
+    }
+    let send_read = async |cluster: &TestCluster| {
+        let body = json!({"keys": [["count"]]});
+        cluster.send_request(founders[0], "POST", "/v1/databases/game/read", Some(body)).await
+    };
+    wait_until("the founders serve their old state", async || {
+        cluster.is_node_ready(founders[0]).await && send_read(&cluster).await.0 == 200
+    })
+    .await;
+    successors.into_iter().for_each(|name| cluster.restart_node(name));
+    wait_until("the founders refuse strong reads", async || {
+        send_read(&cluster).await.1.to_string().contains("has 2 histories")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn new_nodes_replace_every_founding_node() {
     let mut cluster = start_cluster(1, 3).await;
     let databases = cluster.create_databases("us-east", Survive::Zone, 3, "us-east").await;

@@ -331,7 +331,10 @@ fn deletion_waits_for_the_lease_of_a_removed_node_until_its_fence_is_confirmed()
     let timeout = std::time::Duration::from_secs(1);
     simulation.block_on(async move { lessee.acquire_read_lease(&database, timeout).await }).unwrap();
     simulation.partition_nodes(&[GATEWAY], LinkFault::Drop);
-    change_node(&mut simulation, GATEWAY, MembershipChange::RemoveNode);
+    // `change_node` may draw the isolated node, whose call outlasts the lease.
+    let (remover, change) =
+        (catalog.clone(), MembershipChange::RemoveNode(catalog.get_topology().get_node_name(GATEWAY)));
+    simulation.block_on(async move { remover.change_membership(&change).await }).unwrap();
     assert!(removed_catalog.has_read_lease(&database));
     measure_deletion_us(&mut simulation, "game");
     assert!(!removed_catalog.has_read_lease(&database));
