@@ -48,6 +48,21 @@ pub(crate) fn simulate_rolling_upgrade(random: &mut Random) -> (Simulation, Summ
     (simulation, history)
 }
 
+impl Simulation {
+    /// Restarts the nodes with the latest program, and finalizes the upgrade. The cluster was founded with the previous one.
+    pub fn upgrade_cluster(&mut self) {
+        for node in self.list_nodes() {
+            self.get_node(node).0.program.version = ProtocolVersion::LATEST;
+            self.kill_node(node);
+            self.start_node(node);
+        }
+        self.poll_until(|simulation| {
+            let result = simulation.call_catalog(|catalog| async move { catalog.finalize_upgrade().await });
+            result.map(drop).map_err(|error| error.to_string())
+        });
+    }
+}
+
 fn iter_catalogs(simulation: &Simulation) -> impl Iterator<Item = Arc<Catalog>> {
     simulation.nodes.keys().filter_map(|&node| simulation.get_catalog(node))
 }

@@ -77,6 +77,12 @@ impl MoveAudit {
                 self.activations.entry(route.database).or_default().push(route.shard);
                 (RarePath::TargetActivated, MovePhase::Activated)
             }
+            (Residence::Importing { source, .. }, Residence::Resident, Some(MovePhase::Aborted))
+                if self.lost_shards.contains(source) =>
+            {
+                self.activations.entry(route.database).or_default().push(route.shard);
+                (RarePath::TargetActivated, MovePhase::Activated)
+            }
             (Residence::Sealed { .. }, Residence::Departed { .. }, Some(phase @ MovePhase::Activated)) => {
                 (RarePath::SourceReleased, phase)
             }

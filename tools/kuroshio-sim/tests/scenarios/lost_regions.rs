@@ -1,5 +1,7 @@
 //! The loss of the source's or the target's region at every step of a move, and the guard of a retirement.
 
+use std::collections::BTreeSet;
+
 use kuroshio_catalog::{MembershipChange, Survive, get_control_shard};
 use kuroshio_proto::*;
 use kuroshio_sim::{RarePath, Simulation, SimulationConfig, build_fast_placement};
@@ -12,8 +14,9 @@ const DESTROYED: RegionId = RegionId(1);
 const RTT_MS: u32 = 100;
 const GOLD: i64 = 1000;
 
-fn start_cluster(destroyed_node_count: u16) -> Simulation {
+fn start_cluster(destroyed_node_count: u16, version: ProtocolVersion) -> Simulation {
     let mut config = SimulationConfig::new(&[3, destroyed_node_count], RTT_MS.into());
+    config.spec.cluster_version = version;
     config.add_placement(build_fast_placement());
     Simulation::new(config, 0)
 }
@@ -35,18 +38,23 @@ fn has_step(simulation: &Simulation, step: RarePath) -> bool {
     simulation.list_move_steps().contains(&step)
 }
 
+/// Starts the move of a database with `GOLD`.
+fn start_move(source: RegionId, target: RegionId, version: ProtocolVersion) -> Simulation {
+    let mut simulation = start_cluster(3, version);
+    simulation.create_database("game", source, Survive::Zone);
+    simulation.wait_until_placed();
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], GOLD)] };
+    let commit = Operation::new_commit(RequestId::Permanent("first".into()), bundle);
+    expect_commit(call_database(&mut simulation, commit));
+    let (catalog, home_region) = (simulation.get_catalog(A).unwrap(), format!("region-{}", target.0));
+    simulation.spawn_task(Some(A), async move { catalog.move_database("game", &home_region, None).await });
+    simulation
+}
+
 /// Calls `check` after the destruction of a region at each step of a move, and between the steps.
 fn destroy_at_every_step(source: RegionId, target: RegionId, mut check: impl FnMut(&mut Simulation)) {
     for (step_count, delay_ms) in (1..).flat_map(|step_count| [(step_count, RTT_MS / 2), (step_count, 0)]) {
-        let mut simulation = start_cluster(3);
-        simulation.create_database("game", source, Survive::Zone);
-        simulation.wait_until_placed();
-        let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], GOLD)] };
-        let commit = Operation::new_commit(RequestId::Permanent("first".into()), bundle);
-        expect_commit(call_database(&mut simulation, commit));
-        let (catalog, home_region) = (simulation.get_catalog(A).unwrap(), format!("region-{}", target.0));
-        simulation
-            .spawn_task(Some(A), async move { catalog.move_database("game", &home_region, None).await });
+        let mut simulation = start_move(source, target, ProtocolVersion::LATEST);
         simulation.wait_until("the step is committed", |simulation| {
             simulation.list_move_steps().len() >= step_count
         });
@@ -86,18 +94,83 @@ fn retire_and_get_home(simulation: &mut Simulation) -> RegionId {
 }
 
 #[test]
-fn activated_target_serves_without_its_source_and_others_are_lost_with_it() {
-    let mut homes = Vec::new();
+fn target_serves_without_its_source_once_it_has_caught_up() {
+    let mut results = BTreeSet::new();
     destroy_at_every_step(DESTROYED, SURVIVING, |simulation| {
         let is_activated = has_step(simulation, RarePath::TargetActivated);
         if is_activated {
             simulation.run_for(15 * SECOND);
             assert_eq!(read_gold(simulation), GOLD);
         }
-        homes.push(retire_and_get_home(simulation));
-        assert_eq!(homes.last(), Some(if is_activated { &SURVIVING } else { &DESTROYED }));
+        // The first chunk has the snapshot, and the second the move log.
+        let steps = simulation.list_move_steps();
+        let is_complete = steps.iter().filter(|&&step| step == RarePath::MoveChunkWritten).count() >= 2;
+        assert!(is_complete || !has_step(simulation, RarePath::SourceSealed));
+        assert_eq!(retire_and_get_home(simulation), if is_complete { SURVIVING } else { DESTROYED });
+        if is_complete {
+            let read = expect_read(call_database(simulation, build_gold_read(Consistency::Strong)));
+            // The source may have issued further numbers.
+            assert_eq!((get_counters(&read)[0], read.sequence > 1 << 32), (GOLD, !is_activated));
+            for id in ["first", "second"] {
+                let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], GOLD)] };
+                let commit = Operation::new_commit(RequestId::Permanent(id.into()), bundle);
+                expect_commit(call_database(simulation, commit));
+            }
+            assert_eq!(read_gold(simulation), 2 * GOLD);
+        }
+        results.insert((is_complete, is_activated));
     });
-    assert!(homes.contains(&SURVIVING) && homes.contains(&DESTROYED), "{homes:?}");
+    assert_eq!(results, [(false, false), (true, false), (true, true)].into());
+}
+
+#[test]
+fn target_of_a_lost_source_has_whole_commits_and_none_of_a_deleted_database() {
+    for is_deleted in [false, true] {
+        let mut simulation = start_move(DESTROYED, SURVIVING, ProtocolVersion::LATEST);
+        let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
+        let (route, gateway) =
+            (catalog.get_cached_database("game").unwrap().route, NodeId::new(DESTROYED, 0));
+        simulation.spawn_task(Some(gateway), async move {
+            for number in 0.. {
+                let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], 1)] };
+                let commit =
+                    Operation::new_commit(RequestId::Permanent(format!("add-{number}").into()), bundle);
+                _ = handle.call_operation(gateway, route, &commit, SECOND).await;
+            }
+        });
+        simulation
+            .wait_until("the source is sealed", |simulation| has_step(simulation, RarePath::SourceSealed));
+        simulation.destroy_region(DESTROYED);
+        if is_deleted {
+            simulation.spawn_task(Some(A), async move { catalog.delete_database("game", None).await });
+            simulation.run_for(30 * SECOND);
+            simulation.retire_region(DESTROYED);
+            simulation.run_for(30 * SECOND);
+            assert!(has_step(&simulation, RarePath::ImportDiscarded));
+        } else {
+            assert_eq!(retire_and_get_home(&mut simulation), SURVIVING);
+            let read = expect_read(call_database(&mut simulation, build_gold_read(Consistency::Strong)));
+            // Each addition takes one sequence number.
+            let added_count = read.sequence - SEQUENCES_PER_ACCEPTED_LOSS - 1;
+            assert!(added_count > 0);
+            assert_eq!(get_counters(&read)[0], GOLD + added_count as i64);
+        }
+        simulation.wait_until_placed();
+    }
+}
+
+#[test]
+fn sealed_source_of_a_lost_target_keeps_its_copy_until_the_finalization() {
+    let mut simulation = start_move(SURVIVING, DESTROYED, ProtocolVersion::FIRST);
+    simulation.wait_until("the source is sealed", |simulation| has_step(simulation, RarePath::SourceSealed));
+    simulation.destroy_region(DESTROYED);
+    assert_eq!(retire_and_get_home(&mut simulation), DESTROYED);
+    simulation.run_for(30 * SECOND);
+    assert!(!has_step(&simulation, RarePath::SourceReleased));
+    simulation.upgrade_cluster();
+    simulation.run_for(60 * SECOND);
+    assert_eq!(read_gold(&mut simulation), GOLD);
+    simulation.wait_until_placed();
 }
 
 #[test]
@@ -147,7 +220,7 @@ fn deletion_after_the_retirement_of_the_source_reaches_an_activated_target() {
 
 #[test]
 fn retirement_is_refused_while_any_node_of_the_region_answers() {
-    let mut simulation = start_cluster(6);
+    let mut simulation = start_cluster(6, ProtocolVersion::LATEST);
     let topology = simulation.wait_until_placed();
     let mut nodes: Vec<_> = topology.iter_region_nodes(DESTROYED).map(|node| node.spec.id).collect();
     let is_member = |shard: ShardId, node: &NodeId| topology.shards[&shard].members.contains(node);

@@ -1,24 +1,15 @@
 //! Single rollbacks whose result is fixed: which copy serves, or that the operator must select one.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
-use kuroshio_catalog::{DatabaseDefinition, MembershipChange, NodeDefinition, SettingsUpdate};
+use kuroshio_catalog::{DatabaseDefinition, SettingsUpdate};
 use kuroshio_proto::*;
-use kuroshio_sim::RollbackScope;
+use kuroshio_sim::{LinkFault, RarePath, RollbackScope, Simulation};
 
 use super::disaster::*;
 use crate::scenario::*;
 
 const SOURCE_LOSS: Loss = Loss { has_catalog: false, has_source: true, has_target: false };
-const TOTAL_LOSS: Loss = Loss { has_catalog: true, has_source: true, has_target: true };
-
-/// Returns a cluster whose images will precede all lost operations.
-fn start_disaster(loss: Loss, scope: RollbackScope, isolated_node: Option<NodeId>) -> Disaster {
-    let case = Case { loss, image_step_count: 0, lost_step_count: usize::MAX, scope, isolated_node, seed: 0 };
-    Disaster::start(case)
-}
 
 /// Resumes from before a move to the target, which has the commit 1.
 fn lose_move(disaster: &mut Disaster) {
@@ -112,6 +103,37 @@ fn database_is_missing_if_its_shards_forward_it_to_each_other() {
 }
 
 #[test]
+fn sealed_source_of_a_lost_target_is_freed_while_a_later_copy_moves() {
+    let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, None);
+    let start_move_until = |disaster: &mut Disaster, home: NodeId, step: RarePath| {
+        let (gateway, start_index) =
+            (disaster.connect_gateway(CATALOG[0]), disaster.simulation.list_move_steps().len());
+        disaster.simulation.spawn_task(None, async move {
+            gateway.catalog.move_database(NAME, &build_definition(home).home_region, None).await
+        });
+        let has_step = |simulation: &Simulation| simulation.list_move_steps()[start_index..].contains(&step);
+        disaster.simulation.wait_until("the step is committed", has_step);
+    };
+    disaster.create_filled_database();
+    start_move_until(&mut disaster, TARGET, RarePath::TargetActivated);
+    disaster.simulation.kill_node(SOURCE);
+    disaster.simulation.run_for(30 * SECOND);
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        gateway.move_database(CATALOG[1]).await;
+        gateway.try_commit().await.unwrap();
+    });
+    disaster.simulation.destroy_region(TARGET.get_region());
+    disaster.simulation.retire_region(TARGET.get_region());
+    start_move_until(&mut disaster, CATALOG[2], RarePath::ExportBegun);
+    disaster.simulation.partition_nodes(&[CATALOG[2]], LinkFault::Drop);
+    disaster.simulation.start_node(SOURCE);
+    disaster.simulation.run_for(8 * SECOND);
+    assert_eq!(disaster.commit_at_stale_route(SOURCE), None);
+    assert_eq!(reconcile_and_read_copies(&mut disaster), [[0, 1]]);
+    disaster.call_gateway(CATALOG[0], async |gateway| gateway.move_database(SOURCE).await);
+}
+
+#[test]
 fn deletion_of_a_lost_database_does_not_reach_its_successor() {
     let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
     disaster.lose_operations(async |gateway| {
@@ -144,32 +166,4 @@ fn one_history_has_the_commits_to_both_sides_of_a_lost_move() {
     lose_move(&mut disaster);
     disaster.commit_at_stale_route(SOURCE);
     assert_eq!(reconcile_and_read_copies(&mut disaster).len(), 1, "no history has all commits");
-}
-
-/// An open bug: see `journal/bugs/open/resumed-catalog-repeats-ids.md`.
-#[test]
-#[should_panic(expected = "two nodes have one id")]
-fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
-    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
-    let register_node = async |gateway: Gateway, name: &str, disk| {
-        let definition = NodeDefinition {
-            name: name.into(),
-            region: "region-0".into(),
-            zone: "zone-1".into(),
-            peer_address: format!("{name}:1"),
-            client_url: format!("http://{name}"),
-            disk: DiskId(disk),
-            core_count: 1,
-            lost_node_ids: [].into(),
-        };
-        let topology =
-            gateway.catalog.change_membership(&MembershipChange::AddNode(definition)).await.unwrap();
-        topology.find_node(name).unwrap().spec.id
-    };
-    let lost_id = Rc::new(Cell::new(None));
-    let task_id = lost_id.clone();
-    disaster.lose_operations(async move |gateway| task_id.set(Some(register_node(gateway, "lost", 1).await)));
-    disaster.resume_from_images();
-    let id = disaster.call_gateway(CATALOG[0], async move |gateway| register_node(gateway, "new", 2).await);
-    assert_ne!(id, lost_id.get().unwrap(), "two nodes have one id");
 }

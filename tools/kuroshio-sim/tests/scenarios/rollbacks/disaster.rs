@@ -35,6 +35,8 @@ pub struct Loss {
     pub has_target: bool,
 }
 
+pub const TOTAL_LOSS: Loss = Loss { has_catalog: true, has_source: true, has_target: true };
+
 /// The parameters of one run.
 #[derive(Debug, Clone, Copy)]
 pub struct Case {
@@ -47,6 +49,15 @@ pub struct Case {
     /// The node that is cut off while the others resume.
     pub isolated_node: Option<NodeId>,
     pub seed: u64,
+}
+
+/// Returns a run whose images precede all lost operations.
+pub fn build_case(loss: Loss, scope: RollbackScope, isolated_node: Option<NodeId>) -> Case {
+    Case { loss, image_step_count: 0, lost_step_count: usize::MAX, scope, isolated_node, seed: 0 }
+}
+
+pub fn start_disaster(loss: Loss, scope: RollbackScope, isolated_node: Option<NodeId>) -> Disaster {
+    Disaster::start(build_case(loss, scope, isolated_node))
 }
 
 /// Calls `simulate` for each step until it returns that the images followed the last. Consecutive runs take the variants in
@@ -166,10 +177,15 @@ pub struct Disaster {
 
 impl Disaster {
     pub fn start(case: Case) -> Self {
+        Self::start_at_version(case, ProtocolVersion::LATEST)
+    }
+
+    pub fn start_at_version(case: Case, version: ProtocolVersion) -> Self {
         if let Ok(filter) = std::env::var("RUST_LOG") {
             enable_trace(&filter);
         }
         let mut config = SimulationConfig::new(&[1; 5], RTT_MS.into());
+        config.spec.cluster_version = version;
         config.add_placement(Default::default());
         (config.moves.chunk_bytes, config.moves.stall_timeout) = (2048, 10 * SECOND);
         let mut simulation = Simulation::new(config, case.seed);

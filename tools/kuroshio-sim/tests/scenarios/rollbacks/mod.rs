@@ -5,6 +5,7 @@
 
 mod copies;
 mod disaster;
+mod identities;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

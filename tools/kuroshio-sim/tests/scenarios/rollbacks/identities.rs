@@ -1,0 +1,129 @@
+//! The ids and incarnations that the catalog issues after it has lost commits.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kuroshio_catalog::{
+    Binding, DatabaseDefinition, Grant, Incarnation, MembershipChange, NodeDefinition, RegionSpec,
+};
+use kuroshio_proto::*;
+use kuroshio_sim::RollbackScope;
+
+use super::disaster::*;
+use crate::scenario::*;
+
+/// Resumes from before a change that only the replaced disks have.
+fn lose_catalog_commits(disaster: &mut Disaster) {
+    disaster.lose_operations(async |gateway| {
+        let definition = DatabaseDefinition { name: "other".into(), ..build_definition(SOURCE) };
+        gateway.catalog.create_databases(vec![definition]).await.unwrap();
+        gateway.handle.sleep_for(3 * SECOND).await;
+    });
+    disaster.resume_from_images();
+    assert!(disaster.is_catalog_loss_accepted);
+}
+
+fn delete_database(disaster: &mut Disaster) {
+    disaster
+        .call_gateway(CATALOG[0], async |gateway| gateway.catalog.delete_database(NAME, None).await)
+        .unwrap();
+    disaster.simulation.run_for(2 * SECOND);
+}
+
+fn create_database(disaster: &mut Disaster) -> Incarnation {
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        gateway.catalog.create_databases(vec![build_definition(SOURCE)]).await.unwrap();
+        gateway.catalog.resolve_database(NAME).await.unwrap().get_incarnation()
+    })
+}
+
+#[test]
+fn only_a_loss_after_the_finalization_skips_incarnations() {
+    let case = build_case(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    let mut disaster = Disaster::start_at_version(case, ProtocolVersion::FIRST);
+    lose_catalog_commits(&mut disaster);
+    disaster.simulation.upgrade_cluster();
+    assert_eq!(create_database(&mut disaster), Incarnation(0));
+    delete_database(&mut disaster);
+    lose_catalog_commits(&mut disaster);
+    assert!(create_database(&mut disaster) > Incarnation(INCARNATIONS_PER_CATALOG_LOSS));
+}
+
+#[test]
+fn gateway_that_has_missed_a_deletion_refuses_only_the_uuids_from_before_it() {
+    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    let generate_binding = |disaster: &mut Disaster| {
+        let time_ms =
+            disaster.call_gateway(CATALOG[0], async |gateway| gateway.catalog.fetch_time_ms().await);
+        disaster.simulation.run_for(3 * SECOND);
+        Binding::for_commit(&RequestId::from_time(time_ms.unwrap(), &[7; 10]), None)
+    };
+    create_database(&mut disaster);
+    disaster.simulation.kill_node(CATALOG[2]);
+    let earlier_binding = generate_binding(&mut disaster);
+    delete_database(&mut disaster);
+    let later_binding = generate_binding(&mut disaster);
+    create_database(&mut disaster);
+    // The time of the deletion moves with the database.
+    disaster.call_gateway(CATALOG[0], async |gateway| gateway.move_database(TARGET).await);
+    disaster.simulation.start_node(CATALOG[2]);
+    disaster.simulation.run_for(10 * SECOND);
+    let cases = [(later_binding, None), (earlier_binding, Some(UnknownReason::IncarnationRequired))];
+    for (binding, expected) in cases.repeat(2) {
+        let result = disaster.call_gateway(CATALOG[2], async move |Gateway { catalog, .. }| {
+            let (grant, record) = (Grant::ClusterAdmin, catalog.resolve_database(NAME).await?);
+            let database = catalog.authorize_database(&grant, &record)?;
+            catalog.require_binding(&grant, NAME, &database, binding, SECOND).await
+        });
+        let reason = result.err().map(|error| match error {
+            RequestError::Unknown(cause) => cause.reason,
+            error => panic!("the error is {error}, expected a refusal"),
+        });
+        assert_eq!(reason, expected);
+    }
+}
+
+/// Returns the ids that `register` gets under the name `lost`, and after the loss of that under the name `new`.
+fn register_twice<T: 'static>(register: impl AsyncFn(Gateway, &str) -> T + Copy + 'static) -> [T; 2] {
+    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    let lost_id = Rc::new(Cell::new(None));
+    let task_id = lost_id.clone();
+    disaster.lose_operations(async move |gateway| task_id.set(Some(register(gateway, "lost").await)));
+    disaster.resume_from_images();
+    [
+        lost_id.take().unwrap(),
+        disaster.call_gateway(CATALOG[0], async move |gateway| register(gateway, "new").await),
+    ]
+}
+
+#[test]
+fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
+    let [lost_id, id] = register_twice(async |gateway, name| {
+        let change = MembershipChange::AddNode(NodeDefinition {
+            name: name.into(),
+            region: "region-0".into(),
+            zone: "zone-1".into(),
+            peer_address: format!("{name}:1"),
+            client_url: format!("http://{name}"),
+            disk: DiskId(name.len() as u64),
+            core_count: 1,
+            lost_node_ids: [].into(),
+        });
+        let id = gateway.catalog.change_membership(&change).await.unwrap().find_node(name).unwrap().spec.id;
+        let topology = gateway.catalog.change_membership(&change).await.unwrap();
+        assert_eq!(topology.find_node(name).unwrap().spec.id, id, "a repetition has changed the id");
+        id
+    });
+    assert_ne!(id, lost_id, "two nodes have one id");
+}
+
+/// An open bug: see `journal/bugs/open/resumed-catalog-repeats-ids.md`.
+#[test]
+#[should_panic(expected = "two regions have one id")]
+fn id_of_a_region_that_no_running_node_knows_is_not_issued_again() {
+    let [lost_id, id] = register_twice(async |gateway, name| {
+        let change = MembershipChange::AddRegion(RegionSpec { name: name.into(), rtt_ms: vec![20.0; 5] });
+        gateway.catalog.change_membership(&change).await.unwrap().find_region(name).unwrap()
+    });
+    assert_ne!(id, lost_id, "two regions have one id");
+}
