@@ -16,8 +16,8 @@ const GOLD: i64 = 1000;
 
 fn start_cluster(destroyed_node_count: u16, version: ProtocolVersion) -> Simulation {
     let mut config = SimulationConfig::new(&[3, destroyed_node_count], RTT_MS.into());
-    config.spec.cluster_version = version;
     config.add_placement(build_fast_placement());
+    config.spec.cluster_version = version;
     Simulation::new(config, 0)
 }
 

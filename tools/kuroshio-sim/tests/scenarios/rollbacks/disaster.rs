@@ -185,8 +185,8 @@ impl Disaster {
             enable_trace(&filter);
         }
         let mut config = SimulationConfig::new(&[1; 5], RTT_MS.into());
-        config.spec.cluster_version = version;
         config.add_placement(Default::default());
+        config.spec.cluster_version = version;
         (config.moves.chunk_bytes, config.moves.stall_timeout) = (2048, 10 * SECOND);
         let mut simulation = Simulation::new(config, case.seed);
         simulation.wait_until_settled();
