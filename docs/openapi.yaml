@@ -474,6 +474,9 @@ paths:
               properties:
                 database: {$ref: "#/components/schemas/DatabaseName"}
                 shard: {type: string}
+                database_id:
+                  type: string
+                  description: The decimal id of a database whose creation the catalog has lost. It gets the unused name `database`.
       responses:
         "200":
           description: The shard serves the database.

@@ -46,4 +46,4 @@ seal whose target is lost, and removes a pointer of a cycle. Each decision uses 
 - [Both sides of a lost move commit](../bugs/open/both-sides-of-lost-move-commit.md) until they reach each other.
 - A release trusts the generation if the target has had 8 further epochs with commits.
 - The rejected copy of a selection keeps its disk space, and refuses a move to its shard.
-- Only the catalog has names, so a database whose first creation it lost is unreachable and unreported.
+- Only the catalog has names, so [an operator names](../bugs/fixed/lost-creation-hides-database.md) a database whose first creation it lost.

@@ -28,7 +28,7 @@ pub(crate) struct Deletion {
     pub deleted_at_ms: u64,
     /// The last sequence number of `incarnation`, before that of its deletion.
     pub last_sequence: Option<u64>,
-    /// Whether `incarnation` is the only one, and was an unfinished load, which has served no client.
+    /// Whether `incarnation` is the only one, and has served no client: it was an unfinished load, or was skipped.
     pub is_incomplete: bool,
     pub evidence: Evidence,
 }
@@ -43,13 +43,11 @@ impl Deletion {
         listed_at_ms: u64,
     ) -> Self {
         let incarnation = listed.incarnation;
-        let (first_incarnation, absent_at_ms) = match previous {
-            Some(previous) if previous.evidence == Evidence::None && previous.incarnation == incarnation => {
-                (previous.first_incarnation, previous.absent_at_ms)
-            }
-            previous => {
-                (previous.map_or(0, |previous| incarnation.min(previous.incarnation + 1)), absent_at_ms)
-            }
+        let replaced = previous
+            .filter(|previous| previous.evidence == Evidence::None && previous.incarnation == incarnation);
+        let (first_incarnation, absent_at_ms) = match replaced {
+            Some(replaced) => (replaced.first_incarnation, replaced.absent_at_ms),
+            None => (previous.map_or(0, |previous| incarnation.min(previous.incarnation + 1)), absent_at_ms),
         };
         let (evidence, deleted_at_ms) = match (listed.deletion_time_ms, listed.recreation_time_ms) {
             (Some(time_ms), _) => (Evidence::Tombstone, time_ms),
@@ -59,6 +57,8 @@ impl Deletion {
         let first_incarnation =
             first_incarnation.max(incarnation - incarnation % INCARNATIONS_PER_CATALOG_LOSS);
         let is_single = first_incarnation == incarnation;
+        // A skipped incarnation that was stored without evidence is the only record of the database that was deleted.
+        let stands_for_earlier = replaced.is_some() && evidence == Evidence::Successor;
         Self {
             first_incarnation,
             incarnation,
@@ -69,7 +69,7 @@ impl Deletion {
                 .unwrap_or(absent_at_ms),
             deleted_at_ms,
             last_sequence: listed.last_sequence,
-            is_incomplete: is_single && listed.is_incomplete,
+            is_incomplete: is_single && listed.is_incomplete && !stands_for_earlier,
             evidence,
         }
     }
@@ -82,5 +82,21 @@ impl Deletion {
     /// Returns whether clients may have reached one of its databases at `time_ms`.
     pub fn may_include_time(&self, time_ms: u64) -> bool {
         !self.is_incomplete && self.absent_at_ms < time_ms && time_ms < self.deleted_at_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipped_incarnation_includes_no_time_unless_it_replaces_a_deletion_without_evidence() {
+        let unanswered =
+            DatabaseDeletion { incarnation: INCARNATIONS_PER_CATALOG_LOSS, ..Default::default() };
+        let skipped =
+            DatabaseDeletion { recreation_time_ms: Some(20), is_incomplete: true, ..unanswered.clone() };
+        let previous = Deletion::from_listing(&unanswered, None, 10, 30);
+        assert!(!Deletion::from_listing(&skipped, None, 10, 40).may_include_time(15));
+        assert!(Deletion::from_listing(&skipped, Some(&previous), 30, 40).may_include_time(15));
     }
 }

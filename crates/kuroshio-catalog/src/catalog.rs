@@ -14,11 +14,11 @@ use futures::future::{self, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::{MAX_BULK_DATABASE_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
-    DatabaseId, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardOperation, Unknown,
-    UnknownReason,
+    DatabaseId, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
+    Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::authentication::AdminTokens;
 use crate::cache::CatalogCache;
@@ -66,6 +66,7 @@ pub struct Catalog {
     pub(crate) lifecycle: Lifecycle,
     pub(crate) missing_databases: MissingDatabases,
     pub(crate) stray_copies: StrayCopies,
+    pub(crate) unlisted_databases: Mutex<BTreeSet<(DatabaseId, ShardId)>>,
     pub(crate) storage: Arc<dyn ControlStorage>,
     pub(crate) event_log: EventLog,
     pub(crate) peers: Arc<PeerClient>,
@@ -131,6 +132,7 @@ impl Catalog {
             finish_attempts: FinishAttempts::default(),
             missing_databases: MissingDatabases::default(),
             stray_copies: StrayCopies::default(),
+            unlisted_databases: Mutex::default(),
             event_log: EventLog::new(cache.get_sequence()),
             lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
             admin_tokens: AdminTokens::from_spec(&spec).into(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
-use kuroshio_proto::{DatabaseHead, Operation, Response};
+use kuroshio_proto::{DatabaseHead, Operation, RequestError, Response};
 
 use crate::heads::HEAD_TIMEOUT;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
@@ -22,6 +22,8 @@ pub struct DatabaseDeletion {
     pub recreation_time_ms: Option<u64>,
     /// The sequence number before that of the deletion.
     pub last_sequence: Option<u64>,
+    /// The incarnation that was deleted, if the next creation has skipped the listed one after a loss of the catalog.
+    pub earlier_incarnation: Option<Incarnation>,
 }
 
 impl DatabaseRecord {
@@ -63,15 +65,38 @@ impl Catalog {
                     deletion_time_ms: Some(head.position.history_id.time_ms),
                     recreation_time_ms: None,
                     last_sequence: head.position.sequence.checked_sub(1),
+                    earlier_incarnation: None,
                 }
             }
-            Some(head) if incarnation > record.get_deleted_incarnation() => DatabaseDeletion {
-                recreation_time_ms: Some(head.creation_time_ms),
-                last_sequence: Box::pin(self.fetch_preceding_sequence(record)).await,
-                ..DatabaseDeletion::default()
-            },
+            Some(head) if incarnation > record.get_deleted_incarnation() => {
+                let Ok(earlier_incarnation) = Box::pin(self.fetch_earlier_incarnation(record)).await else {
+                    return DatabaseDeletion::default();
+                };
+                DatabaseDeletion {
+                    recreation_time_ms: Some(head.creation_time_ms),
+                    last_sequence: Box::pin(self.fetch_preceding_sequence(record)).await,
+                    earlier_incarnation,
+                    ..DatabaseDeletion::default()
+                }
+            }
             _ => DatabaseDeletion::default(),
         }
+    }
+
+    /// See [`DatabaseDeletion::earlier_incarnation`].
+    async fn fetch_earlier_incarnation(
+        &self,
+        record: &DatabaseRecord,
+    ) -> Result<Option<Incarnation>, RequestError> {
+        let current = record.get_current_or_next_incarnation();
+        if current.get_loss_count() == 0 {
+            return Ok(None);
+        }
+        let deletion = self.lifecycle.fetch_last_deletion(record.route, HEAD_TIMEOUT).await?;
+        Ok(deletion.map(|deletion| Incarnation::from_revision(deletion.revision)).filter(|deleted| {
+            let next = deleted.get_successor();
+            next < current && next.skip_losses(current.get_loss_count()) == current
+        }))
     }
 
     /// Returns the last sequence number of the predecessor of `record`. A database starts at the number of that deletion,

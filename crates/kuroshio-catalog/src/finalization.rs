@@ -88,12 +88,16 @@ impl Catalog {
         let topology = self.fetch_topology().await?;
         let active = topology.cluster_version.active;
         let next = active.get_next();
+        // It is read before the survey, whose write proves that it preceded the activation.
+        let early_loss_count =
+            if next == ProtocolVersion::V8 { self.lifecycle.fetch_total_loss_count().await? } else { 0 };
 
         let survey = self.write_version_record(&topology, active, active, |_| true).await?;
         if survey.programs.values().max() == Some(&active) {
             return Ok(survey.build_result(active));
         }
         survey.require_programs(next)?;
+        self.lifecycle.record_early_losses(early_loss_count).await?;
         while self.run_migration_round(true).await? > 0 {}
 
         let confirmation = self.write_version_record(&survey.topology, active, next, |_| true).await?;

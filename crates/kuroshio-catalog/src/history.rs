@@ -13,13 +13,13 @@ use std::sync::atomic::Ordering;
 
 use kuroshio_proto::limits::MAX_CHECK_COUNT;
 use kuroshio_proto::{
-    CounterOperation, DatabaseSettings, DatabaseStatus, Mutation, Operation, ProtocolVersion, ShardId,
-    ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown,
+    Bundle, CounterOperation, DatabaseSettings, DatabaseStatus, Entry, Mutation, Operation, ProtocolVersion,
+    ReadRequest, ShardId, ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown, Value,
 };
 
 use crate::catalog_client::{CATALOG_ROUTE, CatalogClient, Stored, build_catalog_error};
 use crate::lifecycle::{Lifecycle, build_contention_error};
-use crate::record::{Record, RecordChange};
+use crate::record::{Record, RecordChange, build_early_loss_key};
 use crate::shard_comparison::Presence;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation, ShardState};
 
@@ -95,12 +95,33 @@ fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
 }
 
 impl Lifecycle {
-    /// Learns how often the catalog has lost commits, by the operator's override or as its skipped sequence numbers show.
+    /// Returns how often the catalog has lost commits, by the operator's override or as its skipped sequence numbers show.
+    pub(crate) async fn fetch_total_loss_count(&self) -> Result<u64, Unknown> {
+        let moves = self.inspect_copy(CATALOG_ROUTE).await.map_err(build_catalog_error)?.moves;
+        Ok(moves.term / TERMS_PER_ACCEPTED_LOSS + moves.last_event.sequence / SEQUENCE_GAP)
+    }
+
+    /// Records that `loss_count` losses preceded cluster version 8. They make no creation skip incarnations.
+    pub(crate) async fn record_early_losses(&self, loss_count: u64) -> Result<(), Unknown> {
+        if loss_count > 0 {
+            let (key, operation) = (build_early_loss_key(), CounterOperation::UnsignedMax(loss_count));
+            let mutations = vec![Mutation::Counter { key, operation, expiry: None }];
+            self.client.commit_bundle(Bundle { checks: Vec::new(), mutations }).await?;
+        }
+        Ok(())
+    }
+
+    /// Learns how often the catalog has lost commits from cluster version 8 on.
     pub(crate) async fn refresh_loss_count(&self) -> Result<(), Unknown> {
-        if self.get_cluster_version() >= ProtocolVersion::V8 {
-            let moves = self.inspect_copy(CATALOG_ROUTE).await.map_err(build_catalog_error)?.moves;
-            let loss_count = moves.term / TERMS_PER_ACCEPTED_LOSS + moves.last_event.sequence / SEQUENCE_GAP;
-            self.cache.loss_count.fetch_max(loss_count, Ordering::Relaxed);
+        if self.get_cluster_version() >= ProtocolVersion::V8
+            && let total_count @ 1.. = self.fetch_total_loss_count().await?
+        {
+            let request = ReadRequest { keys: vec![build_early_loss_key()], ..ReadRequest::default() };
+            let early_count = match self.client.read_catalog(request).await?.entries[..] {
+                [Some(Entry { value: Value::Int(count), .. })] => count as u64,
+                _ => 0,
+            };
+            self.cache.loss_count.fetch_max(total_count.saturating_sub(early_count), Ordering::Relaxed);
         }
         Ok(())
     }

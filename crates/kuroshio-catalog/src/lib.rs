@@ -56,6 +56,7 @@ mod token_lease;
 mod token_migration;
 mod token_transfer;
 mod topology;
+mod unlisted_databases;
 
 pub use catalog::*;
 pub use catalog_client::{CatalogClient, build_response_type_error};

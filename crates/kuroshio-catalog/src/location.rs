@@ -4,10 +4,11 @@
 //! form a cycle. The database is then missing from the last shard, where a creation or a deletion reaches it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kuroshio_proto::{
-    CopyStatus, Lineage, MoveStep, ProtocolVersion, RequestError, Residence, Response, Route, ShardId,
-    Unknown, UnknownReason,
+    CopyStatus, LastDeletion, Lineage, MoveStep, ProtocolVersion, RequestError, Residence, Response, Route,
+    ShardId, Unknown, UnknownReason,
 };
 
 use crate::catalog_client::{CatalogClient, build_response_type_error};
@@ -105,7 +106,26 @@ impl Lifecycle {
         Err(Unknown::new(UnknownReason::Unavailable, message).into())
     }
 
-    fn build_move_target(&self, shard: ShardId) -> Result<MoveTarget, Unknown> {
+    /// Returns the latest deletion under the id of `route`, if its shard knows it.
+    pub(crate) async fn fetch_last_deletion(
+        &self,
+        route: Route,
+        timeout: Duration,
+    ) -> Result<Option<LastDeletion>, RequestError> {
+        if self.get_cluster_version() < ProtocolVersion::V8 {
+            return Ok(None);
+        }
+        let result = self.client.run_with_timeout(timeout, self.follow_pointers(route)).await;
+        let build_error = || {
+            Unknown::new(
+                UnknownReason::Unavailable,
+                format!("shard {} has not described its copy", route.shard),
+            )
+        };
+        Ok(result.ok_or_else(build_error)??.1.last_deletion)
+    }
+
+    pub(crate) fn build_move_target(&self, shard: ShardId) -> Result<MoveTarget, Unknown> {
         let survive = self.cache.get_topology().shards.get(&shard).map(|record| record.survive);
         let build_error =
             || Unknown::new(UnknownReason::Unavailable, format!("the catalog lacks shard {shard}"));

@@ -67,6 +67,10 @@ impl ShardCopy {
         self.status.moves.residence == Residence::Resident
     }
 
+    fn is_sealed(&self) -> bool {
+        matches!(self.status.moves.residence, Residence::Sealed { .. })
+    }
+
     fn is_absent(&self) -> bool {
         self.is_resident() && self.status.revision == 0
     }
@@ -167,7 +171,12 @@ impl Catalog {
                 is_leader(shard)
                     && list_databases(shard).map(|ids| held_databases.push((shard, ids))).is_none()
             });
-            self.find_stray_copies(held_databases);
+            let candidates = self.find_stray_copies(&held_databases);
+            self.unlisted_databases.lock().retain(|&(id, shard)| {
+                let is_searched = held_databases.iter().any(|&(searched, _)| searched == shard);
+                is_leader(shard) && (!is_searched || candidates.contains(&(id, shard)))
+            });
+            self.update_unlisted_databases(candidates).await;
             states.lock().retain(|(_, shard), state| *state != CopyState::Settled && is_leader(*shard));
             let copies = states.lock().clone();
             let update_state = |(name, shard): (String, ShardId)| async move {
@@ -182,26 +191,31 @@ impl Catalog {
         }
     }
 
-    fn find_stray_copies(&self, held_databases: Vec<(ShardId, Vec<DatabaseId>)>) {
+    /// Returns the tenants' databases for which this node's copy has no record.
+    fn find_stray_copies(
+        &self,
+        held_databases: &[(ShardId, Vec<DatabaseId>)],
+    ) -> BTreeSet<(DatabaseId, ShardId)> {
         let mut shards = HashMap::<DatabaseId, Vec<ShardId>>::new();
         for (shard, ids) in held_databases {
-            ids.into_iter().for_each(|id| shards.entry(id).or_default().push(shard));
+            ids.iter().for_each(|&id| shards.entry(id).or_default().push(*shard));
         }
-        if shards.is_empty() {
-            return;
+        if !shards.is_empty() {
+            self.visit_databases(|record| {
+                let holders = shards.remove(&record.route.database).into_iter().flatten();
+                holders
+                    .filter(|&shard| shard != record.route.shard)
+                    .for_each(|shard| self.stray_copies.add_copy(&record.name, shard));
+            });
         }
-        self.visit_databases(|record| {
-            let holders = shards.get(&record.route.database).into_iter().flatten();
-            holders
-                .filter(|&&shard| shard != record.route.shard)
-                .for_each(|&shard| self.stray_copies.add_copy(&record.name, shard));
-        });
+        let unlisted = shards.into_iter().filter(|(id, _)| !id.is_system());
+        unlisted.flat_map(|(id, holders)| holders.into_iter().map(move |shard| (id, shard))).collect()
     }
 
     async fn reconcile_copy(&self, name: &str, shard: ShardId) -> Result<CopyState, RequestError> {
         let Some(cached) = self.cache.get_database(name) else { return Ok(CopyState::Settled) };
         let stray = self.fetch_copy(Route { shard, ..cached.route }).await?;
-        if !stray.status.has_database() && !matches!(stray.status.moves.residence, Residence::Sealed { .. }) {
+        if !stray.status.has_database() && !stray.is_sealed() {
             return Ok(CopyState::Settled);
         }
         let record = match self.lifecycle.read_database(name).await {
@@ -236,7 +250,7 @@ impl Catalog {
         if (later_moves.move_generation, &later_moves.residence)
             != (stray.status.moves.move_generation, &stray.status.moves.residence)
             || later_moves.conflicting_shard.is_some()
-            || matches!(routed.status.moves.residence, Residence::Sealed { .. })
+            || routed.is_sealed()
             || record.state.is_pending()
             || record.move_target.is_some_and(|target| target.shard == shard || routed.is_resident())
         {
@@ -264,13 +278,18 @@ impl Catalog {
             }
         }
         let routed = self.fetch_routed_copy(record).await?;
-        if routed.is_resident()
+        // A sealed copy never frees another, because it may be freed itself.
+        if !routed.is_sealed()
             && !routed.is_absent()
             && (record.has_deleted(sealed.get_incarnation()) || self.is_superseded(sealed, &routed).await?)
         {
             let generation = sealed.status.moves.move_generation;
             self.client.call_step(build_step_request(sealed.route, generation, MoveStep::Release)).await?;
             return Ok(CopyState::Settled);
+        }
+        // The end of the other move shows which copy continues this one.
+        if routed.route != sealed.route && (record.move_target.is_some() || !routed.is_resident()) {
+            return Ok(CopyState::Undecided);
         }
         tracing::warn!(record.name, %sealed.route.shard, %target, "a sealed source serves again, because its target is lost");
         let generation = sealed.select_next_generation(&routed, record);

@@ -5,6 +5,7 @@
 //! A controller never gives a replica to a draining node, so a node that is draining and in no shard stays so.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, RequestError, Unknown, UnknownReason};
@@ -21,6 +22,10 @@ use crate::{
     Catalog, MIN_DOMAIN_COUNT, NodeRecord, NodeSpec, RegionSpec, ShardRecord, SpecError, Topology,
     get_control_shard,
 };
+
+/// The indexes from which a node's is drawn once the catalog has lost commits, which may have issued the next consecutive ones.
+/// Those above remain for earlier releases.
+const RANDOM_NODE_INDEXES: Range<u64> = 1 << 12..15 << 12;
 
 /// A node that joins a running cluster. See [`NodeSpec`] for the fields.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +126,13 @@ fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, 
     Ok((0..).map(RegionId).zip(regions).map(|(id, region)| Record::Region(id, region)).collect())
 }
 
+fn iter_used_ids<'a>(
+    topology: &'a Topology,
+    lost_node_ids: &'a BTreeSet<NodeId>,
+) -> impl Iterator<Item = NodeId> {
+    topology.nodes.keys().chain(&topology.removed_nodes).chain(lost_node_ids).copied()
+}
+
 fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Record>, RequestError> {
     let NodeDefinition {
         name,
@@ -142,7 +154,7 @@ fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Rec
              start those nodes, which restores their records, or add a region with another name"
         )));
     }
-    let used_ids = topology.nodes.keys().chain(&topology.removed_nodes).chain(&lost_node_ids);
+    let used_ids = iter_used_ids(topology, &lost_node_ids);
     let last_index = used_ids.filter(|id| id.get_region() == region).map(|id| id.get_index()).max();
     let index = last_index.map_or(Some(0), |index| index.checked_add(1)).ok_or_else(|| {
         build_conflict(format!("region {region_name:?} has used all of its {} node ids", 1 << 16))
@@ -235,6 +247,26 @@ impl Catalog {
         self.wait_for_sequence(page.sequence).await
     }
 
+    /// Gives the new node among `records` a random id, if the catalog has ever lost commits.
+    async fn randomize_node_id(
+        &self,
+        topology: &Topology,
+        definition: &NodeDefinition,
+        records: &mut [Record],
+    ) -> Result<(), Unknown> {
+        if let [Record::Node(node)] = records
+            && self.lifecycle.fetch_total_loss_count().await? > 0
+        {
+            let Range { start, end } = RANDOM_NODE_INDEXES;
+            let first_index = start + self.client.generate_random_below(end - start);
+            let mut ids =
+                (first_index..end).map(|index| NodeId::new(node.spec.id.get_region(), index as u16));
+            let used_ids = BTreeSet::from_iter(iter_used_ids(topology, &definition.lost_node_ids));
+            node.spec.id = ids.find(|id| !used_ids.contains(id)).unwrap_or(node.spec.id);
+        }
+        Ok(())
+    }
+
     /// Makes `change`, and returns a topology that includes it.
     pub async fn change_membership(&self, change: &MembershipChange) -> Result<Arc<Topology>, RequestError> {
         if let MembershipChange::RetireRegion(name) = change {
@@ -242,9 +274,12 @@ impl Catalog {
         }
         for round_index in 0..MAX_ROUND_COUNT {
             let topology = self.fetch_topology().await?;
-            let records = change.plan_records(&topology)?;
+            let mut records = change.plan_records(&topology)?;
             if records.is_empty() {
                 return Ok(topology);
+            }
+            if let MembershipChange::AddNode(definition) = change {
+                self.randomize_node_id(&topology, definition, &mut records).await?;
             }
             match commit_fenced_records(&self.client, &topology, Author::Operator, &records).await? {
                 Some(sequence) => {

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use kuroshio_proto::{
-    InvalidRequest, MoveStatus, MoveStep, Operation, ProtocolVersion, RegionId, RequestError, Residence,
-    Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    DatabaseId, InvalidRequest, MoveStatus, MoveStep, Operation, ProtocolVersion, RegionId, RequestError,
+    Residence, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -171,6 +171,11 @@ impl Catalog {
         }
         let message = format!("the deleted database {name:?} is still moving to its new home_region");
         Err(Unknown::new(UnknownReason::Unavailable, message).into())
+    }
+
+    /// Returns whether this node's copy has the move `generation` of `database`, without its result.
+    pub fn is_move_unfinished(&self, database: DatabaseId, generation: u64) -> bool {
+        self.cache.get_moving_database(database).is_some_and(|record| record.move_count == generation)
     }
 
     /// Records the result (step 3) of the move that has just ended at `route`. If this fails, reconciliation does it.
@@ -370,6 +375,13 @@ impl Lifecycle {
                 _ if status.has_export_ended(generation) => {
                     Some(DatabaseRecord { move_count: status.move_generation, ..record.end_move(None) })
                 }
+                // The database counts as lost until the finalization lets its source serve again.
+                Residence::Sealed { .. }
+                    if topology.is_shard_lost(target.shard)
+                        && self.get_cluster_version() < ProtocolVersion::V8 =>
+                {
+                    Some(record.end_move(Some(target)))
+                }
                 // The source refuses the export, so it has lost the database.
                 Residence::Resident if self.get_cluster_version() >= ProtocolVersion::V8 => {
                     let status = self.inspect_copy(record.route).await?;
@@ -385,8 +397,15 @@ impl Lifecycle {
                 _ => None,
             });
         }
-        // After `Discard`, no delayed chunk of a lost source can activate the target. An active target ignores it.
-        let step = if is_source_lost { MoveStep::Discard } else { MoveStep::Describe };
+        // After either of the first two steps, no delayed chunk of a lost source can activate the target. An active target
+        // ignores them.
+        let step = match is_source_lost {
+            true if record.state.is_visible() && self.get_cluster_version() >= ProtocolVersion::V8 => {
+                MoveStep::ForceActivation { min_revision: record.get_incarnation().get_first_revision() }
+            }
+            true => MoveStep::Discard,
+            false => MoveStep::Describe,
+        };
         let request = build_step_request(Route { shard: target.shard, ..record.route }, generation, step);
         let is_activated = !topology.is_shard_lost(target.shard)
             && self.client.call_step(request).await?.generation == generation;

@@ -64,6 +64,11 @@ pub(crate) fn build_placement_key(home_region: RegionId, survive: Survive) -> Ke
     Table::PlacementCounter.build_key(codec::encode(&(home_region, survive)))
 }
 
+/// Returns the key of the counter of the catalog's losses of commits before cluster version 8.
+pub(crate) fn build_early_loss_key() -> Key {
+    Table::ClusterVersion.build_key("losses")
+}
+
 pub(crate) fn build_shard_key(shard: ShardId) -> Key {
     Table::Shard.build_key(shard.0.to_be_bytes())
 }

@@ -5,7 +5,8 @@
 //! it needs no catalog. It never sends a refused request again, because only the client knows whether it still waits.
 //!
 //! A commit under a UUIDv7 names no incarnation, and can be delayed before it reaches a gateway. An id that is later than
-//! this process's knowledge of the deletion passes at once. For an earlier one, the shard tells the time of the creation.
+//! this process's knowledge of the deletion passes at once. For an earlier one, the shard tells the times of the deletion
+//! and of the creation.
 
 use std::time::Duration;
 
@@ -172,7 +173,7 @@ impl Catalog {
         Some(RequestId::Timed(bytes)).filter(|request_id| request_id.get_time_ms() < Some(min_time_ms))
     }
 
-    /// Returns whether the UUIDv7 `request_id` precedes the creation of `database`, and would nevertheless execute there.
+    /// Returns whether the UUIDv7 `request_id` precedes the deletion before `database`, and would nevertheless execute there.
     async fn is_commit_from_predecessor(
         &self,
         database: &AuthorizedDatabase,
@@ -190,7 +191,14 @@ impl Catalog {
             _ => 0,
         };
         // A deletion takes the margin. So a later id overlaps or follows it, and a slightly slow client is not refused.
-        let min_time_ms = creation_time_ms.saturating_sub(MARGIN_MS);
+        let mut min_time_ms = creation_time_ms.saturating_sub(MARGIN_MS);
+        // Incarnations that the shard or the catalog has lost may have been deleted later.
+        if request_id.get_time_ms() < Some(min_time_ms)
+            && let Some(deletion) = self.lifecycle.fetch_last_deletion(database.route.route, timeout).await?
+            && Incarnation::from_revision(deletion.revision).get_successor() == database.get_incarnation()
+        {
+            min_time_ms = min_time_ms.min(deletion.time_ms);
+        }
         self.cache.successions.record_min_id_time(database, min_time_ms);
         if request_id.get_time_ms() >= Some(min_time_ms) {
             return Ok(false);

@@ -138,11 +138,12 @@ impl MoveDriver {
                 }
                 Ok(status) => match status.residence {
                     Residence::Sealed { target } if self.is_shard_lost(target) => {
-                        match self.get_cluster_version() >= ProtocolVersion::V8 {
-                            true => Err(self.report_sealed_source(route, target)),
-                            // It cannot skip the numbers that the target may have issued, so it must never serve again.
-                            false => self.perform_step(route, generation, MoveStep::Release).await.map(drop),
+                        if self.get_cluster_version() < ProtocolVersion::V8 {
+                            // It may have the only copy, but cannot yet skip the numbers that the target may have issued.
+                            self.client.get_cluster().sleep_for(TARGET_CHECK_INTERVAL).await;
+                            continue;
                         }
+                        Err(self.report_sealed_source(route, target))
                     }
                     Residence::Exporting { target } if !has_requested_slot && !self.is_shard_lost(target) => {
                         (slot, has_requested_slot) = (self.acquire_slot().await, true);
@@ -348,7 +349,7 @@ impl MoveDriver {
     }
 
     /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so, or has lost the
-    /// export, or is lost.
+    /// export. If the source is lost, the catalog ends the move.
     async fn discard_aborted_import(
         &self,
         assignment: MoveAssignment,
@@ -357,7 +358,12 @@ impl MoveDriver {
         let MoveAssignment { route, generation, .. } = assignment;
         self.client.get_cluster().sleep_for(IMPORT_CHECK_INTERVAL).await;
         let version = self.get_cluster_version();
-        let is_ended = self.is_shard_lost(source) || {
+        let is_ended = if self.is_shard_lost(source) {
+            !self
+                .catalog
+                .as_ref()
+                .is_some_and(|catalog| catalog.is_move_unfinished(route.database, generation))
+        } else {
             let status = self.client.inspect_copy(Route { shard: source, ..route }, version).await?.moves;
             status.has_export_ended(generation)
                 || (version >= ProtocolVersion::V8 && status.move_generation < generation)

@@ -12,7 +12,7 @@ use kuroshio_gateway::{
     DATABASE_RANKING_PATH, FORCE_RECOVERY_PATH, HttpError, QueryParameters, reply_with_confirmation,
 };
 use kuroshio_json::convert_to_exact_json;
-use kuroshio_proto::{InvalidRequest, NodeId};
+use kuroshio_proto::{DatabaseId, InvalidRequest, NodeId, Route};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -30,6 +30,8 @@ type TopologyResult = Result<Json<serde_json::Value>, HttpError>;
 struct CopySelection {
     database: String,
     shard: String,
+    /// A decimal number, which exceeds the integers of JavaScript.
+    database_id: Option<String>,
 }
 
 pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
@@ -101,11 +103,19 @@ async fn change_membership(node: State<Arc<Node>>, body: Bytes) -> TopologyResul
 }
 
 async fn select_copy(node: State<Arc<Node>>, body: Bytes) -> Result<Json<serde_json::Value>, HttpError> {
-    let (CopySelection { database, shard }, catalog) = (parse_body(&body)?, node.get_catalog());
+    let (CopySelection { database, shard, database_id }, catalog) = (parse_body(&body)?, node.get_catalog());
     let id = catalog.get_topology().shards.keys().copied().find(|id| id.to_string() == shard);
     let id =
         id.ok_or_else(|| InvalidRequest::new(format!("shard is {shard:?}, expected the id of a shard")))?;
-    catalog.select_copy(&database, id).await?;
+    match database_id {
+        None => catalog.select_copy(&database, id).await?,
+        Some(text) => {
+            let build_error =
+                |_| InvalidRequest::new(format!("database_id is {text:?}, expected a decimal number"));
+            let route = Route { shard: id, database: DatabaseId(text.parse().map_err(build_error)?) };
+            catalog.adopt_database(&database, route).await?
+        }
+    }
     Ok(Json(serde_json::json!({})))
 }
 

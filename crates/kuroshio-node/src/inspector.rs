@@ -122,6 +122,7 @@ impl Node {
         warnings.extend(replicas.iter().filter_map(ReplicaReport::describe_loss));
         warnings.extend(self.describe_missing_databases());
         warnings.extend(self.describe_diverged_databases());
+        warnings.extend(self.describe_unlisted_databases());
         warnings.extend(self.describe_time_leads());
         if disk.is_full() {
             warnings.push(format!(
@@ -186,6 +187,17 @@ impl Node {
             format!(
                 "database {name} has diverged copies on the shard {routed} and the shard {stray} after a loss of commits, and \
                  refuses requests until `kuroshio cluster select-copy {name} SHARD`"
+            )
+        })
+    }
+
+    fn describe_unlisted_databases(&self) -> impl Iterator<Item = String> {
+        let routes = self.get_catalog().list_unlisted_databases().into_iter().take(MAX_NAMED_DATABASE_COUNT);
+        routes.map(|route| {
+            format!(
+                "shard {0} has a database whose creation the catalog has lost; it is unreachable until \
+                 `kuroshio cluster select-copy NEW_NAME {0} --database-id {1}`",
+                route.shard, route.database.0
             )
         })
     }

@@ -71,9 +71,10 @@ impl ChunkRead {
             MoveCursor::End => return Ok(chunk),
         };
         let mut record = Vec::new();
-        if chunk.end == MoveCursor::End {
+        let has_history = !descriptor.contents.export_history.is_empty();
+        if chunk.end == MoveCursor::End || (chunk.is_current && has_history) {
             self.committed.encode_into(&mut record);
-        } else if !descriptor.contents.export_history.is_empty() {
+        } else if has_history {
             descriptor.encode_into(&mut record);
         }
         Ok(MoveChunk { writes: writes.into(), descriptor: record.into(), ..chunk })

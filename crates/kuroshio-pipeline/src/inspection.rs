@@ -125,8 +125,12 @@ pub fn compute_database_digest(
         arrival_sequence: None,
         ..header
     };
-    let checksum =
-        xxh3_64(&codec::encode(&(&header, &header.lineage, Contents { move_log_bytes: 0, ..contents })));
+    let checksum = xxh3_64(&codec::encode(&(
+        &header,
+        &header.lineage,
+        header.last_deletion,
+        Contents { move_log_bytes: 0, ..contents },
+    )));
     let mut digest = DatabaseDigest { checksum, record_count: 0, logged_batch_count: 0 };
     for section in Section::COPIED_BY_MOVE.into_iter().chain([Section::MoveLog]) {
         view.scan_section(section, &[], None, Direction::Forward, |suffix, value| {

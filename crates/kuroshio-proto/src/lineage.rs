@@ -81,6 +81,15 @@ impl ExportHistory {
     }
 }
 
+/// The latest deletion under the id of a database. It outlasts the next creation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastDeletion {
+    /// The revision of the `Delete`.
+    pub revision: u64,
+    /// Its commit time.
+    pub time_ms: u64,
+}
+
 /// The committed state of one shard's copy of a database.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyStatus {
@@ -94,6 +103,8 @@ pub struct CopyStatus {
     pub lineage: Lineage,
     /// On a source, its export. On a target, the export from which the written chunks were read.
     pub export_history: ExportHistory,
+    /// It is unknown if the shard has lost the deleted database, or the deletion preceded cluster version 8.
+    pub last_deletion: Option<LastDeletion>,
 }
 
 /// What the target of an unfinished move is to its source.

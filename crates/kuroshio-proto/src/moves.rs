@@ -65,8 +65,8 @@ pub struct MoveChunk {
     pub is_deletion: bool,
     /// The writes, in the pipeline's encoding.
     pub writes: Bytes,
-    /// The source's final descriptor if `end` is [`MoveCursor::End`]. Otherwise a descriptor with only the
-    /// [`ExportHistory`](crate::ExportHistory) of the writes, or empty if they have none.
+    /// The source's descriptor at `end` if the chunk `is_current`. Otherwise a descriptor with only the
+    /// [`ExportHistory`](crate::ExportHistory) of the writes. If they have none, it is empty before [`MoveCursor::End`].
     pub descriptor: Bytes,
     /// The source's token fences if `is_sealed`, and otherwise empty.
     pub fences: FenceSet,
@@ -125,6 +125,12 @@ pub enum MoveStep {
         /// The expected residence: `Resident`, `Sealed` or `Departed`.
         previous_residence: Residence,
         /// The revision to which that of a resident copy is raised.
+        min_revision: u64,
+    },
+    /// Activates the target of a lost source, if its last chunk had the descriptor of an active database. It skips the sequence
+    /// numbers that the source may have issued. Any other copy is discarded. It needs cluster version 8.
+    ForceActivation {
+        /// The first revision of the database that has the name.
         min_revision: u64,
     },
 }

@@ -102,9 +102,16 @@ async fn select_named_groups(
     Ok([records, deletions].map(group_by_shard))
 }
 
-fn convert_deletion(record: &DatabaseRecord, deletion: DatabaseDeletion) -> v1::DatabaseDeletion {
-    let DatabaseDeletion { creation_time_ms, deletion_time_ms, recreation_time_ms, last_sequence } = deletion;
-    v1::DatabaseDeletion {
+/// A skipped incarnation follows the deleted one as a database that has served no client, so that the backup's checksums have it.
+fn convert_deletion(record: &DatabaseRecord, deletion: DatabaseDeletion) -> Vec<v1::DatabaseDeletion> {
+    let DatabaseDeletion {
+        creation_time_ms,
+        deletion_time_ms,
+        recreation_time_ms,
+        last_sequence,
+        earlier_incarnation,
+    } = deletion;
+    let listed = v1::DatabaseDeletion {
         name: record.name.clone(),
         incarnation: record.get_deleted_incarnation().unwrap_or_default().0,
         creation_time_ms,
@@ -112,7 +119,12 @@ fn convert_deletion(record: &DatabaseRecord, deletion: DatabaseDeletion) -> v1::
         recreation_time_ms,
         last_sequence,
         is_incomplete: record.is_deleted_load(),
-    }
+    };
+    let Some(Incarnation(incarnation)) = earlier_incarnation else { return vec![listed] };
+    vec![
+        v1::DatabaseDeletion { incarnation, ..listed.clone() },
+        v1::DatabaseDeletion { last_sequence: None, is_incomplete: true, ..listed },
+    ]
 }
 
 fn convert_head(
@@ -220,7 +232,7 @@ pub async fn list_heads(
             if are_deleted {
                 let deletions = records.iter().zip(catalog.fetch_deletions(&records).await);
                 let deletions =
-                    deletions.map(|(record, deletion)| convert_deletion(record, deletion)).collect();
+                    deletions.flat_map(|(record, deletion)| convert_deletion(record, deletion)).collect();
                 return v1::HeadPage { deletions, ..v1::HeadPage::default() };
             }
             let heads = catalog.fetch_heads(&records).await.into_iter().zip(&records);

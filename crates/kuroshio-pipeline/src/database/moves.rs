@@ -8,6 +8,7 @@
 //! ```
 //!
 //! After a loss of commits, `Yield` seals a copy that another one continues, and `Reclaim` ends a seal or a departure.
+//! `ForceActivation` ends an import whose source is lost.
 //!
 //! A step waits here until the descriptors show that it has happened or cannot happen, and is then answered with
 //! the committed status. The steps of a serving database pass through its sequencer. While a database forwards,
@@ -396,7 +397,9 @@ impl Database {
                 applied.get_import_cursor(generation).is_some_and(|cursor| *cursor < chunk.end)
                     && !self.is_foreign_chunk(generation, chunk)?
             }
-            MoveStep::Discard => applied.get_import_cursor(generation).is_some(),
+            MoveStep::Discard | MoveStep::ForceActivation { .. } => {
+                applied.get_import_cursor(generation).is_some()
+            }
         };
         if !is_unfinished {
             let is_disk_full = is_near_disk_reserve(context);
@@ -467,12 +470,12 @@ impl Database {
                 self.remove_data(generation, generation, Residence::Departed { successor: target }, context);
             }
             (MoveStep::Discard, &Residence::Importing { source, .. }) if cursor.is_some() => {
-                self.remove_data(
-                    header.generation,
-                    generation,
-                    Residence::Departed { successor: source },
-                    context,
-                );
+                self.discard_import(source, context);
+            }
+            (&MoveStep::ForceActivation { min_revision }, &Residence::Importing { source, .. })
+                if cursor.is_some() =>
+            {
+                self.force_activation(source, min_revision, context)?;
             }
             (step, Residence::Sealed { .. } | Residence::Departed { .. })
                 if is_idle && header.can_reclaim(generation, step) =>
@@ -552,6 +555,43 @@ impl Database {
         self.write_move_batch(header, Contents::default(), FinalEffect::Move(kind), &[], context);
     }
 
+    fn discard_import(&mut self, source: ShardId, context: &mut Context) {
+        let Header { generation, move_generation, .. } = self.evaluated.header;
+        self.remove_data(generation, move_generation, Residence::Departed { successor: source }, context);
+    }
+
+    /// Returns the state in which the import continues that of the `source`.
+    fn build_activated_state(&self, source: Descriptor) -> (Header, Contents) {
+        let Header { move_generation, loss_count, .. } = self.evaluated.header;
+        let header = Header {
+            generation: move_generation,
+            move_generation,
+            residence: Residence::Resident,
+            loss_count,
+            arrival_sequence: Some(source.header.sequence),
+            ..source.header
+        };
+        (header, Contents { move_log_bytes: 0, ..source.contents })
+    }
+
+    fn force_activation(
+        &mut self,
+        source: ShardId,
+        min_revision: u64,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let record = self.evaluated.contents.source_descriptor.as_deref();
+        match record.map(Descriptor::decode_record).transpose()? {
+            Some(mut descriptor) if descriptor.header.is_active_since(min_revision) => {
+                descriptor.header.skip_sequences(1);
+                let (header, contents) = self.build_activated_state(descriptor);
+                self.write_move_batch(header, contents, FinalEffect::SequenceGap, &[], context);
+            }
+            _ => self.discard_import(source, context),
+        }
+        Ok(())
+    }
+
     /// Ends a seal or a departure.
     fn reclaim_database(&mut self, generation: u64, context: &mut Context) {
         let (mut header, mut kind) = (self.evaluated.header.clone(), BatchKind::Ordinary);
@@ -584,18 +624,7 @@ impl Database {
             _ => BatchKind::Ordinary,
         };
         let (header, contents) = if chunk.end == MoveCursor::End {
-            let Descriptor { header, contents, .. } = Descriptor::decode_record(&chunk.descriptor)?;
-            let (generation, residence) = (self.evaluated.header.move_generation, Residence::Resident);
-            let loss_count = self.evaluated.header.loss_count;
-            let header = Header {
-                generation,
-                move_generation: generation,
-                residence,
-                loss_count,
-                arrival_sequence: Some(header.sequence),
-                ..header
-            };
-            (header, Contents { move_log_bytes: 0, ..contents })
+            self.build_activated_state(Descriptor::decode_record(&chunk.descriptor)?)
         } else {
             let residence = Residence::Importing { source, cursor: Box::new(chunk.end.clone()) };
             let mut header = Header { residence, ..self.evaluated.header.clone() };
@@ -603,7 +632,10 @@ impl Database {
             if chunk.is_sealed && kind == BatchKind::SnapshotPage {
                 header.loss_count = 0;
             }
-            (header, Contents { export_history: decode_export_history(chunk)?, ..Contents::default() })
+            let export_history = decode_export_history(chunk)?;
+            let is_exact = chunk.is_current && !export_history.is_empty();
+            let source_descriptor = is_exact.then(|| chunk.descriptor[..].into());
+            (header, Contents { export_history, source_descriptor, ..Contents::default() })
         };
         self.write_move_batch(header, contents, FinalEffect::Move(kind), &chunk.writes, context);
         Ok(())

@@ -2,8 +2,8 @@
 
 use kuroshio_proto::{
     CopyStatus, DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, ExportHistory, FeedPosition,
-    Forwarding, HistoryId, Lineage, MoveStatus, REVISIONS_PER_INCARNATION, RequestId, Residence,
-    SEQUENCES_PER_ACCEPTED_LOSS, ShardId, codec,
+    Forwarding, HistoryId, LastDeletion, Lineage, MoveStatus, REVISIONS_PER_INCARNATION, RequestId,
+    Residence, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,9 @@ pub(crate) struct Header {
     /// It follows the descriptor's other fields.
     #[serde(skip)]
     pub lineage: Lineage,
+    /// See [`CopyStatus::last_deletion`]. It is in the optional end of the descriptor.
+    #[serde(skip)]
+    pub last_deletion: Option<LastDeletion>,
 }
 
 impl Header {
@@ -172,6 +175,9 @@ pub(crate) struct Contents {
     /// See [`CopyStatus::export_history`]. It follows the lineage.
     #[serde(skip)]
     pub export_history: ExportHistory,
+    /// During an import, the source's encoded descriptor if the records are exactly that state. It follows `last_deletion`.
+    #[serde(skip)]
+    pub source_descriptor: Option<Box<[u8]>>,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -253,6 +259,7 @@ impl Descriptor {
             + purges.measure_keys()
             + erasure_queue.measure_keys()
             + size_of_val(&self.header.lineage.commits[..])
+            + self.contents.source_descriptor.as_deref().map_or(0, size_of_val)
     }
 
     pub fn encode_into(&self, output: &mut Vec<u8>) {
@@ -261,6 +268,10 @@ impl Descriptor {
             codec::encode_into(&(ANONYMOUS_VERSION, self), output);
         } else {
             codec::encode_into(&(DESCRIPTOR_VERSION, self, lineage, export_history), output);
+            let optional_fields = (&self.header.last_deletion, &self.contents.source_descriptor);
+            if optional_fields != (&None, &None) {
+                codec::encode_into(&optional_fields, output);
+            }
         }
     }
 
@@ -270,6 +281,10 @@ impl Descriptor {
             DESCRIPTOR_VERSION => {
                 let mut descriptor: Self = reader.read_value()?;
                 (descriptor.header.lineage, descriptor.contents.export_history) = reader.read_value()?;
+                if !reader.0.is_empty() {
+                    (descriptor.header.last_deletion, descriptor.contents.source_descriptor) =
+                        reader.read_value()?;
+                }
                 Ok(descriptor)
             }
             ANONYMOUS_VERSION => reader.read_value(),
@@ -317,6 +332,7 @@ impl Descriptor {
             is_deleted: header.state == DatabaseState::Deleted,
             lineage,
             export_history: self.contents.export_history.clone(),
+            last_deletion: header.last_deletion,
         }
     }
 

@@ -1,7 +1,7 @@
 //! Sequences the creation, settings, moves and deletion of a database, and the gap after an accepted loss.
 
 use kuroshio_proto::transfer::LoadEnd;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, MoveStep, is_first_revision};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, LastDeletion, MoveStep, is_first_revision};
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
 use crate::context::derive_epoch_id;
@@ -127,9 +127,13 @@ impl Sequencer {
             None if was_active => {
                 self.issue_versionstamp(time.commit_ms, epoch_id);
                 (self.is_paused, self.header.conflicting_shard) = (true, None);
+                self.header.last_deletion = Some(LastDeletion { revision, time_ms: time.commit_ms });
                 FinalEffect::Deletion
             }
-            None => FinalEffect::None,
+            None => {
+                self.header.last_deletion = None;
+                FinalEffect::None
+            }
         }
     }
 }

@@ -12,6 +12,8 @@ impl Sequencer {
         let is_recorded =
             cut.context.config.cluster_version >= ProtocolVersion::V8 || *lineage != Default::default();
         if !is_recorded || cut.database.is_system() {
+            // A descriptor without a lineage cannot store it.
+            self.header.last_deletion = None;
             return;
         }
         if matches!(cut.batch.final_effect, FinalEffect::Creation) {

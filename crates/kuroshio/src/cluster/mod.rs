@@ -71,6 +71,9 @@ enum ClusterCommand {
         database: String,
         /// The shard of the copy.
         shard: String,
+        /// Give the unused name to the database with this id, whose creation the catalog has lost.
+        #[arg(long, value_name = "ID")]
+        database_id: Option<u64>,
     },
     /// Replace the certificates, their authorities or the admin token, without downtime.
     Rotate(rotation::RotationArguments),
@@ -177,11 +180,14 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
                  unhealthy from then until the region has nodes in 3 zones."
             );
         }
-        ClusterCommand::SelectCopy { database, shard } => {
-            session.select_copy(&database, &shard).await?;
-            print_message!(
-                "Shard {shard} serves database {database}. Repeat the command with the other shard to switch."
-            );
+        ClusterCommand::SelectCopy { database, shard, database_id } => {
+            session.select_copy(&database, &shard, database_id).await?;
+            let advice = if database_id.is_none() {
+                " Repeat the command with the other shard to switch."
+            } else {
+                ""
+            };
+            print_message!("Shard {shard} serves database {database}.{advice}");
         }
         ClusterCommand::AddNode(arguments) => join::add_node(&mut session, &arguments).await?,
         ClusterCommand::RetireRegion(arguments) => {

@@ -102,6 +102,15 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
     for database in &lost {
         print_message!("Lost: {database}");
     }
+    for database in moving.difference(&lost) {
+        print_message!("Kept by the other shard of its move, possibly without its last commits: {database}");
+    }
+    if moving.iter().any(|database| lost.contains(database)) {
+        print_message!(
+            "A database that was moving to region {name} returns if its source still has it. During an upgrade, that \
+             needs `kuroshio cluster finalize`."
+        );
+    }
     let moves = stream::iter(&surviving).map(async |database| {
         let result = move_database(&client, database, name, new_home).await;
         result.with_context(|| format!("cannot move database {database:?} to {new_home:?}"))

@@ -118,11 +118,12 @@ impl Session {
         self.call_any_node(&path, None, |url| self.http.get(url)).await
     }
 
-    pub async fn select_copy(&self, database: &str, shard: &str) -> Result<()> {
-        let (path, body) = (
-            format!("{CLUSTER_PATH}/select-copy"),
-            serde_json::json!({"database": database, "shard": shard}),
-        );
+    pub async fn select_copy(&self, database: &str, shard: &str, database_id: Option<u64>) -> Result<()> {
+        let path = format!("{CLUSTER_PATH}/select-copy");
+        let mut body = serde_json::json!({"database": database, "shard": shard});
+        if let Some(id) = database_id {
+            body["database_id"] = id.to_string().into();
+        }
         self.call_any_node::<serde::de::IgnoredAny>(&path, None, |url| self.http.post(url).json(&body))
             .await
             .map(drop)

@@ -167,3 +167,13 @@ fn one_history_has_the_commits_to_both_sides_of_a_lost_move() {
     disaster.commit_at_stale_route(SOURCE);
     assert_eq!(reconcile_and_read_copies(&mut disaster).len(), 1, "no history has all commits");
 }
+
+/// An open bug: see `journal/bugs/open/both-sides-of-lost-move-commit.md`.
+#[test]
+#[should_panic(expected = "the catalog routes the database elsewhere")]
+fn overridden_source_refuses_commits_if_the_catalog_has_the_lost_move() {
+    let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, Some(TARGET));
+    disaster.create_filled_database();
+    lose_move(&mut disaster);
+    assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the catalog routes the database elsewhere");
+}

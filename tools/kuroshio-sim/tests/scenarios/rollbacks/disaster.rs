@@ -331,6 +331,11 @@ impl Disaster {
         self.list_catalogs().iter().any(|catalog| catalog.list_missing_databases() == [NAME])
     }
 
+    /// Returns the databases that `status` would report without a name.
+    pub fn list_unlisted_databases(&self) -> Vec<Route> {
+        self.list_catalogs().iter().flat_map(|catalog| catalog.list_unlisted_databases()).collect()
+    }
+
     /// Returns the shards that `status` would name for diverged copies.
     pub fn list_diverged_shards(&self) -> BTreeSet<ShardId> {
         let catalogs = self.list_catalogs();

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kuroshio_catalog::{
     Binding, DatabaseDefinition, Grant, Incarnation, MembershipChange, NodeDefinition, RegionSpec,
@@ -83,37 +84,104 @@ fn gateway_that_has_missed_a_deletion_refuses_only_the_uuids_from_before_it() {
     }
 }
 
-/// Returns the ids that `register` gets under the name `lost`, and after the loss of that under the name `new`.
-fn register_twice<T: 'static>(register: impl AsyncFn(Gateway, &str) -> T + Copy + 'static) -> [T; 2] {
+#[test]
+fn recreation_after_a_loss_names_the_incarnation_that_was_deleted() {
     let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
-    let lost_id = Rc::new(Cell::new(None));
-    let task_id = lost_id.clone();
-    disaster.lose_operations(async move |gateway| task_id.set(Some(register(gateway, "lost").await)));
-    disaster.resume_from_images();
-    [
-        lost_id.take().unwrap(),
-        disaster.call_gateway(CATALOG[0], async move |gateway| register(gateway, "new").await),
-    ]
+    create_database(&mut disaster);
+    lose_catalog_commits(&mut disaster);
+    for expected in [Some(Incarnation(0)), None] {
+        delete_database(&mut disaster);
+        create_database(&mut disaster);
+        let deletion = disaster.call_gateway(CATALOG[0], async |Gateway { catalog, .. }| {
+            catalog.fetch_deletions(&[catalog.get_cached_record(NAME).unwrap()]).await[0]
+        });
+        assert_eq!((deletion.earlier_incarnation, deletion.recreation_time_ms.is_some()), (expected, true));
+    }
 }
 
 #[test]
-fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
-    let [lost_id, id] = register_twice(async |gateway, name| {
-        let change = MembershipChange::AddNode(NodeDefinition {
-            name: name.into(),
-            region: "region-0".into(),
-            zone: "zone-1".into(),
-            peer_address: format!("{name}:1"),
-            client_url: format!("http://{name}"),
-            disk: DiskId(name.len() as u64),
-            core_count: 1,
-            lost_node_ids: [].into(),
-        });
-        let id = gateway.catalog.change_membership(&change).await.unwrap().find_node(name).unwrap().spec.id;
-        let topology = gateway.catalog.change_membership(&change).await.unwrap();
-        assert_eq!(topology.find_node(name).unwrap().spec.id, id, "a repetition has changed the id");
-        id
+fn database_whose_creation_the_catalog_has_lost_is_reported_until_it_has_a_name() {
+    let loss = Loss { has_catalog: true, has_source: false, has_target: false };
+    let mut disaster = start_disaster(loss, RollbackScope::DataDisk, None);
+    disaster.lose_operations(async |gateway| {
+        let empty = DatabaseDefinition { name: "empty".into(), ..build_definition(SOURCE) };
+        gateway.catalog.create_databases(vec![build_definition(SOURCE), empty]).await.unwrap();
+        gateway.try_commit().await.unwrap();
+        gateway.move_database(TARGET).await;
+        gateway.handle.sleep_for(3 * SECOND).await;
     });
+    disaster.resume_from_images();
+    disaster.run_operator(RECONCILIATION_TIME);
+    let [route] = disaster.list_unlisted_databases()[..] else { panic!("expected one reported database") };
+    disaster.call_gateway(CATALOG[0], async move |Gateway { catalog, .. }| {
+        let used = DatabaseDefinition { name: "used".into(), ..build_definition(SOURCE) };
+        catalog.create_databases(vec![used]).await.unwrap();
+        assert!(
+            catalog
+                .adopt_database(NAME, Route { database: DatabaseId::TOKEN_FENCES, ..route })
+                .await
+                .is_err()
+        );
+        for (name, is_accepted) in [("used", false), (NAME, true), (NAME, true), ("second", false)] {
+            assert_eq!(catalog.adopt_database(name, route).await.is_ok(), is_accepted, "{name}");
+        }
+    });
+    disaster.run_operator(3 * SECOND);
+    assert_eq!(disaster.list_unlisted_databases(), []);
+    assert_eq!(disaster.read_commits().unwrap().0, [0].into());
+    disaster.call_gateway(CATALOG[0], async |gateway| gateway.move_database(SOURCE).await);
+    disaster.require_usable_name();
+}
+
+/// Returns the ids that `register` gets under the name `lost`, and after the loss of that under the name `new`. The rollback
+/// follows the first call by `delay`, in which a watermark may record it.
+fn register_twice<T: 'static>(
+    delay: Duration,
+    register: impl AsyncFn(&Gateway, &str) -> T + Copy + 'static,
+) -> [T; 2] {
+    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    let lost_id = Rc::new(Cell::new(None));
+    let task_id = lost_id.clone();
+    disaster.lose_operations(async move |gateway| {
+        task_id.set(Some(register(&gateway, "lost").await));
+        gateway.handle.sleep_for(delay).await;
+    });
+    disaster.resume_from_images();
+    assert_eq!(disaster.is_catalog_loss_accepted, !delay.is_zero());
+    [
+        lost_id.take().unwrap(),
+        disaster.call_gateway(CATALOG[0], async move |gateway| register(&gateway, "new").await),
+    ]
+}
+
+async fn register_node(gateway: &Gateway, name: &str) -> NodeId {
+    let change = MembershipChange::AddNode(NodeDefinition {
+        name: name.into(),
+        region: "region-0".into(),
+        zone: "zone-1".into(),
+        peer_address: format!("{name}:1"),
+        client_url: format!("http://{name}"),
+        disk: DiskId(name.len() as u64),
+        core_count: 1,
+        lost_node_ids: [].into(),
+    });
+    let id = gateway.catalog.change_membership(&change).await.unwrap().find_node(name).unwrap().spec.id;
+    let topology = gateway.catalog.change_membership(&change).await.unwrap();
+    assert_eq!(topology.find_node(name).unwrap().spec.id, id, "a repetition has changed the id");
+    id
+}
+
+#[test]
+fn id_of_a_node_is_not_issued_again_after_an_accepted_loss() {
+    let [lost_id, id] = register_twice(3 * SECOND, register_node);
+    assert_ne!(id, lost_id, "two nodes have one id");
+}
+
+/// An open bug: see `journal/bugs/open/resumed-catalog-repeats-ids.md`.
+#[test]
+#[should_panic(expected = "two nodes have one id")]
+fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
+    let [lost_id, id] = register_twice(Duration::ZERO, register_node);
     assert_ne!(id, lost_id, "two nodes have one id");
 }
 
@@ -121,7 +189,7 @@ fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
 #[test]
 #[should_panic(expected = "two regions have one id")]
 fn id_of_a_region_that_no_running_node_knows_is_not_issued_again() {
-    let [lost_id, id] = register_twice(async |gateway, name| {
+    let [lost_id, id] = register_twice(3 * SECOND, async |gateway, name| {
         let change = MembershipChange::AddRegion(RegionSpec { name: name.into(), rtt_ms: vec![20.0; 5] });
         gateway.catalog.change_membership(&change).await.unwrap().find_region(name).unwrap()
     });

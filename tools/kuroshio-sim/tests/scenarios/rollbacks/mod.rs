@@ -100,8 +100,10 @@ fn simulate_creation(case: Case) -> bool {
         let is_repeated = first_commits.values().any(|&incarnation| Some(incarnation) == second_incarnation);
         assert!(!is_repeated, "two databases have the incarnation {second_incarnation:?}");
     }
-    // The catalog is the only holder of a name, so a first creation is lost with it.
-    if !case.loss.has_target && (has_predecessor || !case.loss.has_catalog) {
+    // The catalog is the only holder of a name, so a first creation can lose that.
+    let unlisted_count = disaster.list_unlisted_databases().len();
+    assert!(unlisted_count <= usize::from(case.loss.has_catalog && !has_predecessor));
+    if !case.loss.has_target && unlisted_count == 0 {
         expected.extend(first_commits.keys());
     }
     let copies = disaster.read_copies();
