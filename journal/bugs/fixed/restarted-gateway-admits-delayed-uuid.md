@@ -6,6 +6,6 @@ Found by a model-run test of [an earlier fix](delayed-uuid-commit-writes-success
 
 **Fix.** Such a deletion counts as learned at the start of the process.
 
-**Cost.** After a start, the first earlier id for each recreated name takes one more trip to the shard. [An id from between the deletion and the creation](late-gateway-refuses-later-uuid.md) is refused there too.
+**Cost.** After a start, the first earlier id for each recreated name takes one more trip to the shard. [An id from between the deletion and the creation](late-gateway-refuses-later-uuid.md) was refused there too.
 
 **Test.** `restarted_node_refuses_a_uuid_from_before_the_deletion`.
