@@ -397,6 +397,28 @@ async fn commits_to_both_sides_of_a_lost_move_are_kept() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_names_the_command_that_reaches_a_database_whose_creation_is_lost() {
+    let mut scenario = Scenario::start(2, 0).await;
+    scenario.save_images().await;
+    scenario.create_database("game", 1);
+    scenario.write_value("game", "kept").await;
+    scenario.resume_from_images().await;
+    let command_line = wait_until("the status names the database", async || {
+        let output = scenario.run_command("status");
+        let text = String::from_utf8(output.stdout).unwrap();
+        let (command_line, _) = text.split_once("unreachable until `kuroshio cluster ")?.1.split_once('`')?;
+        assert!(!output.status.success());
+        Some(command_line.replace("NEW_NAME", "found"))
+    })
+    .await;
+    let prefix = ["cluster", "--directory", scenario.cluster.directory.path().to_str().unwrap()];
+    let output = run_program(&Vec::from_iter(prefix.into_iter().chain(command_line.split(' '))));
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(scenario.read_value("found").await, "kept");
+    wait_until("the cluster is healthy", async || scenario.run_command("status").status.success()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backup_refuses_another_history_whose_differing_event_is_trimmed() {
     let mut scenario = Scenario::start(1, 0).await;
     let backup = format!("backup game --to {}", scenario.cluster.directory.path().join("backup").display());
