@@ -332,4 +332,19 @@ mod tests {
             assert_eq!(log.measure_bytes(index - 1, index), entry.0.len() as u64);
         }
     }
+
+    #[test]
+    fn recovered_entries_have_their_disk_space_before_the_first_turn() {
+        let (log, _) = Log::open(Arc::new(MemoryFileSystem::new(0)), LogOptions::default()).unwrap();
+        let config = ReplicaConfig::new(ShardId(1), NodeId(0), DiskId(0), 0);
+        let disk_budget = config.disk_budget.clone();
+        let recovered =
+            RecoveredShard { state: None, entries: vec![(1, Entry::from_data(1, &[0; 100_000]).0)] };
+        let (store, budget) = (Arc::new(MemoryStore::default()), NodeBudget::new(1 << 20));
+        let _replica =
+            Replica::open(config, &[], &[], Some(recovered), store, log.get_reader(), budget, Now::default())
+                .unwrap();
+        let reserved_bytes = disk_budget.get_reserved_bytes();
+        assert!(reserved_bytes >= 400_000, "reserved_bytes is {reserved_bytes}, expected 4 times the entry");
+    }
 }

@@ -259,17 +259,3 @@ fn shard_refuses_commits_and_strong_reads_while_it_has_a_conflicting_history() {
     cluster.call_replica(leader, |replica, _| replica.set_conflicting_history(false));
     assert_eq!(cluster.commit_once().0.get_sequence(), 1);
 }
-
-#[test]
-fn recovered_entries_have_their_disk_space_before_the_first_turn() {
-    let mut cluster = Cluster::start(3, |_| {});
-    cluster.commit_many(1);
-    [1, 2].into_iter().for_each(|index| cluster.isolate_node(index));
-    cluster.send_commit_with_value(0, 1 << 20, kuroshio_proto::Value::Bytes(vec![1; 100_000].into()));
-    cluster.run_for(SECOND / 10);
-    cluster.power_off(0);
-    cluster.nodes[0].set_free_disk_bytes(1 << 30);
-    cluster.start_node(0);
-    let reserved_bytes = cluster.nodes[0].disk_budget.get_reserved_bytes();
-    assert!(reserved_bytes >= 400_000, "reserved_bytes is {reserved_bytes}, expected 4 times the entry");
-}
