@@ -13,11 +13,13 @@ use kuroshio_proto::transfer::Partition;
 use tokio::time::{Instant, sleep};
 
 use crate::chain::{ChainState, validate_succession};
+use crate::connection::is_retryable;
 use crate::feed_object::FeedObject;
+use crate::manifest::ConcurrentCreation;
 use crate::object::ObjectDirectory;
-use crate::reader::{Batch, Reader, RecordQueue};
+use crate::reader::{ALL_DATABASES_INTERVAL, Batch, Reader, RecordQueue};
 use crate::record::Record;
-use crate::sole_source::{describe_foreign_backup, open_manifest};
+use crate::sole_source::{describe_foreign_backup, find_deleted_source, open_manifest};
 use crate::{Chain, Connection, Location, Manifest, Scope};
 
 /// The time after the stop signal within which a followed backup must have stored its last extension.
@@ -27,11 +29,11 @@ const IDLE_PASSES_PER_MANIFEST: u32 = 60;
 const MAX_MANIFEST_INTERVAL: Duration = Duration::from_secs(60);
 /// The manifest grows with the chains, so each chain after the first delays it by this time.
 const MANIFEST_INTERVAL_PER_CHAIN: Duration = Duration::from_millis(1);
+/// The longest time for which a followed backup of all databases delays its first report until every database is current.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(16);
 
-/// A complete backup, with its source.
+/// A backup, with the reader of its source.
 pub struct Backup {
-    connection: Connection,
-    retry_timeout: Duration,
     directory: ObjectDirectory,
     manifest: Manifest,
     queue: RecordQueue,
@@ -41,6 +43,21 @@ pub struct Backup {
     has_warned_of_clock: bool,
     /// Whether a pass is reported before a manifest has it.
     reports_passes: bool,
+    /// Set while a follower has never been current: its start, and its interval from then on.
+    startup: Option<(Instant, Option<Duration>)>,
+}
+
+/// Runs `open` again, as an extension, if another process has created the backup during its first run.
+async fn retry_as_extension<Attempt: Future<Output = Result<Backup>>>(
+    open: impl Fn() -> Attempt,
+) -> Result<Backup> {
+    match open().await {
+        Err(error) if error.is::<ConcurrentCreation>() => {
+            print_notice!("{error}; extending that one");
+            open().await
+        }
+        result => result,
+    }
 }
 
 fn select_retry_timeout(connection: &Connection, will_follow: bool) -> Duration {
@@ -56,12 +73,24 @@ impl Backup {
         will_follow: bool,
     ) -> Result<Self> {
         let retry_timeout = select_retry_timeout(&connection, will_follow);
-        let (manifest, queue) = open_manifest(&connection, &location, retry_timeout).await?;
-        Self::extend_manifest(connection, location, retry_timeout, manifest, queue).await
+        let open_backup = || async {
+            let (manifest, queue) = match open_manifest(&connection, &location, retry_timeout).await {
+                // The reader records the deletion, and then fails.
+                Err(error) if !is_retryable(&error) => {
+                    (find_deleted_source(&connection, &location).await.ok_or(error)?, None)
+                }
+                result => result?,
+            };
+            Self::open_backup(&connection, &location, retry_timeout, manifest, queue)
+                .await?
+                .finish_startup()
+                .await
+        };
+        retry_as_extension(open_backup).await
     }
 
     /// Like [`Self::create_or_extend`], for the databases of `partition` that the token reaches. With the admin token, the
-    /// backup also has the tokens.
+    /// backup also has the tokens. If `will_follow`, it waits for no database, and [`Self::follow_feed`] makes the backup current.
     pub async fn create_or_extend_all(
         connection: Connection,
         location: Location,
@@ -76,27 +105,32 @@ impl Backup {
             );
         }
         let scope = Scope::All { cluster_id: { page }.cluster_id, partition, has_tokens };
-        let manifest =
-            Manifest::load_for_extension(&location).await?.unwrap_or_else(|| Manifest::new(scope.clone()));
-        ensure!(
-            manifest.scope == scope,
-            "{location} holds a backup of {}, expected {scope}; use a new location",
-            manifest.scope
-        );
         let retry_timeout = select_retry_timeout(&connection, will_follow);
-        Self::extend_manifest(connection, location, retry_timeout, manifest, None).await
+        let open_backup = || async {
+            let manifest = Manifest::load_for_extension(&location)
+                .await?
+                .unwrap_or_else(|| Manifest::new(scope.clone()));
+            ensure!(
+                manifest.scope == scope,
+                "{location} holds a backup of {}, expected {scope}; use a new location",
+                manifest.scope
+            );
+            Self::open_backup(&connection, &location, retry_timeout, manifest, None).await
+        };
+        let backup = retry_as_extension(open_backup).await?;
+        if will_follow { Ok(backup) } else { backup.finish_startup().await }
     }
 
-    async fn extend_manifest(
-        connection: Connection,
-        location: Location,
+    async fn open_backup(
+        connection: &Connection,
+        location: &Location,
         retry_timeout: Duration,
         mut manifest: Manifest,
         queue: Option<RecordQueue>,
     ) -> Result<Self> {
         manifest.require_extensible()?;
         let progress = start_byte_progress("backing up", None);
-        let location = location.with_backup_id(&manifest.backup_id);
+        let location = location.clone().with_backup_id(&manifest.backup_id);
         let directory = ObjectDirectory { progress, ..manifest.open_objects(&location) };
         if !manifest.is_stored() {
             location.create_subdirectory().await?;
@@ -107,12 +141,10 @@ impl Backup {
             location.repair_subdirectory().await?;
         }
         let queue = queue
-            .unwrap_or_else(|| Reader::new(&connection, &directory, &manifest, retry_timeout).spawn_reader());
+            .unwrap_or_else(|| Reader::new(connection, &directory, &manifest, retry_timeout).spawn_reader());
         let (object_names, checkpoint) =
             (manifest.iter_object_names().collect(), (Instant::now(), manifest.feed.object_count));
         let mut backup = Self {
-            connection,
-            retry_timeout,
             directory: directory.clone(),
             manifest,
             queue,
@@ -120,11 +152,21 @@ impl Backup {
             idle_manifest_interval: MAX_MANIFEST_INTERVAL,
             has_warned_of_clock: true,
             reports_passes: false,
+            startup: None,
         };
         backup.store_receipt().await?;
         backup.store_batches_during(directory.require_objects(object_names), |_| Ok(())).await?;
-        backup.extend_to_present().await?;
-        for chain in backup.manifest.iter_open_chains() {
+        Ok(backup)
+    }
+
+    async fn finish_startup(mut self) -> Result<Self> {
+        self.extend_to_present().await?;
+        self.warn_of_leading_horizons();
+        Ok(self)
+    }
+
+    fn warn_of_leading_horizons(&self) {
+        for chain in self.manifest.iter_open_chains() {
             if let Some(lead_ms) = chain.find_excessive_lead_ms(chain.snapshot_horizon_ms) {
                 print_notice!(
                     "warning: database {:?} may include UUIDv7s without a record whose time is up to {lead_ms} ms ahead of \
@@ -133,7 +175,6 @@ impl Backup {
                 );
             }
         }
-        Ok(backup)
     }
 
     /// Returns the state of the backup.
@@ -162,8 +203,14 @@ impl Backup {
         let stop_signal = stop_signal.shared();
         (self.has_warned_of_clock, self.reports_passes) = (false, true);
         if let Some(interval) = interval {
-            self.queue.set_interval(interval);
             self.idle_manifest_interval = interval * IDLE_PASSES_PER_MANIFEST;
+        }
+        if matches!(self.manifest.scope, Scope::All { .. }) {
+            // The scan of an active database is completed by the next pass.
+            self.queue.set_interval(ALL_DATABASES_INTERVAL.min(interval.unwrap_or(Duration::MAX)));
+            self.startup = Some((Instant::now(), interval));
+        } else if let Some(interval) = interval {
+            self.queue.set_interval(interval);
         }
         let copy_feed = async {
             self.store_batches_during(stop_signal.clone().map(Ok), report).await?;
@@ -190,8 +237,15 @@ impl Backup {
                     _ = &mut end_receiver => return Ok(()),
                     batch = self.queue.take_batch() => batch?,
                 };
-                self.store_batch(batch).await?;
-                report(self)?;
+                let is_current = self.store_batch(batch).await?.is_some();
+                if let Some((_, interval)) = self.startup.take_if(|_| is_current) {
+                    interval.into_iter().for_each(|interval| self.queue.set_interval(interval));
+                    self.store_current_manifest().await?;
+                    self.warn_of_leading_horizons();
+                }
+                if self.startup.is_none_or(|(start_time, _)| start_time.elapsed() >= FIRST_REPORT_TIMEOUT) {
+                    report(self)?;
+                }
                 self.store_due_manifest().await?;
             }
         };
@@ -201,7 +255,10 @@ impl Backup {
     /// Stores every commit that was acknowledged before the call, and then the manifest.
     async fn extend_to_present(&mut self) -> Result<()> {
         let start_time = Instant::now();
-        self.queue.request_pass();
+        match self.manifest.scope {
+            Scope::Database(_) => self.queue.request_pass(),
+            Scope::All { .. } => self.queue.request_last_extension(start_time),
+        }
         loop {
             let batch = self.queue.take_batch().await?;
             if self.store_batch(batch).await? >= Some(start_time) {
@@ -209,29 +266,36 @@ impl Backup {
             }
             self.store_due_manifest().await?;
         }
+        self.store_current_manifest().await
+    }
+
+    async fn store_current_manifest(&mut self) -> Result<()> {
         self.store_manifest().await?;
         // That may have replaced a later manifest. The loss of an object that no manifest counts would go undetected.
-        self.adopt_objects().await?;
+        self.adopt_objects(&mut Batch::default()).await?;
         if self.manifest.feed.object_count > self.checkpoint.1 {
             self.store_manifest().await?;
         }
         Ok(())
     }
 
-    /// Returns false if another process has begun or ended a chain. The reader then starts again, and its records are void.
-    async fn adopt_objects(&mut self) -> Result<bool> {
-        let has_other_chains = self.manifest.adopt_objects(&self.directory, None).await?;
+    /// Adopts the objects of other processes, and removes the records of the unstored `batch` that those have made void.
+    async fn adopt_objects(&mut self, batch: &mut Batch) -> Result<()> {
+        let changes = self.manifest.adopt_objects(&self.directory, None).await?;
         self.store_receipt().await?;
-        if has_other_chains {
-            self.manifest.require_extensible()?;
-            self.queue = Reader::new(&self.connection, &self.directory, &self.manifest, self.retry_timeout)
-                .spawn_reader();
-        }
-        Ok(!has_other_chains)
+        self.manifest.require_extensible()?;
+        self.queue.adopt_changes(changes, &self.manifest, batch);
+        Ok(())
     }
 
-    /// Returns [`Batch::current_at`], unless the batch has become void.
+    /// Returns [`Batch::current_at`], unless a part of the batch has become void.
     async fn store_batch(&mut self, mut batch: Batch) -> Result<Option<Instant>> {
+        // The reader may wait for the scan of another process, and then has no object to store.
+        if matches!(self.manifest.scope, Scope::All { .. })
+            && self.manifest.chains.values().any(|chain| chain.state == ChainState::Scanning)
+        {
+            self.adopt_objects(&mut batch).await?;
+        }
         loop {
             let mut records = self.select_new_records(std::mem::take(&mut batch.records))?;
             if !records.iter().any(|record| self.requires_object(record)) {
@@ -254,10 +318,8 @@ impl Backup {
                 }
                 return Ok(batch.current_at);
             }
-            if !self.adopt_objects().await? {
-                return Ok(None);
-            }
             batch.records = records;
+            self.adopt_objects(&mut batch).await?;
         }
     }
 

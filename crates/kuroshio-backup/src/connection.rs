@@ -1,7 +1,7 @@
 //! A connection to one database that outlasts the loss of a region.
 //!
-//! While a request is unanswered, new connections probe the regions. A slow request is therefore sent again only if
-//! the first region that answers has changed.
+//! While a request is unanswered, or a listing lacks the catalog or a head, new connections probe the regions. A slow request is
+//! therefore sent again only if the region that serves the most of those has changed.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -10,20 +10,27 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
+use futures::future::join;
+use futures::stream::FuturesOrdered;
 use futures::{StreamExt, stream};
 use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription, DatabaseRecord};
 use kuroshio_grpc::v1::{DatabaseHead, HeadPage, ListHeadsRequest};
 use kuroshio_progress::print_notice;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::transfer::DeletionChecksums;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, ReadRequest, ReadResponse, RequestError, Unknown, UnknownReason,
 };
 use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
+use crate::stall::StallDetector;
+
 /// The time without an answer after which the regions are probed, and the pause between two such searches.
 pub const FAILOVER_DELAY: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for which only the preferred region is probed.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The time for which a backup waits for a description that needs the catalog.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -39,6 +46,7 @@ pub struct Connection {
     shared: Arc<SharedState>,
     /// Only a connection without a name has them.
     regions: Option<Arc<RegionalConnections>>,
+    stall_detector: Option<Arc<StallDetector>>,
 }
 
 /// One connection for each home region, which is opened on its first use.
@@ -48,13 +56,13 @@ struct RegionalConnections {
 }
 
 struct SharedState {
-    /// The database whose description probes a region.
+    /// The database whose description probes a region. It is empty if the connection is shared by several.
     probed_name: String,
     request_timeout: Duration,
     client: watch::Sender<Client>,
     /// It is preferred, so that the data stays off the links between nodes.
     home_region: watch::Sender<Option<String>>,
-    selector: Option<Mutex<RegionSelector>>,
+    selector: Option<Arc<Mutex<RegionSelector>>>,
 }
 
 struct RegionSelector {
@@ -125,37 +133,94 @@ async fn send_listing<Call: Future<Output = Result<HeadPage, RequestError>>>(
     }
 }
 
-/// Connects to a region that answers for the database `name`. Also returns its home region, if it exists.
-async fn probe_region(config: ClientConfig, name: &str) -> Result<(Client, Option<String>)> {
-    let client = Client::connect(config).await?;
-    match timeout(PROBE_TIMEOUT, fetch_description(&client, name, true)).await {
-        Err(_) => Err(build_timeout_error(name, PROBE_TIMEOUT).into()),
-        Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => {
-            Err(RequestError::from(cause).into())
-        }
-        Ok(result) => Ok((client, result.ok().map(|description| description.record.home_region))),
+/// Returns a request whose partition is so small that it has almost no database.
+fn build_catalog_request() -> ListHeadsRequest {
+    ListHeadsRequest { partition_number: 1, partition_count: u32::MAX, ..ListHeadsRequest::default() }
+}
+
+/// What a search asks of each region.
+#[derive(Clone, Copy)]
+struct Probe<'a> {
+    /// The database to describe, unless it is empty.
+    name: &'a str,
+    /// Whether the connection serves all databases. It then prefers a region that reaches the catalog, and accepts any that answers.
+    is_shared: bool,
+}
+
+struct ProbeResult {
+    client: Client,
+    /// That of the described database, if it exists.
+    home_region: Option<String>,
+    /// Whether the region reaches the catalog, and the database. What the probe does not ask counts as reached.
+    reach: (bool, bool),
+}
+
+/// Returns `None` for an error that a repetition would not change.
+async fn wait_for_probe<T>(
+    name: &str,
+    call: impl Future<Output = Result<T, RequestError>>,
+) -> Result<Option<T>, RequestError> {
+    match timeout(PROBE_TIMEOUT, call).await {
+        Err(_) => Err(build_timeout_error(name, PROBE_TIMEOUT)),
+        Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => Err(cause.into()),
+        Ok(result) => Ok(result.ok()),
     }
 }
 
+/// Connects to a region that answers `probe`.
+async fn probe_region(config: ClientConfig, Probe { name, is_shared }: Probe<'_>) -> Result<ProbeResult> {
+    let client = Client::connect(config).await?;
+    let describe_database = wait_for_probe(name, fetch_description(&client, name, true));
+    if !is_shared {
+        let home_region = describe_database.await?.map(|description| description.record.home_region);
+        return Ok(ProbeResult { client, home_region, reach: (true, true) });
+    }
+    let (page, reaches_database) =
+        tokio::join!(wait_for_probe(name, client.list_heads(build_catalog_request())), async {
+            name.is_empty() || describe_database.await.is_ok()
+        });
+    let reaches_catalog = page?.is_none_or(|page| page.catalog_time_ms.is_some());
+    Ok(ProbeResult { client, home_region: None, reach: (reaches_catalog, reaches_database) })
+}
+
 impl RegionSelector {
-    /// Returns the result of [`probe_region`] for the first region that answers.
+    /// Selects the first region that reaches all that `probe` asks. Failing that, it is one that reaches the most, and if possible
+    /// the selected one.
     async fn select_region(
         &mut self,
-        name: &str,
+        probe: Probe<'_>,
         preferred_region: Option<&str>,
-    ) -> Result<(Client, Option<String>)> {
-        let mut first_error = None;
+    ) -> Result<ProbeResult> {
+        let mut results = FuturesOrdered::new();
         for config in (self.list_configs)(preferred_region)? {
             let ClientConfig { gateway_urls, token, authority_pem, .. } = config.clone();
-            match probe_region(config, name).await {
+            let delay = if results.is_empty() { Duration::ZERO } else { PROBE_HEDGE_DELAY };
+            results.push_back(async move {
+                sleep(delay).await;
+                (Selection { gateway_urls, token, authority_pem }, probe_region(config, probe).await)
+            });
+        }
+        let (mut best, mut first_error) = (None::<(Selection, ProbeResult)>, None);
+        while best.as_ref().is_none_or(|(_, best)| best.reach != (true, true))
+            && let Some((selection, result)) = results.next().await
+        {
+            match result {
                 Ok(result) => {
-                    self.selected = Selection { gateway_urls, token, authority_pem };
-                    return Ok(result);
+                    let rank = (result.reach, selection == self.selected);
+                    if best.as_ref().is_none_or(|(_, best)| rank > (best.reach, false)) {
+                        best = Some((selection, result));
+                    }
                 }
                 Err(error) => first_error = first_error.or(Some(error)),
             }
         }
-        Err(first_error.unwrap_or_else(|| anyhow!("the cluster has 0 regions, expected at least 1")))
+        let Some((selection, result)) = best else {
+            return Err(
+                first_error.unwrap_or_else(|| anyhow!("the cluster has 0 regions, expected at least 1"))
+            );
+        };
+        self.selected = selection;
+        Ok(result)
     }
 }
 
@@ -185,9 +250,14 @@ impl Connection {
         let mut selector = RegionSelector { list_configs, selected: Selection::default() };
         let start_time = Instant::now();
         let client = loop {
-            match selector.select_region(name, home_region.as_deref()).await {
-                Ok((_, region @ Some(_))) if home_region.is_none() => home_region = region,
-                Ok((client, _)) => break client,
+            match selector
+                .select_region(Probe { name, is_shared: name.is_empty() }, home_region.as_deref())
+                .await
+            {
+                Ok(result) if home_region.is_none() && result.home_region.is_some() => {
+                    home_region = result.home_region
+                }
+                Ok(result) => break result.client,
                 Err(error) if is_retryable(&error) && start_time.elapsed() < request_timeout => {
                     print_notice!("retrying: {error}");
                     sleep(RETRY_DELAY).await;
@@ -196,9 +266,9 @@ impl Connection {
             }
         };
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(home_region));
-        let selector = Some(selector.into());
+        let selector = Some(Arc::new(selector.into()));
         let shared = SharedState { probed_name: name.into(), request_timeout, client, home_region, selector };
-        Ok(Self { name: name.into(), shared: shared.into(), regions: None })
+        Ok(Self { name: name.into(), shared: shared.into(), regions: None, stall_detector: None })
     }
 
     /// Uses only `client`.
@@ -206,7 +276,7 @@ impl Connection {
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(None));
         let shared =
             SharedState { probed_name: name.into(), request_timeout, client, home_region, selector: None };
-        Self { name: name.into(), shared: shared.into(), regions: None }
+        Self { name: name.into(), shared: shared.into(), regions: None, stall_detector: None }
     }
 
     /// Returns a connection to the database `name` that shares the client and its region.
@@ -228,6 +298,11 @@ impl Connection {
         cell.get_or_init(open_connection).await.with_name(self.name.clone())
     }
 
+    /// Returns a connection whose requests `detector` observes.
+    pub(crate) fn with_stall_detector(self, detector: StallDetector) -> Self {
+        Self { stall_detector: Some(detector.into()), ..self }
+    }
+
     pub(crate) fn get_name(&self) -> &str {
         &self.name
     }
@@ -242,40 +317,53 @@ impl Connection {
         send: impl Fn(Client) -> Call,
     ) -> Result<T, RequestError> {
         let mut clients = self.shared.client.subscribe();
-        // The allocation is made only for a slow request.
-        let failover = async {
+        let run_failover = async {
             sleep(FAILOVER_DELAY).await;
-            Box::pin(self.run_failover()).await
+            loop {
+                self.start_region_search();
+                sleep(RETRY_DELAY).await;
+            }
         };
-        let mut failover = pin!(timeout(self.shared.request_timeout, failover));
+        let detect_stall = async {
+            if let Some(detector) = &self.stall_detector {
+                detector.observe_request().await;
+            }
+        };
+        let mut failover = pin!(timeout(self.shared.request_timeout, join(run_failover, detect_stall)));
         loop {
             let client = clients.borrow_and_update().clone();
             tokio::select! {
                 biased;
-                result = send(client) => return result,
+                result = send(client) => {
+                    self.stall_detector.iter().for_each(|detector| detector.record_answer());
+                    return result;
+                }
                 _ = clients.changed() => {}
                 _ = &mut failover => return Err(build_timeout_error(&self.name, self.shared.request_timeout)),
             }
         }
     }
 
-    /// Keeps the client at the first region that answers. It never returns.
-    async fn run_failover(&self) {
-        let Some(selector) = &self.shared.selector else { return std::future::pending().await };
-        let mut selector = selector.lock().await;
-        loop {
-            let (previous, home_region) =
-                (selector.selected.clone(), self.shared.home_region.borrow().clone());
-            match selector.select_region(&self.shared.probed_name, home_region.as_deref()).await {
-                Ok((client, _)) if selector.selected != previous => {
+    /// Reports that the selected region has not served this database, or the catalog. Unless a search runs or has just ended, it
+    /// starts one for a region that does.
+    pub(crate) fn start_region_search(&self) {
+        let Some(Ok(mut selector)) = self.shared.selector.clone().map(Mutex::try_lock_owned) else { return };
+        let (shared, stalled_name) = (self.shared.clone(), self.name.clone());
+        tokio::spawn(async move {
+            let is_shared = shared.probed_name.is_empty();
+            let probe =
+                Probe { name: if is_shared { &stalled_name } else { &shared.probed_name }, is_shared };
+            let (previous, home_region) = (selector.selected.clone(), shared.home_region.borrow().clone());
+            match selector.select_region(probe, home_region.as_deref()).await {
+                Ok(result) if selector.selected != previous => {
                     print_notice!("continuing through {}", selector.selected.gateway_urls.join(", "));
-                    self.shared.client.send_replace(client);
+                    shared.client.send_replace(result.client);
                 }
                 Ok(_) => {}
                 Err(error) => print_notice!("retrying: {error:#}"),
             }
             sleep(FAILOVER_DELAY).await;
-        }
+        });
     }
 
     /// Returns a description that the database's leader has confirmed.
@@ -304,6 +392,18 @@ impl Connection {
         Ok(page)
     }
 
+    /// Lists the database of this connection, or all, with the latest deletion of each name.
+    pub(crate) async fn list_deletions(&self) -> Result<HeadPage> {
+        let request = ListHeadsRequest {
+            name: Some(self.name.to_string()).filter(|name| !name.is_empty()),
+            partition_number: 1,
+            partition_count: 1,
+            token_checksum: None,
+            deletion_checksums: DeletionChecksums::with_capacity(0).to_bytes(),
+        };
+        self.list_heads(&request).await
+    }
+
     /// Returns every database that the token reaches.
     pub(crate) async fn list_databases(&self) -> Result<Vec<DatabaseRecord>> {
         let (mut databases, mut next_after) = (Vec::new(), Some(String::new()));
@@ -318,16 +418,23 @@ impl Connection {
         Ok(databases)
     }
 
-    /// Returns a page with the cluster's id and its tokens. Its partition is so small that it has almost no database.
+    /// Returns a page with the cluster's id and, if the catalog has answered, its tokens.
     pub(crate) async fn export_tokens(&self) -> Result<HeadPage> {
-        let request = ListHeadsRequest {
-            name: None,
-            partition_number: 1,
-            partition_count: u32::MAX,
-            token_checksum: Some(0),
-            ..ListHeadsRequest::default()
+        self.list_heads(&ListHeadsRequest { token_checksum: Some(0), ..build_catalog_request() }).await
+    }
+
+    /// Like [`Self::export_tokens`], but waits for a region that reaches the catalog.
+    pub(crate) async fn export_current_tokens(&self) -> Result<HeadPage, RequestError> {
+        let send = |client: Client| async move {
+            loop {
+                let request = ListHeadsRequest { token_checksum: Some(0), ..build_catalog_request() };
+                match client.list_heads(request).await? {
+                    page if page.catalog_time_ms.is_some() => return Ok(page),
+                    _ => sleep(RETRY_DELAY).await,
+                }
+            }
         };
-        self.list_heads(&request).await
+        self.send_request(send).await
     }
 
     fn observe_home_region(&self, name: &str, home_region: &str) {

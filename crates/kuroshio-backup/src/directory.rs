@@ -40,8 +40,12 @@ impl Directory {
     }
 
     /// Fails at an empty mount point. The open file keeps its volume mounted.
-    fn open_manifest(&self) -> io::Result<File> {
-        File::open(self.path.join(ORIGIN_NAME)).or_else(|_| File::open(self.path.join(MANIFEST_NAME)))
+    fn open_manifest(&self) -> Result<File> {
+        let path = self.path.join(MANIFEST_NAME);
+        match File::open(self.path.join(ORIGIN_NAME)).or_else(|_| File::open(&path)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(MissingSubdirectory(path).into()),
+            result => Ok(result?),
+        }
     }
 
     /// Returns whether the complete backup `backup_id` has its subdirectory.
@@ -56,14 +60,13 @@ impl Directory {
         self.create_subdirectory()
     }
 
-    /// Runs `access` while the subdirectory is open, which keeps its volume mounted.
-    fn access_subdirectory<T>(&self, access: impl FnOnce(&Path, &File) -> io::Result<T>) -> Result<T> {
-        let path = self.get_subdirectory_path()?;
-        match File::open(&path).and_then(|subdirectory| access(&path, &subdirectory)) {
+    /// Runs `access` while the directory `path` is open, which keeps its volume mounted.
+    fn access_subdirectory<T>(&self, path: &Path, access: impl FnOnce(&File) -> io::Result<T>) -> Result<T> {
+        match File::open(path).and_then(|subdirectory| access(&subdirectory)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                let is_replaced = self.path.join(ORIGIN_NAME).exists() && !path.exists();
+                let is_replaced = self.open_manifest().is_ok_and(|_manifest| !path.exists());
                 ensure!(!is_replaced, "{} is missing; the backup was replaced or is damaged", path.display());
-                Err(MissingSubdirectory(path).into())
+                Err(MissingSubdirectory(path.into()).into())
             }
             result => Ok(result?),
         }
@@ -72,21 +75,18 @@ impl Directory {
     /// Calls `read` with the path of the file `name`. Returns `None` if its directory exists and lacks it.
     pub fn read_file<T>(&self, name: &str, read: impl FnOnce(PathBuf) -> io::Result<T>) -> Result<Option<T>> {
         let path = self.path.join(name);
-        let read_existing_file = || match read(path.clone()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        let parent_path = self.get_subdirectory_path().unwrap_or_else(|_| path.with_file_name(""));
+        self.access_subdirectory(&parent_path, |_| match read(path) {
+            // An open directory can still be renamed or detached.
+            Err(error) if error.kind() == ErrorKind::NotFound => fs::metadata(&parent_path).map(|_| None),
             result => result.map(Some),
-        };
-        if self.backup_id.is_some() {
-            return self.access_subdirectory(|_, _| read_existing_file());
-        }
-        let _parent = File::open(path.with_file_name(""))?;
-        Ok(read_existing_file()?)
+        })
     }
 
     /// Returns false, and changes nothing, if the file exists with another content and `overwrites` is false.
     pub fn write_file(&self, name: &str, content: &[u8], overwrites: bool) -> Result<bool> {
-        let path = self.path.join(name);
-        self.access_subdirectory(|subdirectory_path, subdirectory| {
+        let (path, subdirectory_path) = (self.path.join(name), &self.get_subdirectory_path()?);
+        self.access_subdirectory(subdirectory_path, |subdirectory| {
             let parent = File::open(path.with_file_name(""))?;
             let mut file = tempfile::Builder::new()
                 .permissions(Permissions::from_mode(0o666))

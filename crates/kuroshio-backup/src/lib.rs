@@ -28,6 +28,7 @@ mod selection;
 mod settings;
 mod snapshot;
 mod sole_source;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod tokens;

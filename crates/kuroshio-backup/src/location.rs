@@ -4,8 +4,8 @@
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -51,18 +51,34 @@ struct Bucket {
     /// It has no read timeout, which would include the whole upload.
     writer: Box<dyn ObjectStore>,
     upload_limiter: UploadLimiter,
+    /// Whether the server has answered with `NoSuchKey`. A 404 without a body then comes from a proxy.
+    has_error_codes: AtomicBool,
+    /// The object that was read or written last.
+    known_name: Mutex<Option<String>>,
 }
 
 fn find_status_code(error: &anyhow::Error) -> Option<u16> {
     error.chain().find_map(|cause| Some(cause.downcast_ref::<RetryError>()?.status()?.as_u16()))
 }
 
-/// Returns whether a read has found no object. A proxy without a backend, or a server without the bucket, also answers with
-/// 404, but with another body.
-fn is_absence(error: &object_store::Error) -> bool {
-    let object_store::Error::NotFound { source, .. } = error else { return false };
-    let body = source.downcast_ref::<RetryError>().and_then(RetryError::body).unwrap_or_default();
-    body.is_empty() || body.contains("<Code>NoSuchKey</Code>")
+impl Bucket {
+    /// Returns whether a read has found no object. A proxy without a backend, or a server without the bucket, also answers with
+    /// 404, but with another body or none. See [`Location::find_object`] for the latter.
+    fn is_absence(&self, error: &object_store::Error) -> bool {
+        let object_store::Error::NotFound { source, .. } = error else { return false };
+        let body = source.downcast_ref::<RetryError>().and_then(RetryError::body).unwrap_or_default();
+        let has_code = body.contains("<Code>NoSuchKey</Code>");
+        let had_codes = self.has_error_codes.fetch_or(has_code, Ordering::Relaxed);
+        has_code || body.is_empty() && !had_codes
+    }
+
+    async fn require_object(&self, name: &str) -> object_store::Result<()> {
+        let options = GetOptions { if_none_match: Some("*".into()), ..GetOptions::default() };
+        match self.reader.get_opts(&name.into(), options).await {
+            Ok(_) | Err(object_store::Error::NotModified { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
 }
 
 /// Returns whether the same request may succeed later.
@@ -149,20 +165,56 @@ impl Location {
     }
 
     pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
-        self.retry_request(format!("cannot read {self}/{name}"), || self.probe_object(name)).await
+        let send_request = || async { Ok(self.probe_object(name).await?.then_some(())) };
+        Ok(self.find_object(name, send_request).await?.is_some())
     }
 
     /// Returns `None` if there is no such object. The result is shorter than `range` if the object ends within it.
     pub(crate) async fn read_bytes(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
-        self.retry_request(format!("cannot read {self}/{name}"), || self.get_object(name, range.clone()))
-            .await
+        self.find_object(name, || self.get_object(name, range.clone())).await
     }
 
     /// Returns false, and changes nothing, if `mode` is `Create` and the object exists with another content.
     pub(crate) async fn write_bytes(&self, name: &str, content: Vec<u8>, mode: PutMode) -> Result<bool> {
         let content = Bytes::from(content);
         let send_request = || self.put_object(name, content.clone(), mode.clone());
-        self.retry_request(format!("cannot write {self}/{name}"), send_request).await
+        let result = self.retry_request(format!("cannot write {self}/{name}"), send_request).await;
+        result.inspect(|_| self.set_known_name(name))
+    }
+
+    fn set_known_name(&self, name: &str) {
+        if let Store::Bucket(bucket) = &self.store {
+            *bucket.known_name.lock().unwrap() = Some(name.into());
+        }
+    }
+
+    /// Reads the object `name` with `send_request`. A 404 without a body may be an outage, so it counts only if it is repeated
+    /// after the server has served another object.
+    async fn find_object<T, Attempt: Future<Output = Result<Option<T>>>>(
+        &self,
+        name: &str,
+        send_request: impl Fn() -> Attempt,
+    ) -> Result<Option<T>> {
+        let failure_message = format!("cannot read {self}/{name}");
+        let has_error_codes =
+            matches!(&self.store, Store::Bucket(bucket) if bucket.has_error_codes.load(Ordering::Relaxed));
+        let mut object = self.retry_request(failure_message.clone(), &send_request).await?;
+        if object.is_none()
+            && !has_error_codes
+            && let Store::Bucket(bucket) = &self.store
+            && bucket.known_name.lock().unwrap().is_some()
+        {
+            let require_known_object = || async {
+                let name = bucket.known_name.lock().unwrap().clone().unwrap_or_default();
+                match bucket.has_error_codes.load(Ordering::Relaxed) {
+                    true => Ok(()),
+                    false => Ok(bucket.require_object(&name).await?),
+                }
+            };
+            self.retry_request(failure_message.clone(), require_known_object).await?;
+            object = self.retry_request(failure_message, &send_request).await?;
+        }
+        Ok(object.inspect(|_| self.set_known_name(name)))
     }
 
     async fn probe_object(&self, name: &str) -> Result<bool> {
@@ -173,14 +225,10 @@ impl Location {
                 });
                 Ok(metadata.await?.is_some())
             }
-            Store::Bucket(bucket) => {
-                let options = GetOptions { if_none_match: Some("*".into()), ..GetOptions::default() };
-                match bucket.reader.get_opts(&name.into(), options).await {
-                    Ok(_) | Err(object_store::Error::NotModified { .. }) => Ok(true),
-                    Err(error) if is_absence(&error) => Ok(false),
-                    Err(error) => Err(error.into()),
-                }
-            }
+            Store::Bucket(bucket) => match bucket.require_object(name).await {
+                Err(error) if bucket.is_absence(&error) => Ok(false),
+                result => Ok(result.map(|()| true)?),
+            },
         }
     }
 
@@ -195,7 +243,7 @@ impl Location {
             Store::Bucket(bucket) => {
                 let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
                 match async { bucket.reader.get_opts(&name.into(), options).await?.bytes().await }.await {
-                    Err(error) if is_absence(&error) => Ok(None),
+                    Err(error) if bucket.is_absence(&error) => Ok(None),
                     result => Ok(Some(result?)),
                 }
             }
@@ -290,5 +338,11 @@ fn open_bucket(path: &str) -> Result<Store> {
         anyhow::Ok(Box::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
     };
     let (reader, writer) = (build_store(READ_TIMEOUT)?, build_store(UNLIMITED_TIMEOUT)?);
-    Ok(Store::Bucket(Arc::new(Bucket { reader, writer, upload_limiter: UploadLimiter::default() })))
+    Ok(Store::Bucket(Arc::new(Bucket {
+        reader,
+        writer,
+        upload_limiter: UploadLimiter::default(),
+        has_error_codes: false.into(),
+        known_name: Mutex::default(),
+    })))
 }

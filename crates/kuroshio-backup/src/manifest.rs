@@ -22,6 +22,7 @@ use crate::deletion::{Deletion, Evidence};
 use crate::feed_object::FeedObject;
 use crate::location::is_transient;
 use crate::object::{ObjectDirectory, ObjectName};
+use crate::reader::ForeignChanges;
 use crate::receipt::Receipt;
 use crate::record::{Progress, Record};
 use crate::settings::SettingsChange;
@@ -35,6 +36,11 @@ pub(crate) const ORIGIN_NAME: &str = "origin.json";
 const FORMAT_VERSION: u32 = 4;
 /// The version of a backup without records of deletions. A cluster of version 7 lists none, so its release reads its backups.
 const BASE_FORMAT_VERSION: u32 = 3;
+
+/// The error of a process that has begun a backup in an empty location, and was not the first to store its manifest.
+#[derive(Debug, thiserror::Error)]
+#[error("another process has created a backup in {0} meanwhile")]
+pub(crate) struct ConcurrentCreation(String);
 
 /// The databases that a backup holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,8 +202,14 @@ impl Manifest {
         if manifest.has_objects() || location.has_subdirectory(&manifest.backup_id).await? {
             let directory = manifest.open_objects(location);
             let find_end = async {
-                manifest.adopt_objects(&directory, target).await?;
-                directory.require_feed_end(manifest.feed.object_count).await
+                // The second search corrects a false absence. A concurrent process could keep further ones going for ever.
+                for _ in 0..2 {
+                    manifest.adopt_objects(&directory, target).await?;
+                    if directory.require_feed_end(manifest.feed.object_count).await? {
+                        break;
+                    }
+                }
+                Ok(())
             };
             match find_end.await {
                 Err(error) if target.is_some() && !is_transient(&error) => {
@@ -241,12 +253,11 @@ impl Manifest {
     }
 
     /// Counts the objects that follow the counted ones. In the backup of one database, those after `target` are not read.
-    /// Returns whether one has begun or ended a chain.
     pub(crate) async fn adopt_objects(
         &mut self,
         directory: &ObjectDirectory,
         target: Option<RestorePoint>,
-    ) -> Result<bool> {
+    ) -> Result<ForeignChanges> {
         while (1..=2).contains(&self.format_version)
             && let changes = &mut self.get_chain_mut(ChainId::SOLE)?.settings_changes
             && let Some(object) =
@@ -254,17 +265,16 @@ impl Manifest {
         {
             changes.extend(object.elements);
         }
-        let mut has_other_chains = false;
+        let mut changes = ForeignChanges::default();
         while (self.get_sole_chain().zip(target)).is_none_or(|(chain, target)| {
             target.has_reached(chain.last_point.sequence + 1, chain.get_time_range().end)
         }) && let Some(object) = directory.find_feed_object(self.feed.object_count).await?
         {
-            has_other_chains |=
-                object.records.iter().any(|record| matches!(record, Record::Begin(..) | Record::End { .. }));
+            object.records.iter().for_each(|record| changes.add_record(self, record));
             let name = ObjectName::Feed(self.feed.object_count);
             self.add_feed_object(object).with_context(|| directory.describe_damage(name))?;
         }
-        Ok(has_other_chains)
+        Ok(changes)
     }
 
     pub(crate) fn add_feed_object(&mut self, object: FeedObject) -> Result<()> {
@@ -412,10 +422,11 @@ impl Manifest {
         if !self.has_origin() {
             location.write_bytes(ORIGIN_NAME, content.clone(), PutMode::Create).await?;
         }
-        self.format_version = format_version;
+        let is_creation = std::mem::replace(&mut self.format_version, format_version) == 0;
         let origin = read_manifest(location, ORIGIN_NAME).await?;
         let origin =
             origin.with_context(|| format!("the backup was deleted: {location}/{ORIGIN_NAME} is missing"))?;
+        ensure!(origin.backup_id == self.backup_id || !is_creation, ConcurrentCreation(location.to_string()));
         ensure!(
             origin.backup_id == self.backup_id,
             "another process has written a backup to {location} meanwhile"

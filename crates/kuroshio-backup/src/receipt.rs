@@ -69,8 +69,8 @@ impl ObjectDirectory {
         self.find_element(ObjectName::Receipt(index)).await.unwrap_or(0)
     }
 
-    /// Fails if the feed object `index` does not exist, although it was written.
-    pub async fn require_feed_end(&self, index: u64) -> Result<()> {
+    /// Fails if the feed object `index` does not exist, although it was written. Returns false if it exists after all.
+    pub async fn require_feed_end(&self, index: u64) -> Result<bool> {
         let has_object = async |name| self.location.has_object(&self.build_path(name)).await;
         let distances = (1..=MAX_PROBE_DISTANCE)
             .filter(|&distance| distance <= DENSE_PROBE_DISTANCE || distance.is_power_of_two());
@@ -80,6 +80,6 @@ impl ObjectDirectory {
         // A concurrent process may have written it since the caller's read.
         let name = ObjectName::Feed(index);
         ensure!(!was_written || has_object(name).await?, self.describe_absence(name));
-        Ok(())
+        Ok(!was_written)
     }
 }

@@ -5,6 +5,7 @@
 //! a purge in the feed is repeated before its window is written.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,12 +15,14 @@ use kuroshio_proto::transfer::{
     ExportedOutcome, HORIZON_MARGIN_MS, parse_erasure_change, parse_purge_change, parse_request_key,
 };
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::time::timeout;
 
 use crate::chain::validate_succession;
 use crate::load::{Load, fetch_skipped_count};
 use crate::object::ObjectName;
-use crate::{Chain, Point, Restorer};
+use crate::stall::{StallDetector, StallFlag};
+use crate::{Chain, Connection, FAILOVER_DELAY, Point, Restorer};
 
 pub(crate) const PREFETCHED_OBJECT_COUNT: usize = 8;
 /// The memory that the prefetched pages and the bundles of a large snapshot take.
@@ -72,6 +75,7 @@ pub(crate) async fn restore_chain(
     definition: DatabaseDefinition,
     events: mpsc::Receiver<Result<FeedPart>>,
     window_bytes: usize,
+    (stall_detector, stall_flag): (StallDetector, StallFlag),
 ) -> Result<Point> {
     let target = restorer.target.unwrap_or(RestorePoint::Sequence(chain.last_point.sequence));
     ensure!(
@@ -81,6 +85,7 @@ pub(crate) async fn restore_chain(
     );
     let connection =
         restorer.connection.with_name(definition.name.as_str()).route_through(&definition.home_region).await;
+    let connection = connection.with_stall_detector(stall_detector);
     // Under the name of the source, the shard continues above the source's numbers.
     let skipped_count = match definition.name == chain.database {
         true => 0,
@@ -97,7 +102,13 @@ pub(crate) async fn restore_chain(
     .await?;
     let mut restore = Restore { load };
     let fill_database = async {
-        restore.load_snapshot(&restorer, &chain).await?;
+        // The tokens then record their source, for the next run if this one is interrupted.
+        if let Some(tokens) = restorer.tokens.as_ref().filter(|tokens| tokens.has_tombstone(&chain)) {
+            tokens.rebind_tokens(&connection, &chain, restore.load.fetch_incarnation().await?, false).await?;
+        }
+        let memory = reserve_snapshot_memory(&restorer.snapshot_memory, &connection, &chain).await?;
+        let load_snapshot = restore.load_snapshot(&restorer, &chain);
+        stall_flag.run_with_permit(&restorer.snapshot_memory, memory, load_snapshot).await?;
         let (point, feed_horizon_ms) = restore.replay_feed(&chain, target, events, window_bytes).await?;
         let time_ms = match chain.leading_time_ms == Some(point.time_ms) && chain.snapshot_horizon_ms > 0 {
             true => point.time_ms.min(restore.load.get_start_time_ms()),
@@ -108,7 +119,7 @@ pub(crate) async fn restore_chain(
         restore.wait_for_clock(horizon_s * 1000).await?;
         // A later run skips a complete database, and could not tell it from that of another tenant.
         if let Some(tokens) = &restorer.tokens {
-            tokens.rebind_tokens(&connection, &chain, restore.load.fetch_incarnation().await?).await?;
+            tokens.rebind_tokens(&connection, &chain, restore.load.fetch_incarnation().await?, true).await?;
         }
         anyhow::Ok((point, horizon_s.try_into()?))
     };
@@ -118,6 +129,27 @@ pub(crate) async fn restore_chain(
             Ok(()) => Err(error),
             Err(_) => Err(error.context(format!("database {:?} remains incomplete", definition.name))),
         },
+    }
+}
+
+/// A stalled database releases its memory, so one that has stalled while it waited must not read its pages.
+async fn reserve_snapshot_memory<'a>(
+    memory: &'a Semaphore,
+    connection: &Connection,
+    chain: &Chain,
+) -> Result<SemaphorePermit<'a>> {
+    let size_bytes = chain.snapshot.size_bytes.min(MAX_SNAPSHOT_MEMORY_BYTES) as u32;
+    loop {
+        if let Ok(permit) = memory.try_acquire_many(size_bytes) {
+            return Ok(permit);
+        }
+        let permit = memory.acquire_many(size_bytes).await?;
+        let mut describe_database = pin!(connection.describe_database());
+        if timeout(FAILOVER_DELAY, &mut describe_database).await.is_ok() {
+            return Ok(permit);
+        }
+        drop(permit);
+        describe_database.await?;
     }
 }
 
@@ -147,8 +179,6 @@ impl Restore {
     }
 
     async fn load_snapshot(&mut self, restorer: &Restorer, chain: &Chain) -> Result<()> {
-        let memory_bytes = chain.snapshot.size_bytes.min(MAX_SNAPSHOT_MEMORY_BYTES);
-        let _memory = restorer.snapshot_memory.acquire_many(memory_bytes as u32).await?;
         let read_page = |index| {
             let (directory, name) = (restorer.directory.clone(), ObjectName::Snapshot(chain.id, index));
             tokio::spawn(async move { directory.read_page(name).await })

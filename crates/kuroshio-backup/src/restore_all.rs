@@ -1,17 +1,60 @@
 //! Restores the databases of a backup in groups.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::stream::{self, StreamExt};
-use kuroshio_client::DatabaseDefinition;
+use kuroshio_client::{DatabaseDefinition, Survive};
 use kuroshio_progress::print_notice;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::sleep;
 
+use crate::connection::RETRY_DELAY;
+use crate::restore_group::GroupMember;
 use crate::tokens::import_tokens;
 use crate::{Chain, Manifest, Restorer};
 
 const GROUP_LENGTH: usize = 256;
+/// A group whose unfinished databases are stalled does not count.
 const CONCURRENT_GROUP_COUNT: usize = 4;
+/// The unfinished restores with one placement. It limits the requests that are repeated during the outage of a region.
+const MAX_PLACEMENT_RESTORE_COUNT: usize = 2 * GROUP_LENGTH * CONCURRENT_GROUP_COUNT;
+
+/// The databases whose restores have not begun.
+struct GroupQueue<'a> {
+    members: Vec<GroupMember<'a>>,
+    group_permits: Arc<Semaphore>,
+    /// By home region, and whether the database survives its loss.
+    placement_permits: HashMap<(String, bool), Arc<Semaphore>>,
+    /// The total time for which it may still wait for `placement_permits`.
+    remaining_timeout: Duration,
+}
+
+impl<'a> GroupQueue<'a> {
+    /// Returns `None` once `members` is empty, or `remaining_timeout` has elapsed.
+    async fn take_group(&mut self) -> Option<(Vec<GroupMember<'a>>, OwnedSemaphorePermit)> {
+        let group_permit = self.group_permits.clone().acquire_owned().await.ok()?;
+        while !self.members.is_empty() {
+            let acquire_permit = |member: &mut GroupMember<'_>| {
+                let DatabaseDefinition { home_region, survive, .. } = &member.definition;
+                let permits = (self.placement_permits)
+                    .entry((home_region.clone(), *survive == Some(Survive::Region)))
+                    .or_insert_with(|| Semaphore::new(MAX_PLACEMENT_RESTORE_COUNT).into());
+                member.permit = permits.clone().try_acquire_owned().ok();
+                member.permit.is_some()
+            };
+            let group = Vec::from_iter(self.members.extract_if(.., acquire_permit).take(GROUP_LENGTH));
+            if !group.is_empty() {
+                return Some((group, group_permit));
+            }
+            self.remaining_timeout = self.remaining_timeout.checked_sub(RETRY_DELAY)?;
+            sleep(RETRY_DELAY).await;
+        }
+        None
+    }
+}
 
 /// The result of [`Restorer::restore_all`].
 #[derive(Debug, Default)]
@@ -36,9 +79,9 @@ impl RestoreSummary {
 impl Restorer {
     /// Restores every database that existed at the target, under its name, unless the cluster has a complete one of that name.
     /// So a second call continues an interrupted one. One database's failure does not stop the others.
-    pub async fn restore_all(
+    pub async fn restore_all<'a>(
         &self,
-        manifest: &Manifest,
+        manifest: &'a Manifest,
         override_placement: impl Fn(DatabaseDefinition) -> DatabaseDefinition,
     ) -> Result<RestoreSummary> {
         if self.target.is_some() && !manifest.has_all_deletions && manifest.get_sole_chain().is_none() {
@@ -71,13 +114,22 @@ impl Restorer {
             chains.iter().for_each(|chain| manifest.warn_of_chain_end(&chain.database));
         }
         chains.sort_unstable_by_key(|chain| chain.id);
-        let build_definition =
-            |chain: &Chain| override_placement(chain.build_definition(&chain.database, self.target));
-        let groups = stream::iter(chains.chunks(GROUP_LENGTH)).map(|chains| {
-            let restores = chains.iter().map(|&chain| (chain, build_definition(chain))).collect();
-            async move { chains.iter().zip(self.restore_group(restores).await) }
+        let build_member = |&chain: &&'a Chain| {
+            let definition = override_placement(chain.build_definition(&chain.database, self.target));
+            GroupMember { chain, definition, permit: None }
+        };
+        let mut queue = GroupQueue {
+            members: chains.iter().map(build_member).collect(),
+            group_permits: Semaphore::new(CONCURRENT_GROUP_COUNT).into(),
+            placement_permits: HashMap::new(),
+            remaining_timeout: self.connection.get_request_timeout(),
+        };
+        let groups = stream::unfold(&mut queue, async |queue| Some((queue.take_group().await?, queue)));
+        let groups = groups.map(async |(members, permit)| {
+            let chains = Vec::from_iter(members.iter().map(|member| member.chain));
+            chains.into_iter().zip(self.restore_group(members, Some(permit)).await)
         });
-        let mut results = groups.buffer_unordered(CONCURRENT_GROUP_COUNT).flat_map(stream::iter);
+        let mut results = Box::pin(groups.buffer_unordered(usize::MAX).flat_map(stream::iter));
         while let Some((chain, result)) = results.next().await {
             match result {
                 Ok(_) => summary.restored_count += 1,
@@ -88,6 +140,11 @@ impl Restorer {
                 summary.restored_count,
                 chains.len()
             ));
+        }
+        drop(results);
+        for GroupMember { chain, definition, .. } in queue.members {
+            let error = anyhow!("the restores in its home region {:?} are stalled", definition.home_region);
+            summary.record_failure(&chain.database, &error);
         }
         // They come last, so that no client with a prefix scope creates a name before it is restored.
         if let Some(tokens) = &self.tokens {

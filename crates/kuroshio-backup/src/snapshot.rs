@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::chain::ChainId;
 use crate::object::{ObjectDirectory, ObjectName};
+use crate::stall::StallFlag;
 use crate::{Connection, ObjectSeries};
 
 /// Each holds one page of at most 4 MiB.
@@ -30,6 +31,7 @@ struct Scan {
     chain: ChainId,
     start_sequence: u64,
     page_permits: Arc<Semaphore>,
+    stall_flag: StallFlag,
     next_index: AtomicU64,
 }
 
@@ -53,13 +55,15 @@ pub(crate) struct Snapshot {
     pub end_time: Instant,
 }
 
-/// Stores every key and exported request id as of `start_sequence` or later. Each page takes one of `page_permits`.
+/// Stores every key and exported request id as of `start_sequence` or later. Each page takes one of `page_permits`,
+/// except while `stall_flag` is set.
 pub(crate) async fn write_snapshot(
     connection: Connection,
     directory: ObjectDirectory,
     chain: ChainId,
     start_sequence: u64,
     page_permits: Arc<Semaphore>,
+    stall_flag: StallFlag,
 ) -> Result<Snapshot> {
     let scan = Arc::new(Scan {
         connection,
@@ -67,6 +71,7 @@ pub(crate) async fn write_snapshot(
         chain,
         start_sequence,
         page_permits,
+        stall_flag,
         next_index: AtomicU64::new(0),
     });
     let (mut series, mut positions, mut horizon_ms) = (ObjectSeries::default(), BTreeSet::new(), 0);
@@ -91,9 +96,44 @@ pub(crate) async fn write_snapshot(
     Ok(Snapshot { series, positions, horizon_ms, end_time: Instant::now() })
 }
 
+/// Returns once the scan of `chain`, which another process has begun, has stored no page for `idle_timeout`.
+pub(crate) async fn wait_for_idle_scan(
+    directory: ObjectDirectory,
+    chain: ChainId,
+    idle_timeout: Duration,
+) -> Result<()> {
+    let (mut page_count, mut previous_count) = (0, None);
+    loop {
+        let mut step = 1;
+        while step > 0 {
+            let path = directory.build_path(ObjectName::Snapshot(chain, page_count + step - 1));
+            match directory.location.has_object(&path).await? {
+                true => (page_count, step) = (page_count + step, step * 2),
+                false => step /= 2,
+            }
+        }
+        if previous_count.replace(page_count) == Some(page_count) {
+            return Ok(());
+        }
+        tokio::time::sleep(idle_timeout).await;
+    }
+}
+
 impl Scan {
     async fn copy_page(self: Arc<Self>, range: KeyRange) -> Result<ScannedPage> {
-        let _permit = self.page_permits.acquire().await?;
+        loop {
+            self.stall_flag.wait_for_state(false).await;
+            let permit = self.page_permits.acquire().await?;
+            if !self.stall_flag.is_stalled() {
+                return self
+                    .stall_flag
+                    .run_with_permit(&self.page_permits, permit, self.transfer_page(range))
+                    .await;
+            }
+        }
+    }
+
+    async fn transfer_page(&self, range: KeyRange) -> Result<ScannedPage> {
         let page_read = RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false };
         let mut request = ReadRequest { ranges: vec![page_read.clone()], ..ReadRequest::default() };
         let has_request_ids = parse_request_key(&page_read.range.start).is_some();

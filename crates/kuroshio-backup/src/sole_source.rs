@@ -47,6 +47,18 @@ pub(crate) async fn open_manifest(
     Ok((manifest, prefetch.map(|(_, queue)| queue)))
 }
 
+/// Returns the manifest in `location` if its database was deleted in the cluster of `connection`.
+pub(crate) async fn find_deleted_source(connection: &Connection, location: &Location) -> Option<Manifest> {
+    let page = connection.list_deletions().await.ok()?;
+    let deleted_incarnation = page.deletions.first()?.incarnation;
+    let manifest = Manifest::load_for_extension(location).await.ok()??;
+    let chain = manifest.get_sole_chain()?;
+    let is_deleted = chain.database == connection.get_name()
+        && chain.get_settings(None).instance_id.starts_with(&format!("{}-", page.cluster_id))
+        && chain.get_incarnation()? <= deleted_incarnation;
+    is_deleted.then_some(manifest)
+}
+
 /// Starts `reader` before the oldest retained event, and returns that sequence number.
 async fn start_prefetch(
     connection: &Connection,

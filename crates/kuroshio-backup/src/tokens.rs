@@ -5,9 +5,11 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
 use kuroshio_catalog::{DatabaseScope, Incarnation, TokenRecord};
-use kuroshio_grpc::v1::{ExportedToken, ImportTokensRequest, ListHeadsRequest, Rebinding};
+use kuroshio_client::Client;
+use kuroshio_grpc::v1::{ExportedToken, ImportTokensRequest, Rebinding};
 use kuroshio_progress::print_notice;
-use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH};
+use kuroshio_proto::RequestError;
+use kuroshio_proto::transfer::MAX_TOKEN_PAGE_LENGTH;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::ChainState;
@@ -138,16 +140,9 @@ fn get_source_times_ms(chain: &Chain) -> RangeInclusive<u64> {
 
 /// Returns [`KeptTokens::creation_times_ms`] for the database of `connection`, or for all. It is empty before cluster version 8.
 async fn fetch_creation_times(connection: &Connection) -> Result<HashMap<(String, u64), u64>> {
-    let request = ListHeadsRequest {
-        name: Some(connection.get_name().to_owned()).filter(|name| !name.is_empty()),
-        partition_number: 1,
-        partition_count: 1,
-        token_checksum: None,
-        deletion_checksums: DeletionChecksums::with_capacity(0).to_bytes(),
-    };
-    let deletions = match connection.list_heads(&request).await {
+    let deletions = match connection.list_deletions().await {
         // The name has neither a database nor a tombstone.
-        Err(error) if request.name.is_some() && !is_retryable(&error) => Vec::new(),
+        Err(error) if !connection.get_name().is_empty() && !is_retryable(&error) => Vec::new(),
         page => page?.deletions,
     };
     let deletions = deletions.into_iter().filter(|deletion| deletion.creation_time_ms > 0);
@@ -187,9 +182,8 @@ impl KeptTokens {
         if let Some(damage) = &manifest.damage {
             bail!("--keep-tokens requires the revocations up to the end of the backup, but {damage}");
         }
-        let page = connection.export_tokens().await?;
+        let page = connection.export_current_tokens().await?;
         ensure!(page.token_checksum.is_some(), "--keep-tokens requires the admin token");
-        ensure!(page.catalog_time_ms.is_some(), "the catalog has not answered; run the command again");
         let instance_prefix = format!("{}-", page.cluster_id);
         let (is_same_cluster, has_tokens) = match (&manifest.scope, manifest.get_sole_chain()) {
             (Scope::All { cluster_id, has_tokens, .. }, _) => (*cluster_id == page.cluster_id, *has_tokens),
@@ -306,13 +300,21 @@ impl KeptTokens {
         is_bound_by_then && time_ms <= *times_ms.end() || !token.is_live && is_listed
     }
 
-    /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. Warns of the
-    /// name's other tokens.
+    /// Returns whether the cluster has the tombstone of the source of `chain`. The creation of the copy replaces that evidence.
+    pub(crate) fn has_tombstone(&self, chain: &Chain) -> bool {
+        let key = chain.get_incarnation().map(|incarnation| (chain.database.clone(), incarnation));
+        self.named_tokens.contains_key(&chain.database)
+            && key.is_some_and(|key| self.creation_times_ms.contains_key(&key))
+    }
+
+    /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. If `is_final`, it
+    /// also imports the name's other tokens, and warns of them.
     pub(crate) async fn rebind_tokens(
         &self,
         connection: &Connection,
         chain: &Chain,
         incarnation: u64,
+        is_final: bool,
     ) -> Result<()> {
         let name = &chain.database;
         let source_incarnation =
@@ -335,6 +337,9 @@ impl KeptTokens {
                 unbound_ids.remove(&token.record.id);
             }
         }
+        if !is_final {
+            (unbound_ids, other_tokens) = Default::default();
+        }
         for id in unbound_ids {
             print_notice!(
                 "warning: token {id} may be of another database named {name:?}, and does not reach the restored one"
@@ -348,6 +353,21 @@ impl KeptTokens {
     }
 }
 
+/// Sends `request`, and after a refusal again without `source_time_ms`. A gateway of protocol version 7 does not know that field,
+/// and no cluster with such a gateway stores it.
+async fn send_import<Call: Future<Output = Result<(), RequestError>>>(
+    request: &ImportTokensRequest,
+    send: impl Fn(ImportTokensRequest) -> Call,
+) -> Result<(), RequestError> {
+    match (send(request.clone()).await, request.rebinding.clone()) {
+        (Err(RequestError::Invalid(_)), Some(rebinding @ Rebinding { source_time_ms: 1.., .. })) => {
+            let rebinding = Some(Rebinding { source_time_ms: 0, ..rebinding });
+            send(ImportTokensRequest { rebinding, ..request.clone() }).await
+        }
+        (result, _) => result,
+    }
+}
+
 pub(crate) async fn import_tokens(
     connection: &Connection,
     tokens: &[ExportedToken],
@@ -355,7 +375,38 @@ pub(crate) async fn import_tokens(
 ) -> Result<()> {
     for tokens in tokens.chunks(MAX_TOKEN_PAGE_LENGTH) {
         let request = &ImportTokensRequest { tokens: tokens.to_vec(), rebinding: rebinding.clone() };
-        connection.send_request(|client| async move { client.import_tokens(request.clone()).await }).await?;
+        let send = |client: Client| async move {
+            send_import(request, |request| client.import_tokens(request)).await
+        };
+        connection.send_request(send).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use kuroshio_proto::InvalidRequest;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn import_omits_the_source_time_only_if_the_gateway_refuses_it() {
+        let rebinding =
+            Rebinding { name: "game".into(), source_incarnation: 0, incarnation: 1, source_time_ms: 5 };
+        let request = ImportTokensRequest { tokens: Vec::new(), rebinding: Some(rebinding.clone()) };
+        for (knows_field, source_time_ms) in [(false, 0), (true, 5)] {
+            let accepted = &Cell::new(None);
+            let send = |request: ImportTokensRequest| async move {
+                if request.rebinding.as_ref().unwrap().source_time_ms > 0 && !knows_field {
+                    return Err(InvalidRequest::new("Rebinding has the unknown field 4").into());
+                }
+                accepted.set(request.rebinding);
+                Ok(())
+            };
+            send_import(&request, send).await.unwrap();
+            assert_eq!(accepted.take(), Some(Rebinding { source_time_ms, ..rebinding.clone() }));
+        }
+    }
 }

@@ -6,14 +6,15 @@ use anyhow::Result;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{ChangesRequest, FeedEvent, FeedPosition, RequestError, Unknown, UnknownReason};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::{self, AbortHandle};
 use tokio::time::Instant;
 
-use crate::Connection;
-use crate::chain::{ChainId, validate_succession};
+use crate::chain::{ChainId, ChainState, validate_succession};
 use crate::record::Record;
 use crate::settings::SourceSettings;
 use crate::snapshot::Snapshot;
+use crate::{Connection, Manifest};
 
 /// Aborts its task when it is dropped.
 pub(super) struct TaskGuard(pub AbortHandle);
@@ -45,18 +46,50 @@ pub(super) struct Cursor {
     pub settings: Option<SourceSettings>,
     /// See [`crate::Chain::absent_at_ms`].
     pub absent_at_ms: u64,
+    /// The start of the last complete listing that lacked the database, or omitted it.
+    pub absent_at: Option<Instant>,
+    /// The time at which it was built from the records of another process. A listing from before then may be of an earlier database.
+    pub replaced_at: Option<Instant>,
     /// The start of the latest pass that has listed the name.
     pub listed_at: Option<Instant>,
     /// The head of that pass, if a leader has answered.
     pub head: Option<Head>,
     /// The start of the consecutive attempts that have failed.
     pub failing_since: Option<Instant>,
-    /// A fetch of events, or the confirmation of a deletion.
+    /// A fetch of events, the confirmation of a deletion, or the wait for `foreign_scan`.
     pub task: Option<TaskGuard>,
     pub chain: Option<OpenChain>,
+    /// An unfinished chain of another process, until its scan is idle. A second `Begin` would remove it.
+    pub foreign_scan: Option<ChainId>,
 }
 
 impl Cursor {
+    /// Returns the cursor that continues after the records of `name` in `manifest`, unless those end with a deletion.
+    pub fn from_manifest(manifest: &Manifest, name: &str) -> Option<Self> {
+        let chains = manifest.iter_named_chains(name);
+        let last_chain = (chains.filter(|chain| !matches!(chain.state, ChainState::DeletedAtMs(_))))
+            .max_by_key(|chain| chain.generation);
+        let Some(chain) = last_chain else {
+            let names = &manifest.progress.lagging_names;
+            return names.binary_search_by(|other| other.as_str().cmp(name)).is_ok().then(Self::default);
+        };
+        Some(Self {
+            settings: Some(chain.get_settings(None).clone()),
+            absent_at_ms: chain.absent_at_ms,
+            chain: (chain.state == ChainState::Open)
+                .then(|| OpenChain::new(chain.id, chain.get_last_position())),
+            foreign_scan: (chain.state == ChainState::Scanning).then_some(chain.id),
+            ..Self::default()
+        })
+    }
+
+    /// Makes the scan release its permits while the database has no head. It keeps its position.
+    pub fn update_scan_permits(&mut self) {
+        let Some(scan) = self.chain.as_mut().and_then(|chain| chain.scan.as_mut()) else { return };
+        scan.is_stalled.send_replace(self.head.is_none());
+        scan.permit.take_if(|_| self.head.is_none());
+    }
+
     /// Returns the latest head that can be restored from the queued records.
     pub fn get_reached_head(&self) -> Option<Head> {
         self.chain.as_ref().filter(|chain| chain.scan.is_none())?.reached_head
@@ -74,6 +107,10 @@ pub(super) struct OpenChain {
 
 pub(super) struct ScanState {
     pub task: Option<TaskGuard>,
+    pub start_time: Instant,
+    /// One of the reader's `scan_permits`.
+    pub permit: Option<OwnedSemaphorePermit>,
+    pub is_stalled: watch::Sender<bool>,
     pub snapshot: Option<Snapshot>,
     /// The positions of the chain, as one range for each epoch.
     epochs: Vec<RangeInclusive<FeedPosition>>,
@@ -81,7 +118,14 @@ pub(super) struct ScanState {
 
 impl ScanState {
     pub fn new(start: FeedPosition, task: Option<TaskGuard>) -> Self {
-        Self { task, snapshot: None, epochs: vec![start..=start] }
+        Self {
+            task,
+            start_time: Instant::now(),
+            permit: None,
+            is_stalled: watch::Sender::new(false),
+            snapshot: None,
+            epochs: vec![start..=start],
+        }
     }
 
     pub fn add_position(&mut self, position: FeedPosition) {

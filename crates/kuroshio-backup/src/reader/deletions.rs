@@ -38,7 +38,7 @@ impl Reader {
         catalog_time_ms: Option<u64>,
     ) -> Result<()> {
         let listed_at_ms = catalog_time_ms.filter(|&time_ms| time_ms > 0).unwrap_or(u64::MAX);
-        let previous_time_ms = if self.has_all_deletions { self.catalog_time_ms } else { 0 };
+        let previous_time_ms = if self.has_all_deletions { self.get_coverage_time_ms() } else { 0 };
         for listed in deletions {
             let (name, previous) = (listed.name.as_str(), self.deletions.get(&listed.name));
             let absent_at_ms = self.cursors.get(name).map_or(u64::MAX, |cursor| cursor.absent_at_ms);

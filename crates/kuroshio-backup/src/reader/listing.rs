@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use kuroshio_grpc::v1::{DatabaseHead, HeadPage, ListHeadsRequest};
 use kuroshio_progress::print_notice;
 use kuroshio_proto::transfer::Partition;
+use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::Reader;
@@ -100,6 +101,7 @@ impl Reader {
             }
         }
         databases.into_iter().try_for_each(|database| self.update_cursor(database, start_time))?;
+        self.report_unserved_database(catalog_time_ms.is_some());
         if catalog_time_ms.is_some() || self.is_sole() {
             (self.complete_listed_at, self.listing_failing_since) = (Some(start_time), None);
             self.catalog_time_ms =
@@ -118,6 +120,7 @@ impl Reader {
         let (mut backlogs, mut unlisted_names) = (Vec::new(), Vec::new());
         for (name, cursor) in &mut self.cursors {
             match (cursor.head, &mut cursor.chain) {
+                _ if cursor.replaced_at > self.listed_at => {}
                 _ if cursor.listed_at != self.listed_at => {
                     if cursor.head.take().is_some() {
                         cursor.task = None;
@@ -136,6 +139,9 @@ impl Reader {
                     .push((head.position.sequence.saturating_sub(chain.position.sequence), name.clone())),
             }
         }
+        if !self.is_sole() {
+            self.cursors.values_mut().for_each(Cursor::update_scan_permits);
+        }
         unlisted_names.iter().for_each(|name| self.start_deletion_check(name));
         // A burst of requests would delay the commits. The longest backlogs need several pages, and so start first.
         backlogs.sort_unstable_by_key(|(event_count, name)| {
@@ -152,6 +158,18 @@ impl Reader {
         Ok(())
     }
 
+    /// Searches for another region if the latest listing lacks a head, or the catalog that all databases need.
+    fn report_unserved_database(&self, has_catalog: bool) {
+        let cursors = self.cursors.iter();
+        let unserved =
+            cursors.filter(|(_, cursor)| cursor.listed_at == self.listed_at && cursor.head.is_none());
+        match unserved.choose(&mut rand::rng()) {
+            Some((name, _)) => self.connection.with_name(name.clone()).start_region_search(),
+            None if !has_catalog && !self.is_sole() => self.connection.start_region_search(),
+            None => {}
+        }
+    }
+
     fn update_cursor(&mut self, database: DatabaseHead, listed_at: Instant) -> Result<()> {
         let position = database.position.as_deref().map(str::parse).transpose()?;
         let head = position.map(|position| Head {
@@ -163,6 +181,9 @@ impl Reader {
         let creation_time_ms = database.creation_time_ms.min(database.min_next_time_ms);
         let (record, settings) = SourceSettings::from_head(database);
         let (name, is_sole) = (Arc::<str>::from(record.name), self.is_sole());
+        if self.cursors.get(&name).is_some_and(|cursor| cursor.replaced_at > Some(listed_at)) {
+            return Ok(());
+        }
         let known_settings = self.cursors.get(&name).and_then(|cursor| cursor.settings.as_ref());
         // Without a head, the gateway's record may be stale.
         if let Some(head) = head
@@ -179,10 +200,18 @@ impl Reader {
             self.cursors.remove(&name);
             return Ok(());
         }
-        let cursor = self
-            .cursors
-            .entry(name)
-            .or_insert_with(|| Cursor { absent_at_ms: self.catalog_time_ms, ..Cursor::default() });
+        // Otherwise the last extension would not end while databases keep appearing.
+        if !self.cursors.contains_key(&name)
+            && self.last_extension_start.is_some_and(|start| self.complete_listed_at >= Some(start))
+        {
+            self.omission_time_ms.get_or_insert(self.catalog_time_ms);
+            return Ok(());
+        }
+        let cursor = self.cursors.entry(name).or_insert_with(|| Cursor {
+            absent_at_ms: self.catalog_time_ms,
+            absent_at: self.complete_listed_at,
+            ..Cursor::default()
+        });
         let had_head = cursor.head.is_some();
         (cursor.listed_at, cursor.head) = (Some(listed_at), head.filter(|_| !is_incomplete));
         let Some(head) = cursor.head else {

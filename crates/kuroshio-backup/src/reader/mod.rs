@@ -7,6 +7,7 @@
 mod cursor;
 mod deletions;
 mod listing;
+mod overlap;
 mod queue;
 mod tasks;
 
@@ -19,16 +20,18 @@ use kuroshio_grpc::v1::HeadPage;
 use kuroshio_progress::print_notice;
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{FeedEvent, FeedPosition};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::cursor::fetch_events;
 use self::cursor::{Cursor, OpenChain};
-use self::queue::QueueSender;
+use self::overlap::FIRST_FOREIGN_SCAN_TIMEOUT;
+pub(crate) use self::overlap::ForeignChanges;
 pub(crate) use self::queue::{Batch, RecordQueue};
+use self::queue::{Command, QueueSender};
 use self::tasks::{FETCH_PERMIT_COUNT, MAX_SCAN_COUNT, TaskOutput};
-use crate::chain::{ChainId, ChainState};
+use crate::chain::ChainId;
 use crate::deletion::Deletion;
 use crate::object::ObjectDirectory;
 use crate::record::{Progress, Record};
@@ -38,7 +41,7 @@ use crate::{Connection, Manifest, Scope};
 
 const SOLE_DATABASE_INTERVAL: Duration = Duration::from_secs(1);
 /// A commit is stored within two intervals. A longer one saves requests, because each then returns more events.
-const ALL_DATABASES_INTERVAL: Duration = Duration::from_secs(4);
+pub(crate) const ALL_DATABASES_INTERVAL: Duration = Duration::from_secs(4);
 /// The memory of the records of one feed object. A restore makes two requests per object and group of databases.
 const ALL_DATABASES_BATCH_BYTES: usize = 64 << 20;
 /// How often, and after which pause, the backup of one database asks whether the millisecond of its last commit has ended.
@@ -67,8 +70,14 @@ pub(crate) struct Reader {
     listed_at: Option<Instant>,
     /// The same, for a listing that lacks no database.
     complete_listed_at: Option<Instant>,
-    /// See [`Progress::catalog_time_ms`].
+    /// The catalog's time in that listing.
     catalog_time_ms: u64,
+    /// Once a listing from this time on is complete, new databases are omitted.
+    last_extension_start: Option<Instant>,
+    /// The `catalog_time_ms` before the first omission.
+    omission_time_ms: Option<u64>,
+    /// The time without a page after which the scan of another process is replaced.
+    foreign_scan_timeout: Duration,
     /// The latest deletion of each name.
     deletions: BTreeMap<String, Deletion>,
     /// Whether `deletions` lacks none from before `catalog_time_ms`.
@@ -77,6 +86,8 @@ pub(crate) struct Reader {
     /// The tokens of the latest listing, or at first those of the backup.
     tokens: BTreeMap<String, StoredToken>,
     has_unreported_progress: bool,
+    /// The time between the starts of two passes.
+    interval: Duration,
     next_pass_time: Instant,
     clock_poll_count: u32,
 }
@@ -89,28 +100,11 @@ impl Reader {
         manifest: &Manifest,
         retry_timeout: Duration,
     ) -> Self {
-        let mut cursors: BTreeMap<Arc<str>, _> = manifest
-            .progress
-            .lagging_names
-            .iter()
-            .map(|name| (name.as_str().into(), Cursor::default()))
+        let names =
+            manifest.chains.values().map(|chain| &chain.database).chain(&manifest.progress.lagging_names);
+        let cursors = names
+            .filter_map(|name| Some((name.as_str().into(), Cursor::from_manifest(manifest, name)?)))
             .collect();
-        let mut chains: Vec<_> = manifest
-            .chains
-            .values()
-            .filter(|chain| !matches!(chain.state, ChainState::DeletedAtMs(_)))
-            .collect();
-        chains.sort_by_key(|chain| chain.generation);
-        for chain in chains {
-            let cursor = Cursor {
-                settings: Some(chain.get_settings(None).clone()),
-                absent_at_ms: chain.absent_at_ms,
-                chain: (chain.state == ChainState::Open)
-                    .then(|| OpenChain::new(chain.id, chain.get_last_position())),
-                ..Cursor::default()
-            };
-            cursors.insert(chain.database.as_str().into(), cursor);
-        }
         let (queue, receiver) = QueueSender::new();
         Self {
             connection: connection.clone(),
@@ -130,6 +124,9 @@ impl Reader {
             listed_at: None,
             complete_listed_at: None,
             catalog_time_ms: manifest.progress.catalog_time_ms,
+            last_extension_start: None,
+            omission_time_ms: None,
+            foreign_scan_timeout: FIRST_FOREIGN_SCAN_TIMEOUT,
             deletions: (manifest.deletions.iter())
                 .filter_map(|(name, deletions)| Some((name.clone(), *deletions.last()?)))
                 .collect(),
@@ -137,6 +134,10 @@ impl Reader {
             token_checksum: 0,
             tokens: manifest.tokens.clone(),
             has_unreported_progress: false,
+            interval: match manifest.scope {
+                Scope::Database(_) => SOLE_DATABASE_INTERVAL,
+                Scope::All { .. } => ALL_DATABASES_INTERVAL,
+            },
             next_pass_time: Instant::now(),
             clock_poll_count: 0,
         }
@@ -158,21 +159,26 @@ impl Reader {
 
     /// Starts the first pass.
     pub fn spawn_reader(mut self) -> RecordQueue {
-        let (interval, max_batch_bytes) = match self.is_sole() {
-            true => (SOLE_DATABASE_INTERVAL, FEED_PAGE_BYTES),
-            false => (ALL_DATABASES_INTERVAL, ALL_DATABASES_BATCH_BYTES),
-        };
-        let (interval, mut intervals) = watch::channel(interval);
+        let max_batch_bytes = if self.is_sole() { FEED_PAGE_BYTES } else { ALL_DATABASES_BATCH_BYTES };
+        let (commands, mut command_receiver) = mpsc::unbounded_channel();
         let batches = self.receiver.take().expect("a reader is spawned once");
         let run_passes = async move {
             loop {
-                if let Err(error) = self.handle_next_event(&mut intervals).await {
+                if let Err(error) = self.handle_next_event(&mut command_receiver).await {
                     return error;
                 }
             }
         };
         let reader_task = JoinSet::from_iter([run_passes]);
-        RecordQueue { batches, next_batch: Batch::default(), max_batch_bytes, interval, reader_task }
+        RecordQueue {
+            batches,
+            next_batch: Batch::default(),
+            max_batch_bytes,
+            commands,
+            filters: Default::default(),
+            filter_count: 0,
+            reader_task,
+        }
     }
 
     /// Returns whether the scope is one database, whose backup fails if its chain ends.
@@ -180,10 +186,25 @@ impl Reader {
         matches!(self.scope, Scope::Database(_))
     }
 
-    async fn handle_next_event(&mut self, intervals: &mut watch::Receiver<Duration>) -> Result<()> {
-        let interval = *intervals.borrow();
+    /// Returns the [`Progress::catalog_time_ms`].
+    fn get_coverage_time_ms(&self) -> u64 {
+        self.omission_time_ms.unwrap_or(u64::MAX).min(self.catalog_time_ms)
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::SetInterval(interval) => self.interval = interval,
+            Command::StartPass => {}
+            Command::StartLastExtension(start_time) => self.last_extension_start = Some(start_time),
+            Command::ReplaceCursors(cursors) => return self.replace_cursors(cursors),
+        }
+        (self.next_pass_time, self.clock_poll_count) = (Instant::now(), 0);
+    }
+
+    async fn handle_next_event(&mut self, commands: &mut mpsc::UnboundedReceiver<Command>) -> Result<()> {
+        let interval = self.interval;
         tokio::select! {
-            Ok(()) = intervals.changed() => (self.next_pass_time, self.clock_poll_count) = (Instant::now(), 0),
+            Some(command) = commands.recv() => self.handle_command(command),
             () = sleep_until(self.next_pass_time), if self.listing.is_empty() => {
                 self.next_pass_time = Instant::now() + interval;
                 self.start_listing();
@@ -228,11 +249,11 @@ impl Reader {
         if !std::mem::take(&mut self.has_unreported_progress) {
             return;
         }
-        let mut progress = Progress { catalog_time_ms: self.catalog_time_ms, ..Progress::default() };
+        let mut progress = Progress { catalog_time_ms: self.get_coverage_time_ms(), ..Progress::default() };
         let (mut current_at, mut min_next_time_ms) = (self.complete_listed_at, None);
         for (name, cursor) in &self.cursors {
             let head = cursor.get_reached_head();
-            current_at = current_at.min(head.map(|head| head.listed_at));
+            current_at = current_at.min(head.map(|head| head.listed_at).max(cursor.absent_at));
             match head.filter(|head| Some(head.listed_at) == self.listed_at && head.min_next_time_ms > 0) {
                 Some(head) => {
                     min_next_time_ms = Some(head.min_next_time_ms.min(min_next_time_ms.unwrap_or(u64::MAX)))

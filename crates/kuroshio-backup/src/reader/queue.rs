@@ -1,14 +1,17 @@
 //! The bounded queue between the reader and the writes to the backup's location. It lets the source trim its feeds during an
 //! outage of that location.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::cursor::Cursor;
+use super::overlap::RecordFilter;
 use crate::record::Record;
 
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -20,18 +23,31 @@ pub(crate) struct Batch {
     /// If set, every commit that was acknowledged before this time is in this batch or an earlier one.
     pub current_at: Option<Instant>,
     memory: Option<OwnedSemaphorePermit>,
+    /// The [`QueueSender::replacement_count`] when it was sent.
+    replacement_count: usize,
+}
+
+/// A message to the reader. All but `ReplaceCursors` start the next pass without a delay.
+pub(super) enum Command {
+    SetInterval(Duration),
+    StartPass,
+    StartLastExtension(Instant),
+    /// With `None` for a name whose database was deleted.
+    ReplaceCursors(Vec<(Arc<str>, Option<Cursor>)>),
 }
 
 #[derive(Clone)]
 pub(super) struct QueueSender {
     batches: mpsc::UnboundedSender<Batch>,
     memory: Arc<Semaphore>,
+    /// The [`Command::ReplaceCursors`] that the reader has handled.
+    pub replacement_count: usize,
 }
 
 impl QueueSender {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Batch>) {
         let (batches, receiver) = mpsc::unbounded_channel();
-        (Self { batches, memory: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }, receiver)
+        (Self { batches, memory: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)), replacement_count: 0 }, receiver)
     }
 
     pub async fn reserve_memory(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
@@ -40,13 +56,23 @@ impl QueueSender {
 
     pub fn send_record(&self, record: Record, memory: Option<OwnedSemaphorePermit>) {
         // The receiver is dropped only together with the reader.
-        _ = self.batches.send(Batch { records: vec![record], current_at: None, memory });
+        _ = self.batches.send(Batch {
+            records: vec![record],
+            current_at: None,
+            memory,
+            replacement_count: self.replacement_count,
+        });
     }
 
     /// Drops `record` if the queue is full, because a later one replaces it.
     pub fn send_progress(&self, record: Record, current_at: Option<Instant>) {
         if let Ok(memory) = self.memory.clone().try_acquire_many_owned(record.measure_memory() as u32) {
-            _ = self.batches.send(Batch { records: vec![record], current_at, memory: Some(memory) });
+            _ = self.batches.send(Batch {
+                records: vec![record],
+                current_at,
+                memory: Some(memory),
+                replacement_count: self.replacement_count,
+            });
         }
     }
 }
@@ -57,7 +83,11 @@ pub(crate) struct RecordQueue {
     /// It precedes `batches`.
     pub(super) next_batch: Batch,
     pub(super) max_batch_bytes: usize,
-    pub(super) interval: watch::Sender<Duration>,
+    pub(super) commands: mpsc::UnboundedSender<Command>,
+    /// One for each [`Command::ReplaceCursors`] that the next of `batches` may precede.
+    pub(super) filters: VecDeque<RecordFilter>,
+    /// It includes the removed ones.
+    pub(super) filter_count: usize,
     /// Dropping the set aborts the reader.
     pub(super) reader_task: JoinSet<anyhow::Error>,
 }
@@ -65,12 +95,22 @@ pub(crate) struct RecordQueue {
 impl RecordQueue {
     /// Sets the time between the starts of two passes.
     pub fn set_interval(&self, interval: Duration) {
-        self.interval.send_replace(interval);
+        self.send_command(Command::SetInterval(interval));
     }
 
     /// Starts the next pass without a delay.
     pub fn request_pass(&self) {
-        self.interval.send_modify(|_| {});
+        self.send_command(Command::StartPass);
+    }
+
+    /// Like [`Self::request_pass`]. The databases that appear after a complete listing from `start_time` on are omitted.
+    pub fn request_last_extension(&self, start_time: Instant) {
+        self.send_command(Command::StartLastExtension(start_time));
+    }
+
+    pub(super) fn send_command(&self, command: Command) {
+        // `take_batch` returns the error of a reader that has ended.
+        _ = self.commands.send(command);
     }
 
     /// Returns the records up to the end of a pass or `max_batch_bytes`. Cancellation loses none.
@@ -78,7 +118,10 @@ impl RecordQueue {
         let (batch, mut has_ended_pass) = (&mut self.next_batch, false);
         while batch.memory.as_ref().is_none_or(|memory| memory.num_permits() < self.max_batch_bytes) {
             let next = if has_ended_pass { self.batches.try_recv().ok() } else { self.batches.recv().await };
-            let Some(Batch { records, current_at, memory }) = next else { break };
+            let Some(mut next) = next else { break };
+            self.filters.drain(..self.filters.len() - (self.filter_count - next.replacement_count));
+            self.filters.iter_mut().for_each(|filter| filter.filter_batch(&mut next));
+            let Batch { records, current_at, memory, .. } = next;
             has_ended_pass |= matches!(records[..], [Record::Progress(_)]);
             batch.records.extend(records);
             batch.current_at = current_at.or(batch.current_at);
@@ -87,7 +130,7 @@ impl RecordQueue {
                 (total, memory) => *total = total.take().or(memory),
             }
         }
-        if batch.records.is_empty() {
+        if batch.records.is_empty() && batch.memory.is_none() {
             return Err(self.reader_task.join_next().await.context("the reader has ended")??);
         }
         Ok(std::mem::take(batch))

@@ -1,6 +1,7 @@
 //! The requests that the reader makes for one database: fetches of its feed, its scan, and the confirmation of its deletion.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use kuroshio_progress::print_notice;
@@ -8,25 +9,30 @@ use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{FeedEvent, RequestError, Unknown, UnknownReason};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reader;
 use super::cursor::{Cursor, Head, OpenChain, ScanState, TaskGuard, fetch_page, take_task};
 use crate::chain::ChainId;
 use crate::connection::{get_unknown_reason, is_retryable};
 use crate::record::{ChainStart, Record, measure_events};
-use crate::snapshot::{Snapshot, write_snapshot};
+use crate::snapshot::{Snapshot, wait_for_idle_scan, write_snapshot};
+use crate::stall::StallFlag;
 
 /// A fetch takes one permit per expected event, up to [`MAX_FETCH_WEIGHT`]. So at most 32 fetch a full page.
 pub(super) const FETCH_PERMIT_COUNT: usize = 8192;
 const MAX_FETCH_WEIGHT: u64 = 256;
 /// The concurrent scans, and their pages of up to 4 MiB.
 pub(super) const MAX_SCAN_COUNT: usize = 64;
+/// The time after which the confirmation of a deletion releases its permit. The next pass repeats it.
+const DELETION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) enum TaskOutput {
     /// With the start of the fetch.
     Fetch(Instant, Result<FetchedPage>),
     Scan(Result<Snapshot>),
+    /// The scan of another process is idle.
+    ForeignScan(Result<()>),
     /// The result of a description.
     DeletionCheck(Result<()>),
 }
@@ -108,11 +114,21 @@ impl Reader {
                 chain: None,
                 settings: Some(ref settings),
                 absent_at_ms,
+                foreign_scan,
+                ref task,
                 ..
             }) = self.cursors.get(&name)
             else {
                 continue;
             };
+            if let Some(chain) = foreign_scan {
+                if task.is_none() {
+                    let wait = wait_for_idle_scan(self.directory.clone(), chain, self.foreign_scan_timeout);
+                    let task = self.spawn_task(&name, async move { TaskOutput::ForeignScan(wait.await) });
+                    self.get_cursor(&name).task = Some(task);
+                }
+                continue;
+            }
             let id = if self.is_sole() { ChainId::SOLE } else { ChainId::generate_id(&name) };
             let (position, time_ms) = (head.position, head.position.history_id.time_ms);
             let leading_time_ms = (time_ms > head.min_next_time_ms + HORIZON_MARGIN_MS).then_some(time_ms);
@@ -127,14 +143,18 @@ impl Reader {
             let connection = self.connection.with_name(name.clone());
             let (home_region, directory, page_permits) =
                 (settings.home_region.clone(), self.directory.clone(), self.page_permits.clone());
+            let (is_stalled, stall_flag) = StallFlag::new();
             let task = self.spawn_task(&name, async move {
-                let (_permit, connection) = (permit, connection.route_through(&home_region).await);
+                let connection = connection.route_through(&home_region).await;
                 TaskOutput::Scan(
-                    write_snapshot(connection, directory, id, position.sequence, page_permits).await,
+                    write_snapshot(connection, directory, id, position.sequence, page_permits, stall_flag)
+                        .await,
                 )
             });
-            let scan = Some(ScanState::new(position, Some(task)).into());
-            self.get_cursor(&name).chain = Some(OpenChain { scan, ..OpenChain::new(id, position) });
+            let mut scan = Box::new(ScanState::new(position, Some(task)));
+            (scan.permit, scan.is_stalled) = (Some(permit), is_stalled);
+            self.get_cursor(&name).chain =
+                Some(OpenChain { scan: Some(scan), ..OpenChain::new(id, position) });
         }
     }
 
@@ -143,7 +163,7 @@ impl Reader {
         let (connection, permits) = (self.connection.with_name(name.clone()), self.page_permits.clone());
         let describe = async move {
             let _permit = permits.acquire().await?;
-            Ok(Box::pin(connection.describe_database()).await.map(drop)?)
+            Ok(timeout(DELETION_CHECK_TIMEOUT, Box::pin(connection.describe_database())).await?.map(drop)?)
         };
         let task = self.spawn_task(name, async move { TaskOutput::DeletionCheck(describe.await) });
         self.get_cursor(name).task = Some(task);
@@ -182,7 +202,7 @@ impl Reader {
                 return self.handle_fetch_error(name, sequence, error);
             }
             (TaskOutput::Scan(Ok(snapshot)), Some(OpenChain { scan: Some(scan), .. })) => {
-                (scan.snapshot, cursor.failing_since) = (Some(snapshot), None);
+                (scan.snapshot, scan.permit, cursor.failing_since) = (Some(snapshot), None, None);
                 if is_sole {
                     self.next_pass_time = Instant::now();
                 }
@@ -191,7 +211,11 @@ impl Reader {
                 cursor.failing_since.get_or_insert_with(Instant::now);
                 return self.end_chain(name, error, "");
             }
-            (TaskOutput::Scan(Err(error)), _) => return Err(error),
+            (TaskOutput::Scan(Err(error)) | TaskOutput::ForeignScan(Err(error)), _) => return Err(error),
+            (TaskOutput::ForeignScan(Ok(())), _) => {
+                cursor.foreign_scan = None;
+                self.unscanned_names.push(name.clone());
+            }
             (TaskOutput::DeletionCheck(Err(error)), _) => match get_unknown_reason(&error) {
                 Some(UnknownReason::DatabaseNotFound) => self.remove_cursor(name, Some(self.catalog_time_ms)),
                 Some(UnknownReason::PermissionDenied) => {

@@ -10,6 +10,7 @@ use kuroshio_backup::{
 };
 use kuroshio_client::{DatabaseDefinition, Survive};
 use kuroshio_progress::print_notice;
+use kuroshio_proto::RequestError;
 use kuroshio_proto::transfer::Partition;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -176,12 +177,17 @@ fn convert_manifest(manifest: &Manifest) -> Record {
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let BackupArguments { name, all, partition, to, follow, interval_ms, common } = arguments;
     let connection = common.connect_for_transfer(&name.unwrap_or_default(), None).await?;
-    if !all {
-        // A wrong name must not create a directory.
-        connection.describe_source().await?;
-    }
-    let retry_timeout = if follow { Duration::MAX } else { common.get_bulk_timeout() };
-    let location = Location::create(&to)?.with_retry_timeout(retry_timeout);
+    let description = if all { Ok(()) } else { connection.describe_source().await.map(drop) };
+    let location = match description {
+        Ok(()) => Location::create(&to)?,
+        Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+            return Err(RequestError::from(cause).into());
+        }
+        // A wrong name must not create a directory. An existing backup records the deletion of its database.
+        Err(error) => Location::open(&to).map_err(|_| error)?,
+    };
+    let location =
+        location.with_retry_timeout(if follow { Duration::MAX } else { common.get_bulk_timeout() });
     let mut backup = if all {
         let partition = partition.unwrap_or(Partition { number: 1, count: 1 });
         Backup::create_or_extend_all(connection, location, partition, follow).await?
@@ -194,7 +200,9 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     if follow {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        print_report(&backup)?;
+        if !all {
+            print_report(&backup)?;
+        }
         let stop_signal = async {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         };

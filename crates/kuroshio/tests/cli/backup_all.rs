@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -269,6 +269,40 @@ async fn trimmed_feed_is_scanned_again_and_a_failed_restore_continues() {
     let summary = run_json_command(&new_cluster, &restore).await;
     assert_eq!([&summary["restored_count"], &summary["existing_count"]], [1, 2]);
     assert_cluster_equals(&new_cluster, &read_cluster(&cluster).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_ends_while_active_databases_keep_appearing_and_is_restored_without_an_error() {
+    let flags = ["--regions=2", "--nodes-per-region=1", "--rtt-ms=150"];
+    let (cluster, new_cluster) = tokio::join!(TestCluster::start(&flags), TestCluster::start(&flags));
+    let (home_region, location) = (&cluster.file.regions[1], build_path(&cluster, "backup"));
+    let (client, created_count) = (cluster.connect_client(home_region).await, AtomicUsize::new(0));
+    let write_databases = async {
+        let mut writers = tokio::task::JoinSet::new();
+        loop {
+            let name = format!("match-{}", created_count.load(Ordering::Relaxed));
+            client.create_database(DatabaseDefinition::new(&name, home_region)).await.unwrap();
+            let database = client.get_database(name);
+            writers.spawn(tokio::time::timeout(Duration::from_secs(6), async move {
+                loop {
+                    push_value(&database).await;
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            }));
+            created_count.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let run_backup = async {
+        wait_until("3 databases exist", async || created_count.load(Ordering::Relaxed) >= 3).await;
+        run_json_command(&cluster, &format!("backup --all --to {location}")).await
+    };
+    let report = tokio::select! { report = run_backup => report, () = write_databases => unreachable!() };
+    let summary = run_json_command(&new_cluster, &format!("restore --all --from {location}")).await;
+    assert!(summary["restored_count"].as_u64() >= Some(3), "{summary}");
+    assert_eq!(summary["restored_count"], report["database_count"]);
+    let report = run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    assert!(report["database_count"].as_u64() >= Some(created_count.into_inner() as u64), "{report}");
 }
 
 pub async fn issue_token(client: &Client, scopes: &[&str], access: Access) -> IssuedToken {

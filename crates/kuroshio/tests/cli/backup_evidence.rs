@@ -142,6 +142,32 @@ async fn follower_of_one_database_records_its_deletion() {
 }
 
 #[tokio::test]
+async fn backup_of_one_database_that_starts_after_its_deletion_records_it() {
+    let (cluster, other_cluster) = tokio::join!(start_cluster(), start_cluster());
+    for (name, is_recreated) in [("game", false), ("recreated", true)] {
+        let (database, location) = (cluster.create_database(name, REGION).await, build_path(&cluster, name));
+        let backup = format!("backup {name} --to {location}");
+        push_value(&database).await;
+        run_json_command(&cluster, &backup).await;
+        other_cluster.create_database(name, REGION).await;
+        other_cluster.connect_client(REGION).await.delete_database(name).await.unwrap();
+        assert_failure(&run_command(&other_cluster, &backup).await, "does not exist");
+        restore_copy(&cluster, &location, "").await;
+
+        push_values(&database, 2).await;
+        cluster.connect_client(REGION).await.delete_database(name).await.unwrap();
+        if is_recreated {
+            cluster.create_database(name, REGION).await;
+        }
+        for command_line in [format!("{backup} --follow"), format!("restore copy --from {location}")] {
+            assert_failure(&run_command(&cluster, &command_line).await, "lacks its last 2 commits");
+        }
+        assert_failure(&run_command(&cluster, &backup).await, "was deleted");
+        restore_copy(&cluster, &location, "--sequence 1").await;
+    }
+}
+
+#[tokio::test]
 async fn restore_to_a_time_names_each_database_that_no_pass_has_seen() {
     let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
     let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));

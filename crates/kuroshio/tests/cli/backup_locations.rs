@@ -110,6 +110,29 @@ async fn followed_backup_writes_only_to_the_directory_that_holds_it() {
     assert_equal_states(&restore_copy(&cluster, &location, "").await.0, &expected_state);
 }
 
+#[tokio::test]
+async fn restore_waits_for_a_directory_that_is_unmounted_during_it() {
+    let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    let (database, location) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    for _ in 0..2 {
+        push_value(&database).await;
+        run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    }
+    // The restore has read the manifest once it waits for the cluster.
+    cluster.kill_node("us-east-1").await;
+    let mut restore =
+        build_command(&cluster, &format!("restore copy --from {location} --json")).spawn().unwrap();
+    wait_for_lines(&mut restore.stderr, "retrying", 1).await;
+    let volume_path = build_path(&cluster, "volume");
+    fs::rename(&location, &volume_path).unwrap();
+    fs::create_dir(&location).unwrap();
+    cluster.restart_node("us-east-1");
+    wait_for_lines(&mut restore.stderr, "unmounted", 1).await;
+    fs::rename(&volume_path, &location).unwrap();
+    assert_eq!(parse_lines(&wait_for_output(restore).await, 0)[0]["source_sequence"], 2);
+}
+
 fn read_manifest(location: &str) -> Json {
     serde_json::from_slice::<Json>(&fs::read(format!("{location}/manifest.json")).unwrap()).unwrap()["backup"]
         .take()

@@ -2,16 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use futures::StreamExt;
-use kuroshio_client::{BundleBuilder, ChangesRequest, key};
+use kuroshio_client::{Access, BundleBuilder, ChangesRequest, key};
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
+use crate::backup_all::{can_read, issue_token};
 use crate::backup_locations::{is_trimmed, push_value, restore_copy, start_follower, stop_follower};
 use crate::common::{TestCluster, assert_failure, reserve_base_port, send_signal, wait_until};
 use crate::model::*;
@@ -38,6 +39,11 @@ struct Bucket {
     /// The time over which the next reply with an object is spread.
     transfer_time: Duration,
     attempt_counts: HashMap<(Method, String), usize>,
+    /// The next request whose path contains this text starts an outage of this duration, with 404 replies that have no body.
+    empty_outage_trigger: Option<(&'static str, Duration)>,
+    empty_outage_end: Option<Instant>,
+    /// The delay of each `PUT` whose path contains this text.
+    write_delay: Option<(&'static str, Duration)>,
 }
 
 impl Bucket {
@@ -49,6 +55,13 @@ impl Bucket {
         is_conditional: bool,
         body: Bytes,
     ) -> Option<(u16, Bytes)> {
+        let now = Instant::now();
+        if let Some((_, duration)) = self.empty_outage_trigger.take_if(|(text, _)| path.contains(*text)) {
+            self.empty_outage_end = Some(now + duration);
+        }
+        if self.empty_outage_end >= Some(now) {
+            return Some((404, Bytes::new()));
+        }
         let attempt_count = self.attempt_counts.entry((method.clone(), path.into())).or_default();
         let fault = self.faults.get(*attempt_count % (self.faults.len() + 1)).copied();
         *attempt_count += 1;
@@ -84,6 +97,12 @@ impl MockStore {
         let bucket = store.bucket.clone();
         let handle_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
             let is_conditional = headers.contains_key("if-none-match");
+            let write_delay = bucket.lock().unwrap().write_delay;
+            if let Some((_, delay)) =
+                write_delay.filter(|(text, _)| method == Method::PUT && uri.path().contains(text))
+            {
+                tokio::time::sleep(delay).await;
+            }
             let reply = bucket.lock().unwrap().handle_request(method, uri.path(), is_conditional, body);
             // Unwinding ends the task of the connection.
             let (status_code, body) = reply.unwrap_or_else(|| std::panic::resume_unwind(Box::new(())));
@@ -184,6 +203,94 @@ async fn page_of_a_proxy_with_status_404_is_not_a_missing_object() {
         &read_state(&open_database(&cluster, "copy").await).await,
         &read_state(&database).await,
     );
+}
+
+#[tokio::test]
+async fn outage_with_empty_404_replies_does_not_end_a_backup_whose_manifest_lags() {
+    let (cluster, store) = (start_cluster().await, MockStore::start_server().await);
+    let (database, mut manifests) = (cluster.create_database("game", REGION).await, Vec::new());
+    let manifest_path = "/backups/game/manifest.json";
+    for _ in 0..2 {
+        push_value(&database).await;
+        expect_exit_code(
+            &wait_for_output(store.spawn_command(&cluster, &format!("backup game --to {LOCATION}"))).await,
+            0,
+        );
+        manifests.push(store.bucket.lock().unwrap().objects[manifest_path].clone());
+    }
+    store.bucket.lock().unwrap().objects.insert(manifest_path.into(), manifests.remove(0));
+    for duration_s in [0, 2] {
+        store.bucket.lock().unwrap().empty_outage_trigger = Some(("/feed-", Duration::from_secs(duration_s)));
+        let restore =
+            store.spawn_command(&cluster, &format!("restore copy-{duration_s} --from {LOCATION} --json"));
+        assert_eq!(parse_lines(&wait_for_output(restore).await, 0)[0]["source_sequence"], 2);
+    }
+}
+
+#[tokio::test]
+async fn runs_that_create_one_location_at_once_extend_the_same_backup() {
+    let cluster = start_cluster().await;
+    push_value(&cluster.create_database("game", REGION).await).await;
+    for (selection, field) in [("game", "last_sequence"), ("--all", "database_count")] {
+        let store = MockStore::start_server().await;
+        store.bucket.lock().unwrap().write_delay = Some(("origin.json", Duration::from_secs(3)));
+        let backups = [(); 2]
+            .map(|()| store.spawn_command(&cluster, &format!("backup {selection} --to {LOCATION} --json")));
+        for backup in backups {
+            assert_eq!(parse_lines(&wait_for_output(backup).await, 0)[0][field], 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn overlapping_runs_finish_a_scan_that_outlasts_their_passes() {
+    let (cluster, store) = (start_cluster().await, MockStore::start_server().await);
+    let busy = cluster.create_database("busy", REGION).await;
+    let backup = format!("backup --all --to {LOCATION} --json");
+    expect_exit_code(&wait_for_output(store.spawn_command(&cluster, &backup)).await, 0);
+    push_value(&cluster.create_database("large", REGION).await).await;
+    // It exceeds the first timeout after which a run replaces the scan of another.
+    store.bucket.lock().unwrap().write_delay = Some(("/snapshot-", Duration::from_secs(12)));
+    let mut followers =
+        [(); 2].map(|()| store.spawn_command(&cluster, &format!("{backup} --follow --interval-ms 200")));
+    let wait_for_scan = async {
+        for follower in &mut followers {
+            let mut lines = BufReader::new(follower.stdout.as_mut().unwrap()).lines();
+            while !lines.next_line().await.unwrap().unwrap().contains(r#""database_count":2"#) {}
+        }
+    };
+    let push_values = async {
+        loop {
+            push_value(&busy).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        result = tokio::time::timeout(Duration::from_secs(150), wait_for_scan) => result.expect("no scan has finished"),
+        () = push_values => {}
+    }
+    futures::future::join_all(followers.map(stop_follower)).await;
+}
+
+#[tokio::test]
+async fn repeated_restore_keeps_a_token_that_is_newer_than_the_backup() {
+    let (cluster, store) = (start_cluster().await, MockStore::start_server().await);
+    let client = cluster.connect_client(REGION).await;
+    push_value(&cluster.create_database("game", REGION).await).await;
+    expect_exit_code(
+        &wait_for_output(store.spawn_command(&cluster, &format!("backup game --to {LOCATION}"))).await,
+        0,
+    );
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let issued = issue_token(&client, &["game"], Access::Write).await;
+    client.delete_database("game").await.unwrap();
+    let restore = format!("restore game --from {LOCATION} --keep-tokens");
+    let objects = store.bucket.lock().unwrap().objects.clone();
+    store.bucket.lock().unwrap().objects.retain(|path, _| !path.contains("/snapshot-"));
+    assert_failure(&wait_for_output(store.spawn_command(&cluster, &restore)).await, "is missing");
+    store.bucket.lock().unwrap().objects = objects;
+    expect_exit_code(&wait_for_output(store.spawn_command(&cluster, &restore)).await, 0);
+    assert!(can_read(&cluster, &issued, "game").await);
 }
 
 #[tokio::test]

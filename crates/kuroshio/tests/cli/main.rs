@@ -13,6 +13,7 @@ mod backup_locations;
 mod backup_outages;
 mod backup_outcomes;
 mod backup_points;
+mod backup_regions;
 mod backup_tokens;
 // It is a crate of its own. This declaration lets rustfmt find it.
 #[cfg(any())]

@@ -1,0 +1,216 @@
+//! One region is cut off in each phase of `backup` and `restore`. The other databases must finish meanwhile, and its own afterwards.
+
+use std::collections::HashMap;
+use std::fs;
+
+use futures::future::join_all;
+use kuroshio_backup::{Location, Manifest};
+use kuroshio_client::{Client, DatabaseDefinition};
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::process::Child;
+
+use crate::backup_locations::{push_value, start_follower, stop_follower};
+use crate::backup_outages::wait_for_lines;
+use crate::common::{TestCluster, send_signal, wait_until};
+use crate::model::*;
+use crate::program::*;
+
+async fn start_regions() -> TestCluster {
+    TestCluster::start(&["--regions=3", "--nodes-per-region=1", "--rtt-ms=10"]).await
+}
+
+/// Blocks the messages between the region `index` and the others, or none. Clients reach every node.
+async fn isolate_region(cluster: &TestCluster, index: Option<usize>) {
+    let is_isolated = |region: &String| index.is_some_and(|index| cluster.file.regions[index] == *region);
+    for node in &cluster.file.nodes {
+        let peers =
+            cluster.file.nodes.iter().filter(|peer| is_isolated(&peer.region) != is_isolated(&node.region));
+        let body = json!({"blocked_peers": Vec::from_iter(peers.map(|peer| &peer.name))});
+        let (status_code, reply) =
+            cluster.send_request(&node.name, "PUT", "/v1/node/faults", Some(body)).await;
+        assert_eq!(status_code, 200, "{reply}");
+    }
+}
+
+/// Isolates the last region while `process` is paused, so that it stays in its phase.
+async fn interrupt_process(cluster: &TestCluster, process: &Child) {
+    send_signal(process.id().unwrap(), Signal::STOP);
+    isolate_region(cluster, Some(2)).await;
+    send_signal(process.id().unwrap(), Signal::CONT);
+}
+
+/// Creates `database_count` databases in the first region, and as many in the last.
+async fn create_fleet(cluster: &TestCluster, database_count: usize) -> [Vec<String>; 2] {
+    let client = cluster.connect_client(REGION).await;
+    let regions = [0, 2].map(|index| &cluster.file.regions[index]);
+    let names =
+        regions.map(|region| Vec::from_iter((0..database_count).map(|index| format!("{region}-{index}"))));
+    for (names, region) in names.iter().zip(regions) {
+        let definitions = names.iter().map(|name| DatabaseDefinition::new(name, region)).collect();
+        client.create_databases(definitions).await.unwrap();
+    }
+    names
+}
+
+/// Commits to each of `names`, and returns the sequence numbers.
+async fn push_to_databases(client: &Client, names: &[String]) -> HashMap<String, u64> {
+    let commits = names.iter().map(async |name| (name.clone(), push_value(&client.get_database(name)).await));
+    join_all(commits).await.into_iter().collect()
+}
+
+async fn wait_for_commits(location: &str, sequences: &HashMap<String, u64>) {
+    wait_until("the backup has the commits", async || {
+        let manifest = Manifest::load(&Location::open(location).ok()?, None).await.unwrap()?;
+        let has_commit = |(name, &sequence): (&String, _)| {
+            manifest.require_chain(name, None).is_ok_and(|chain| chain.last_point.sequence >= sequence)
+        };
+        sequences.iter().all(has_commit).then_some(())
+    })
+    .await;
+}
+
+fn has_page(location: &str) -> bool {
+    let list_directory = |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    list_directory(location.into())
+        .flat_map(list_directory)
+        .any(|path| path.to_string_lossy().contains("/snapshot-"))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Start,
+    Snapshot,
+    Feed,
+}
+
+async fn check_backup(phase: Phase) {
+    let cluster = start_regions().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let [local_names, remote_names] = create_fleet(&cluster, 200).await;
+    let remote_sequences = push_to_databases(&client, &remote_names).await;
+    push_to_databases(&client, &local_names).await;
+    if phase == Phase::Start {
+        isolate_region(&cluster, Some(2)).await;
+    }
+    let mut follower =
+        build_command(&cluster, &format!("backup --all --to {location} --follow --json")).spawn().unwrap();
+    if phase != Phase::Start {
+        while phase == Phase::Snapshot && !has_page(&location) {
+            assert!(follower.try_wait().unwrap().is_none());
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        if phase == Phase::Feed {
+            wait_for_lines(&mut follower.stdout, "database_count", 1).await;
+        }
+        interrupt_process(&cluster, &follower).await;
+    }
+    wait_for_commits(&location, &push_to_databases(&client, &local_names).await).await;
+    wait_for_lines(&mut follower.stdout, r#""lagging_count":200"#, 1).await;
+    send_signal(follower.id().unwrap(), Signal::STOP);
+    let sequences = push_to_databases(&client, &local_names).await;
+    send_signal(follower.id().unwrap(), Signal::TERM);
+    send_signal(follower.id().unwrap(), Signal::CONT);
+    wait_for_commits(&location, &sequences).await;
+    isolate_region(&cluster, None).await;
+    expect_exit_code(&wait_for_output(follower).await, 0);
+    wait_for_commits(&location, &remote_sequences).await;
+}
+
+#[tokio::test]
+async fn region_that_is_cut_off_at_the_start_of_a_backup_delays_no_other() {
+    check_backup(Phase::Start).await;
+}
+
+#[tokio::test]
+async fn region_that_is_cut_off_during_the_scans_of_a_backup_delays_no_other() {
+    check_backup(Phase::Snapshot).await;
+}
+
+#[tokio::test]
+async fn region_that_is_cut_off_while_a_backup_follows_delays_no_other() {
+    check_backup(Phase::Feed).await;
+}
+
+async fn check_restore(phase: Phase) {
+    let (source, target) = tokio::join!(start_regions(), start_regions());
+    let (source_client, client) = (source.connect_client(REGION).await, target.connect_client(REGION).await);
+    let (location, [local_names, remote_names]) =
+        (build_path(&source, "backup"), create_fleet(&source, 10).await);
+    let names = [&local_names[..], &remote_names].concat();
+    for _ in 0..5 {
+        push_to_databases(&source_client, &names).await;
+        run_json_command(&source, &format!("backup --all --to {location}")).await;
+    }
+    if phase == Phase::Start {
+        isolate_region(&target, Some(2)).await;
+    }
+    let restore = build_command(&target, &format!("restore --all --from {location} --json")).spawn().unwrap();
+    if phase != Phase::Start {
+        let has_reached_phase = async || {
+            let description = client.describe_database(&remote_names[0]).await;
+            description.is_ok_and(|description| phase == Phase::Snapshot || description.size_bytes > Some(0))
+        };
+        tokio::time::timeout(crate::common::WAIT_TIMEOUT, async { while !has_reached_phase().await {} })
+            .await
+            .unwrap();
+        interrupt_process(&target, &restore).await;
+    }
+    for name in &local_names {
+        wait_until("the database is complete", async || {
+            client
+                .describe_database(name)
+                .await
+                .is_ok_and(|description| description.record.settings.load_id.is_none())
+        })
+        .await;
+    }
+    isolate_region(&target, None).await;
+    assert_eq!(parse_lines(&wait_for_output(restore).await, 0)[0]["restored_count"], 20);
+    for name in &names {
+        let expected = read_state(&source_client.get_database(name)).await;
+        assert_equal_states(&read_state(&client.get_database(name)).await, &expected);
+    }
+}
+
+#[tokio::test]
+async fn region_that_is_cut_off_at_the_start_of_a_restore_delays_no_other() {
+    check_restore(Phase::Start).await;
+}
+
+#[tokio::test]
+async fn region_that_is_cut_off_during_the_snapshots_of_a_restore_delays_no_other() {
+    check_restore(Phase::Snapshot).await;
+}
+
+#[tokio::test]
+async fn region_that_is_cut_off_during_the_feeds_of_a_restore_delays_no_other() {
+    check_restore(Phase::Feed).await;
+}
+
+#[tokio::test]
+async fn both_commands_leave_the_region_that_they_use_when_it_is_cut_off() {
+    let cluster = start_regions().await;
+    let other_region = &cluster.file.regions[1];
+    let client = cluster.connect_client(other_region).await;
+    run_json_command(&cluster, &format!("db create game --home-region {REGION} --survive region")).await;
+    cluster.create_database("other", other_region).await;
+    let [sole_location, location] = ["sole", "all"].map(|name| build_path(&cluster, name));
+    let sole_follower = start_follower(&cluster, &sole_location).await;
+    let mut follower =
+        build_command(&cluster, &format!("backup --all --to {location} --follow --json")).spawn().unwrap();
+    wait_for_lines(&mut follower.stdout, r#""database_count":2"#, 1).await;
+
+    isolate_region(&cluster, Some(0)).await;
+    let mut sequences = push_to_databases(&client, &["game".into()]).await;
+    wait_for_commits(&sole_location, &sequences).await;
+    sequences.extend(push_to_databases(&client, &["other".into()]).await);
+    wait_for_commits(&location, &sequences).await;
+    join_all([sole_follower, follower].map(stop_follower)).await;
+
+    let new_cluster = start_regions().await;
+    isolate_region(&new_cluster, Some(0)).await;
+    let restore =
+        format!("restore --all --from {location} --keep-tokens --home-region {other_region} --survive zone");
+    assert_eq!(run_json_command(&new_cluster, &restore).await["restored_count"], 2);
+}
