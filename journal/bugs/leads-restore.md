@@ -14,3 +14,7 @@ The suspicions that model-run tests of backup and restore left at `3fea47d4`, as
 | `restore --all` deletes the incomplete database of a running `import` | True by reading. The import fails, and no client has seen the database |
 | `import_tokens` ignores `unconfirmed_nodes` | Refuted by reading: `Client::import_tokens` fails unless the list is empty |
 | A stalled follower stores an older `Progress` beside a second run | Not tried. It can only make a restore refuse a time |
+| An S3 404 with an empty body ends a restore early if the manifest lags | Reproduced and fixed: `empty-404-ends-restore-early` |
+| So does a 404 with another code than `NoSuchKey` | Refuted: any other body is an outage, as `page_of_a_proxy_with_status_404_is_not_a_missing_object` shows |
+| `backup NAME --follow` records no deletion that precedes its restart | Reproduced and fixed: `restarted-backup-omits-deletion` |
+| `restore` does not wait for an unmounted directory | Reproduced and fixed: `restore-fails-on-unmounted-directory`. It failed, and did not end early |

@@ -28,7 +28,7 @@ pub(crate) struct Deletion {
     pub deleted_at_ms: u64,
     /// The last sequence number of `incarnation`, before that of its deletion.
     pub last_sequence: Option<u64>,
-    /// Whether `incarnation` is the only one, and has served no client: it was an unfinished load, or was skipped.
+    /// Whether none of them has served a client: each was an unfinished load, or was skipped.
     pub is_incomplete: bool,
     pub evidence: Evidence,
 }
@@ -69,7 +69,9 @@ impl Deletion {
                 .unwrap_or(absent_at_ms),
             deleted_at_ms,
             last_sequence: listed.last_sequence,
-            is_incomplete: is_single && listed.is_incomplete && !stands_for_earlier,
+            is_incomplete: listed.incomplete_count.max(listed.is_incomplete.into())
+                > incarnation - first_incarnation
+                && !stands_for_earlier,
             evidence,
         }
     }

@@ -164,6 +164,11 @@ impl Location {
         self.retry_request(format!("cannot read {self}"), send_request).await
     }
 
+    /// Like [`Self::has_object`] with one request, so an outage can also make it return false.
+    pub(crate) async fn is_object_served(&self, name: &str) -> Result<bool> {
+        self.retry_request(format!("cannot read {self}/{name}"), || self.probe_object(name)).await
+    }
+
     pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
         let send_request = || async { Ok(self.probe_object(name).await?.then_some(())) };
         Ok(self.find_object(name, send_request).await?.is_some())

@@ -74,9 +74,14 @@ impl ObjectDirectory {
         let has_object = async |name| self.location.has_object(&self.build_path(name)).await;
         let distances = (1..=MAX_PROBE_DISTANCE)
             .filter(|&distance| distance <= DENSE_PROBE_DISTANCE || distance.is_power_of_two());
-        let names =
-            distances.map(|distance| ObjectName::Feed(index + distance)).chain([ObjectName::Receipt(index)]);
-        let was_written = try_join_all(names.map(&has_object)).await?.contains(&true);
+        let has_later_object = async |distance| {
+            self.location.is_object_served(&self.build_path(ObjectName::Feed(index + distance))).await
+        };
+        let (later_results, has_receipt) = tokio::try_join!(
+            try_join_all(distances.map(&has_later_object)),
+            has_object(ObjectName::Receipt(index))
+        )?;
+        let was_written = has_receipt || later_results.contains(&true);
         // A concurrent process may have written it since the caller's read.
         let name = ObjectName::Feed(index);
         ensure!(!was_written || has_object(name).await?, self.describe_absence(name));

@@ -107,7 +107,7 @@ pub(crate) async fn wait_for_idle_scan(
         let mut step = 1;
         while step > 0 {
             let path = directory.build_path(ObjectName::Snapshot(chain, page_count + step - 1));
-            match directory.location.has_object(&path).await? {
+            match directory.location.is_object_served(&path).await? {
                 true => (page_count, step) = (page_count + step, step * 2),
                 false => step /= 2,
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join;
 use futures::stream::{self, StreamExt};
 use kuroshio_proto::{DatabaseHead, Operation, RequestError, Response};
 
@@ -24,6 +25,8 @@ pub struct DatabaseDeletion {
     pub last_sequence: Option<u64>,
     /// The incarnation that was deleted, if the next creation has skipped the listed one after a loss of the catalog.
     pub earlier_incarnation: Option<Incarnation>,
+    /// The consecutive incarnations, up to the deleted one, that are known to have been unfinished loads.
+    pub incomplete_count: u64,
 }
 
 impl DatabaseRecord {
@@ -51,8 +54,16 @@ impl Catalog {
         let is_lost = self.get_topology().is_shard_lost(records[0].route.shard);
         let heads = if is_lost { None } else { self.list_shard_heads(records).await };
         let heads = heads.unwrap_or_else(|| vec![None; records.len()]);
-        let fetches: Vec<_> =
-            records.iter().zip(heads).map(|(record, head)| self.fetch_deletion(record, head)).collect();
+        let fetch_evidence = async |(record, head): (&Arc<DatabaseRecord>, _)| {
+            let count =
+                self.client.run_with_timeout(HEAD_TIMEOUT, self.client.count_incomplete_loads(record));
+            match join(Box::pin(count), self.fetch_deletion(record, head)).await {
+                (Some(Ok(incomplete_count)), deletion) => DatabaseDeletion { incomplete_count, ..deletion },
+                // A backup asks again about a deletion without evidence.
+                _ => DatabaseDeletion::default(),
+            }
+        };
+        let fetches: Vec<_> = records.iter().zip(heads).map(fetch_evidence).collect();
         stream::iter(fetches).buffered(MAX_CONCURRENT_DESCRIPTION_COUNT).collect().await
     }
 
@@ -65,6 +76,7 @@ impl Catalog {
                     deletion_time_ms: Some(head.position.history_id.time_ms),
                     recreation_time_ms: None,
                     last_sequence: head.position.sequence.checked_sub(1),
+                    incomplete_count: 0,
                     earlier_incarnation: None,
                 }
             }

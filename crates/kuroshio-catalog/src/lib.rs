@@ -27,6 +27,7 @@ mod freshness;
 mod heads;
 mod history;
 mod incarnation;
+mod incomplete_loads;
 mod legacy_tokens;
 mod lifecycle;
 mod location;

@@ -291,6 +291,9 @@ impl Lifecycle {
                 unallocated.entry((*home_region, *survive)).or_default().push(*index);
             }
         }
+        let replacements = changes.iter().filter(|(_, change)| matches!(change, PlannedChange::Replace(_)));
+        let replaced_records = replacements.filter_map(|(index, _)| progress[*index].current.as_ref());
+        try_join_all(replaced_records.map(|stored| self.client.mark_incomplete_load(stored))).await?;
         if !unallocated.is_empty() {
             self.allocate_routes(unallocated, progress).await?;
         }

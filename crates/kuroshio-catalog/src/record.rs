@@ -36,6 +36,8 @@ pub(crate) enum Table {
     HotLeaders = b'h',
     /// The number of database ids allocated.
     IdCounter = b'i',
+    /// A counter for each database id and incarnation that was deleted as an unfinished load, and then replaced.
+    IncompleteLoad = b'l',
     Node = b'n',
     /// Per home region and `Survive`, the number of databases placed.
     PlacementCounter = b'p',

@@ -110,6 +110,7 @@ fn convert_deletion(record: &DatabaseRecord, deletion: DatabaseDeletion) -> Vec<
         recreation_time_ms,
         last_sequence,
         earlier_incarnation,
+        incomplete_count,
     } = deletion;
     let listed = v1::DatabaseDeletion {
         name: record.name.clone(),
@@ -118,7 +119,8 @@ fn convert_deletion(record: &DatabaseRecord, deletion: DatabaseDeletion) -> Vec<
         deletion_time_ms,
         recreation_time_ms,
         last_sequence,
-        is_incomplete: record.is_deleted_load(),
+        is_incomplete: incomplete_count > 0 || record.is_deleted_load(),
+        incomplete_count,
     };
     let Some(Incarnation(incarnation)) = earlier_incarnation else { return vec![listed] };
     vec![

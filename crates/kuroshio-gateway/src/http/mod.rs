@@ -12,6 +12,7 @@ mod status_page;
 mod tokens;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -34,6 +35,8 @@ use crate::service::{Service, Session};
 
 /// The route of an override. It needs a token lease, unless the request has [`NODE_PROOF_HEADER`].
 pub const FORCE_RECOVERY_PATH: &str = "/v1/node/force-recovery";
+/// Below the 5 s after which a command line without [`NODE_PROOF_HEADER`] gives up.
+const OVERRIDE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Proves that the sender of an override has the node's private key.
 pub const NODE_PROOF_HEADER: &str = "kuroshio-node-proof";
 const METRICS_PATH: &str = "/metrics";
@@ -123,6 +126,16 @@ async fn run_admin_request(
         } else {
             response
         });
+    }
+    if needs_lease && path == FORCE_RECOVERY_PATH {
+        let lease = service.verify_leased_session(&session);
+        tokio::time::timeout(OVERRIDE_LEASE_TIMEOUT, lease).await.unwrap_or_else(|_| {
+            let message = format!(
+                "this node reaches no shard with a quorum, so an override needs {NODE_PROOF_HEADER}; use the \
+                 `kuroshio force-recovery` of this node's release"
+            );
+            Err(Unknown::new(UnknownReason::Unavailable, message))
+        })?;
     }
     let (head, body) = request.into_parts();
     let (content, _reservation) = service.read_body(&session, body).await?;

@@ -129,7 +129,7 @@ impl Service {
         result
     }
 
-    async fn verify_leased_session(&self, session: &Session) -> Result<(), Unknown> {
+    pub(crate) async fn verify_leased_session(&self, session: &Session) -> Result<(), Unknown> {
         self.catalog.acquire_token_lease(Some(session.authentication), None).await?;
         self.verify_session(session)
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kuroshio_client::{Client, Database};
+use kuroshio_client::{Client, Database, DatabaseDefinition, SettingsUpdate};
 use rustix::process::Signal;
 use serde_json::Value as Json;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -165,6 +165,38 @@ async fn backup_of_one_database_that_starts_after_its_deletion_records_it() {
         assert_failure(&run_command(&cluster, &backup).await, "was deleted");
         restore_copy(&cluster, &location, "--sequence 1").await;
     }
+}
+
+#[tokio::test]
+async fn unfinished_loads_are_no_lost_databases_but_one_between_them_is() {
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    push_value(&cluster.create_database("game", REGION).await).await;
+    back_up_all(&cluster, &location).await;
+    client.delete_database("game").await.unwrap();
+    back_up_all(&cluster, &location).await;
+    let replace_database = async |load_id| {
+        client.delete_database("game").await.unwrap();
+        let settings = SettingsUpdate { load_id, ..SettingsUpdate::default() };
+        let definition = DatabaseDefinition { settings, ..DatabaseDefinition::new("game", REGION) };
+        client.create_database(definition).await.unwrap();
+    };
+    // A pass sees first the successor of two loads, and then the tombstone of a load that has replaced another.
+    for load_id in 1..=3 {
+        replace_database(Some(load_id)).await;
+    }
+    assert!(!back_up_all(&cluster, &location).await.contains("warning"));
+    replace_database(Some(4)).await;
+    client.delete_database("game").await.unwrap();
+    assert!(!back_up_all(&cluster, &location).await.contains("warning"));
+    restore_copy(&cluster, &location, "--source game").await;
+
+    for load_id in [Some(5), None, Some(6), Some(7)] {
+        replace_database(load_id).await;
+    }
+    let loss = "was deleted before its first scan";
+    assert!(back_up_all(&cluster, &location).await.contains(loss));
+    assert_failure(&run_command(&cluster, &format!("restore game --from {location}")).await, loss);
 }
 
 #[tokio::test]

@@ -115,6 +115,11 @@ async fn override_without_a_token_lease_needs_the_key_of_the_node() {
         send_override(&cluster, name, &body, |nonce, _| Some(key.compute_proof(nonce, b"{}"))),
     );
     assert_eq!(status_codes, (503, 403, 403, 403, 403));
+    let (_, reply) = cluster.send_request(name, "POST", FORCE_RECOVERY_PATH, Some(body.clone())).await;
+    assert!(
+        reply["message"].as_str().unwrap().contains("`kuroshio force-recovery` of this node's release"),
+        "{reply}"
+    );
     let replicas = cluster.read_status(name).await.replicas;
     assert!(replicas.iter().all(|replica| replica.role == "recovering"), "{replicas:?}");
 

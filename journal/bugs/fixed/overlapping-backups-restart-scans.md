@@ -1,0 +1,12 @@
+# Two runs of `backup --all --follow` on one location restarted each other's scans without end
+
+Found by a model-run test of backup and restore. After 120 s, 13 scans had not finished one database.
+
+**Cause.** A `Begin` removes the name's unfinished chain. The other run adopted it, replaced its whole reader, and began the name again.
+
+**Fix.** A run replaces only the cursors of the names that the other has begun, completed or ended, and filters the records that it had queued for them. It waits for another's scan while that stores pages.
+The timeout is 10 s, and doubles when a run loses a scan that had lasted that long. The meaning of the records is unchanged.
+
+**Cost.** After a crash, an unfinished scan starts again 10 s later.
+
+**Test.** `overlapping_runs_finish_a_scan_that_outlasts_their_passes`.
