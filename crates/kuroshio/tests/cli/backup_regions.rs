@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::path::PathBuf;
 
 use futures::future::join_all;
 use kuroshio_backup::{Location, Manifest};
@@ -40,12 +41,12 @@ async fn interrupt_process(cluster: &TestCluster, process: &Child) {
     send_signal(process.id().unwrap(), Signal::CONT);
 }
 
-/// Creates `database_count` databases in the first region, and as many in the last.
+/// Creates `database_count` databases in the first region, and as many in the last. Their names alternate.
 async fn create_fleet(cluster: &TestCluster, database_count: usize) -> [Vec<String>; 2] {
     let client = cluster.connect_client(REGION).await;
     let regions = [0, 2].map(|index| &cluster.file.regions[index]);
-    let names =
-        regions.map(|region| Vec::from_iter((0..database_count).map(|index| format!("{region}-{index}"))));
+    let names = regions
+        .map(|region| Vec::from_iter((0..database_count).map(|index| format!("game-{index}-{region}"))));
     for (names, region) in names.iter().zip(regions) {
         let definitions = names.iter().map(|name| DatabaseDefinition::new(name, region)).collect();
         client.create_databases(definitions).await.unwrap();
@@ -70,11 +71,18 @@ async fn wait_for_commits(location: &str, sequences: &HashMap<String, u64>) {
     .await;
 }
 
-fn has_page(location: &str) -> bool {
+fn list_pages(location: &str) -> Vec<PathBuf> {
     let list_directory = |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
-    list_directory(location.into())
-        .flat_map(list_directory)
-        .any(|path| path.to_string_lossy().contains("/snapshot-"))
+    let paths = list_directory(location.into()).flat_map(list_directory);
+    paths.filter(|path| path.to_string_lossy().contains("/snapshot-")).collect()
+}
+
+/// Replaces a page with a named pipe, which blocks its reader. The returned function serves the page.
+fn withhold_page(path: PathBuf) -> impl FnOnce() {
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    move || _ = std::thread::spawn(move || fs::write(path, content).unwrap())
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,7 +104,7 @@ async fn check_backup(phase: Phase) {
     let mut follower =
         build_command(&cluster, &format!("backup --all --to {location} --follow --json")).spawn().unwrap();
     if phase != Phase::Start {
-        while phase == Phase::Snapshot && !has_page(&location) {
+        while phase == Phase::Snapshot && list_pages(&location).is_empty() {
             assert!(follower.try_wait().unwrap().is_none());
             tokio::time::sleep(std::time::Duration::from_millis(1)).await;
         }
@@ -145,6 +153,8 @@ async fn check_restore(phase: Phase) {
     if phase == Phase::Start {
         isolate_region(&target, Some(2)).await;
     }
+    let withheld_pages = if phase == Phase::Snapshot { list_pages(&location) } else { Vec::new() };
+    let page_servers = Vec::from_iter(withheld_pages.into_iter().map(withhold_page));
     let restore = build_command(&target, &format!("restore --all --from {location} --json")).spawn().unwrap();
     if phase != Phase::Start {
         let has_reached_phase = async || {
@@ -156,6 +166,7 @@ async fn check_restore(phase: Phase) {
             .unwrap();
         interrupt_process(&target, &restore).await;
     }
+    page_servers.into_iter().for_each(|serve_page| serve_page());
     for name in &local_names {
         wait_until("the database is complete", async || {
             client
