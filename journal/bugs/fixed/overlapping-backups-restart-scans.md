@@ -9,4 +9,6 @@ The timeout is 10 s, and doubles when a run loses a scan that had lasted that lo
 
 **Cost.** After a crash, an unfinished scan starts again 10 s later.
 
-**Test.** `overlapping_runs_finish_a_scan_that_outlasts_their_passes`.
+**Failed attempt.** At first any filtered record made a pass void, and a recreated name stayed required. Beside three followers and constant recreations, a run then took 112 s and more, and now at most 12 s.
+
+**Tests.** `overlapping_runs_finish_a_scan_that_outlasts_their_passes`, `pass_stays_current_only_if_its_removed_events_are_of_a_deleted_database`.

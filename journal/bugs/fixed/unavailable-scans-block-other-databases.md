@@ -9,4 +9,4 @@ then undo the pages. The confirmation of a deletion releases its permit after 10
 
 **Cost.** The pages that were pending at the start of an outage can exceed the limit of 64 when it ends.
 
-**Tests.** The three tests of a backup in `backup_regions.rs` cut off a region at the start, during the scans and while it follows.
+**Tests.** The three tests of a backup in `backup_regions.rs` cut off or kill a region at the start, during the scans and while it follows.

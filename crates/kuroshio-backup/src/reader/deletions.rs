@@ -16,7 +16,7 @@ impl Reader {
         self.cursors.get(name)?.settings.as_ref()?.get_incarnation()
     }
 
-    fn is_cursor_deleted(&self, name: &str, deleted_incarnation: u64) -> bool {
+    pub(super) fn is_cursor_deleted(&self, name: &str, deleted_incarnation: u64) -> bool {
         self.find_cursor_incarnation(name).is_some_and(|incarnation| incarnation <= deleted_incarnation)
     }
 

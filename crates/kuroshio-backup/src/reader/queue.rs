@@ -10,8 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::cursor::Cursor;
-use super::overlap::RecordFilter;
+use super::overlap::{RecordFilter, Replacement};
 use crate::record::Record;
 
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -32,8 +31,7 @@ pub(super) enum Command {
     SetInterval(Duration),
     StartPass,
     StartLastExtension(Instant),
-    /// With `None` for a name whose database was deleted.
-    ReplaceCursors(Vec<(Arc<str>, Option<Cursor>)>),
+    ReplaceCursors(Vec<Replacement>),
 }
 
 #[derive(Clone)]

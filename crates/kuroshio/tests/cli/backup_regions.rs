@@ -1,4 +1,4 @@
-//! One region is cut off in each phase of `backup` and `restore`. The other databases must finish meanwhile, and its own afterwards.
+//! One region is cut off, or crashes, in each phase of `backup` and `restore`. The other databases must finish meanwhile, and its own afterwards.
 
 use std::collections::HashMap;
 use std::fs;
@@ -34,11 +34,30 @@ async fn isolate_region(cluster: &TestCluster, index: Option<usize>) {
     }
 }
 
-/// Isolates the last region while `process` is paused, so that it stays in its phase.
-async fn interrupt_process(cluster: &TestCluster, process: &Child) {
-    send_signal(process.id().unwrap(), Signal::STOP);
-    isolate_region(cluster, Some(2)).await;
-    send_signal(process.id().unwrap(), Signal::CONT);
+/// A fault of the last region. A partition spares the requests that the command sends directly to it.
+#[derive(Clone, Copy)]
+enum Outage {
+    Partition,
+    Crash,
+}
+
+impl Outage {
+    /// Pauses `process` meanwhile, so that it stays in its phase.
+    async fn start_outage(self, cluster: &TestCluster, process: Option<&Child>) {
+        process.iter().for_each(|process| send_signal(process.id().unwrap(), Signal::STOP));
+        match self {
+            Self::Partition => isolate_region(cluster, Some(2)).await,
+            Self::Crash => cluster.kill_node(&cluster.file.nodes[2].name).await,
+        }
+        process.iter().for_each(|process| send_signal(process.id().unwrap(), Signal::CONT));
+    }
+
+    async fn end_outage(self, cluster: &mut TestCluster) {
+        match self {
+            Self::Partition => isolate_region(cluster, None).await,
+            Self::Crash => cluster.restart_node(&cluster.file.nodes[2].name.clone()),
+        }
+    }
 }
 
 /// Creates `database_count` databases in the first region, and as many in the last. Their names alternate.
@@ -92,14 +111,14 @@ enum Phase {
     Feed,
 }
 
-async fn check_backup(phase: Phase) {
-    let cluster = start_regions().await;
+async fn check_backup(phase: Phase, outage: Outage) {
+    let mut cluster = start_regions().await;
     let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
     let [local_names, remote_names] = create_fleet(&cluster, 200).await;
     let remote_sequences = push_to_databases(&client, &remote_names).await;
     push_to_databases(&client, &local_names).await;
     if phase == Phase::Start {
-        isolate_region(&cluster, Some(2)).await;
+        outage.start_outage(&cluster, None).await;
     }
     let mut follower =
         build_command(&cluster, &format!("backup --all --to {location} --follow --json")).spawn().unwrap();
@@ -111,7 +130,7 @@ async fn check_backup(phase: Phase) {
         if phase == Phase::Feed {
             wait_for_lines(&mut follower.stdout, "database_count", 1).await;
         }
-        interrupt_process(&cluster, &follower).await;
+        outage.start_outage(&cluster, Some(&follower)).await;
     }
     wait_for_commits(&location, &push_to_databases(&client, &local_names).await).await;
     wait_for_lines(&mut follower.stdout, r#""lagging_count":200"#, 1).await;
@@ -120,28 +139,31 @@ async fn check_backup(phase: Phase) {
     send_signal(follower.id().unwrap(), Signal::TERM);
     send_signal(follower.id().unwrap(), Signal::CONT);
     wait_for_commits(&location, &sequences).await;
-    isolate_region(&cluster, None).await;
+    outage.end_outage(&mut cluster).await;
     expect_exit_code(&wait_for_output(follower).await, 0);
     wait_for_commits(&location, &remote_sequences).await;
 }
 
 #[tokio::test]
-async fn region_that_is_cut_off_at_the_start_of_a_backup_delays_no_other() {
-    check_backup(Phase::Start).await;
+async fn region_that_fails_at_the_start_of_a_backup_delays_no_other() {
+    tokio::join!(check_backup(Phase::Start, Outage::Partition), check_backup(Phase::Start, Outage::Crash));
 }
 
 #[tokio::test]
-async fn region_that_is_cut_off_during_the_scans_of_a_backup_delays_no_other() {
-    check_backup(Phase::Snapshot).await;
+async fn region_that_fails_during_the_scans_of_a_backup_delays_no_other() {
+    tokio::join!(
+        check_backup(Phase::Snapshot, Outage::Partition),
+        check_backup(Phase::Snapshot, Outage::Crash)
+    );
 }
 
 #[tokio::test]
-async fn region_that_is_cut_off_while_a_backup_follows_delays_no_other() {
-    check_backup(Phase::Feed).await;
+async fn region_that_fails_while_a_backup_follows_delays_no_other() {
+    tokio::join!(check_backup(Phase::Feed, Outage::Partition), check_backup(Phase::Feed, Outage::Crash));
 }
 
-async fn check_restore(phase: Phase) {
-    let (source, target) = tokio::join!(start_regions(), start_regions());
+async fn check_restore(phase: Phase, outage: Outage) {
+    let (source, mut target) = tokio::join!(start_regions(), start_regions());
     let (source_client, client) = (source.connect_client(REGION).await, target.connect_client(REGION).await);
     let (location, [local_names, remote_names]) =
         (build_path(&source, "backup"), create_fleet(&source, 10).await);
@@ -151,7 +173,7 @@ async fn check_restore(phase: Phase) {
         run_json_command(&source, &format!("backup --all --to {location}")).await;
     }
     if phase == Phase::Start {
-        isolate_region(&target, Some(2)).await;
+        outage.start_outage(&target, None).await;
     }
     let withheld_pages = if phase == Phase::Snapshot { list_pages(&location) } else { Vec::new() };
     let page_servers = Vec::from_iter(withheld_pages.into_iter().map(withhold_page));
@@ -164,7 +186,7 @@ async fn check_restore(phase: Phase) {
         tokio::time::timeout(crate::common::WAIT_TIMEOUT, async { while !has_reached_phase().await {} })
             .await
             .unwrap();
-        interrupt_process(&target, &restore).await;
+        outage.start_outage(&target, Some(&restore)).await;
     }
     page_servers.into_iter().for_each(|serve_page| serve_page());
     for name in &local_names {
@@ -176,7 +198,7 @@ async fn check_restore(phase: Phase) {
         })
         .await;
     }
-    isolate_region(&target, None).await;
+    outage.end_outage(&mut target).await;
     assert_eq!(parse_lines(&wait_for_output(restore).await, 0)[0]["restored_count"], 20);
     for name in &names {
         let expected = read_state(&source_client.get_database(name)).await;
@@ -185,18 +207,21 @@ async fn check_restore(phase: Phase) {
 }
 
 #[tokio::test]
-async fn region_that_is_cut_off_at_the_start_of_a_restore_delays_no_other() {
-    check_restore(Phase::Start).await;
+async fn region_that_fails_at_the_start_of_a_restore_delays_no_other() {
+    tokio::join!(check_restore(Phase::Start, Outage::Partition), check_restore(Phase::Start, Outage::Crash));
 }
 
 #[tokio::test]
-async fn region_that_is_cut_off_during_the_snapshots_of_a_restore_delays_no_other() {
-    check_restore(Phase::Snapshot).await;
+async fn region_that_fails_during_the_snapshots_of_a_restore_delays_no_other() {
+    tokio::join!(
+        check_restore(Phase::Snapshot, Outage::Partition),
+        check_restore(Phase::Snapshot, Outage::Crash)
+    );
 }
 
 #[tokio::test]
-async fn region_that_is_cut_off_during_the_feeds_of_a_restore_delays_no_other() {
-    check_restore(Phase::Feed).await;
+async fn region_that_fails_during_the_feeds_of_a_restore_delays_no_other() {
+    tokio::join!(check_restore(Phase::Feed, Outage::Partition), check_restore(Phase::Feed, Outage::Crash));
 }
 
 #[tokio::test]
