@@ -4,81 +4,48 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Open
 
-- [`backup --all` and `restore --all` never leave a region that is cut off](open/all-databases-stay-in-cut-off-region.md)
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
-- [Half of a burst times out while its link is idle, because lost requests are resent at only 200 per second](open/burst-times-out-on-idle-link.md)
-- [Smaller faults of the `cluster` commands](open/cluster-commands-lose-edits.md)
-- [After a briefly full disk, one table is not compacted any more](open/compactions-stay-disabled.md)
-- [A `token confirm` on a node with an old image locks the current admin token out of every node](open/confirmation-on-image-locks-out-admin.md)
 - [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](open/create-token-fails-during-rolling-restart.md)
-- [A cut link between two regions makes healthy nodes fail `/readyz`, briefly even all of a region](open/cut-link-fails-readiness.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
-- [Creations of databases ignore the disk reserve, fill all disks, and a deletion then frees nothing](open/database-creation-fills-disk.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
-- [A deleted database with large values keeps over half of its space](open/deleted-database-keeps-blob-space.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
 - [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
-- [After a confirmation, the command line of `08ba9a9b` cannot rotate the admin token](open/earlier-command-line-cannot-rotate-admin-token.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
-- [After a disk replacement, a region-survivable shard's commits take a third round trip until the next restart](open/early-replica-gets-local-timeouts.md)
 - [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
 - [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
-- [Eventual reads fail with `timeout` after 85 ms when a database returns to a former shard](open/eventual-read-times-out-after-move.md)
 - [Range and feed pages on `Exchange` exceed gRPC's default receive limit](open/exchange-pages-exceed-receive-limit.md)
 - [A feed filter within the documented limits is refused over HTTP, with an empty reply](open/feed-filter-exceeds-request-head.md)
-- [A long poll waits for its whole `wait_ms` if a move's former home stops](open/feed-stalls-at-former-home.md)
-- [kn22 remains if the first `token confirm` reaches a node that missed `finish`](open/first-confirmation-lists-retired-admin-token.md)
-- [`backup --all --follow` prints no report and skips its last extension if one database is unavailable at its start](open/follow-silent-until-all-available.md)
-- [`backup NAME --follow` stays in the cut-off home region of a region-survivable database](open/follow-stays-in-cut-off-home-region.md)
-- [A node does not start on a disk that a foreign file has filled](open/full-disk-prevents-start.md)
-- [A catalog leader with a full disk keeps its leadership, and blocks all administrative changes](open/full-leader-blocks-catalog.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [A half-closed HTTP/1.1 client gets no reply, although its commit takes effect](open/half-closed-client-gets-no-reply.md)
-- [Of two histories that exchange memberships, one is retired](open/histories-that-meet-retire-one-side.md)
 - [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](open/http2-reply-lacks-date.md)
-- [An idle node hides its stalled disk, so a later restart of another node stops the shard](open/idle-node-hides-stalled-disk.md)
-- [A restore that was interrupted twice is refused, and the backup reports a lost database](open/interrupted-restore-counts-as-lost-database.md)
 - [One invalid filter ends the other feed iterators that share its poll](open/invalid-filter-ends-other-iterators.md)
+- [An isolated node on an old image gives a retired admin token its status and metrics](open/isolated-image-serves-status-to-retired-token.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](open/large-feed-filter-never-delivers.md)
-- [A gateway that missed a deletion refuses a UUIDv7 from after it](open/late-gateway-refuses-later-uuid.md)
+- [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
-- [A commit or read of up to 128 KiB never crosses a link whose queue is smaller than the message](open/medium-message-never-crosses-limited-link.md)
 - [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
-- [`backup --all` never ends while new, active databases keep appearing](open/new-databases-keep-backup-running.md)
-- [The generated Go client cannot decode the cluster's status or topology](open/openapi-schemas-differ-from-replies.md)
-- [Two runs of `backup --all --follow` on one location restart each other's scans without end](open/overlapping-backups-restart-scans.md)
 - [An overloaded database makes a gateway refuse the idle databases that hash to its memory counter](open/overload-refuses-unrelated-databases.md)
-- [Overwritten large values take five times their size](open/overwritten-blobs-exceed-bound.md)
-- [A small bundle of patches or claims gets `disk_full` on an empty disk](open/patch-bundle-refused-on-empty-disk.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
-- [A gateway misses the quick restart of its ingress, and most of the requests that it held time out](open/quick-restart-hides-lost-requests.md)
-- [Brief pauses before a leader's death delay its removal, so a later restart stops the shard until an operator acts](open/raised-timeout-delays-voter-removal.md)
-- [After a loss of the catalog, a recreation makes a backup record a database that never existed](open/recreation-after-loss-invents-deletion.md)
 - [An outage of one region makes a TypeScript client's range reads fail in healthy databases](open/region-outage-blocks-local-range-reads.md)
 - [An outage of one region makes a TypeScript client refuse small commits to healthy databases](open/region-outage-fills-pending-calls.md)
 - [Results that an ingress only relays fill its read budget, and local reads of other databases are refused](open/relayed-results-refuse-local-reads.md)
-- [A saturation delays the failover of a region-survivable database](open/remote-failover-is-slow-after-saturation.md)
-- [After a leader change, a repair or drain sends a replica to a node that cannot hold it](open/repair-after-leader-change-fills-node.md)
-- [The repair of a zone gets requests refused on busy nodes](open/repair-displaces-requests.md)
 - [The overload of one region-survivable database gets the shard's other databases refused](open/replication-backlog-refuses-other-databases.md)
-- [During a cut between two regions or zones, a graceful restart of the leader stops its shard, although all nodes run](open/restart-beside-cut-link-stops-shard.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [Node, region and shard ids can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
-- [A revocation aborts a move that a valid token has also requested](open/revocation-aborts-move-of-valid-token.md)
+- [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
-- [A sole voter waits without end for its remote watermark](open/sole-voter-waits-for-remote-watermark.md)
-- [kn28 remains if the only running node missed the rotation](open/stale-node-verifies-stale-directory.md)
+- [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
 - [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
@@ -86,8 +53,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [The TypeScript SDK fails a read for good when its node dies behind nginx](open/truncated-reply-is-not-retried.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
-- [One database whose home region is down keeps all others of `restore --all` incomplete for 30 minutes](open/unavailable-home-blocks-restore-all.md)
-- [A region that fails during the first pass of `backup --all` stops the scans of all other regions](open/unavailable-scans-block-other-databases.md)
 - [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
 - [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](open/unbatched-call-waits-on-silent-gateway.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
@@ -101,6 +66,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --keep-tokens` gave a token another tenant's data after a loss of the catalog's commits](fixed/accepted-loss-rebinds-foreign-token.md)
 - [An activated target stayed unreachable while its source was down](fixed/activated-move-needs-source.md)
 - [An extreme round-trip time kept nodes from starting](fixed/add-region-rtt-crash-loop.md)
+- [`backup --all` and `restore --all` never left a region that was cut off](fixed/all-databases-stay-in-cut-off-region.md)
 - [Compressed header lists took over 2 GiB without a token](fixed/anonymous-header-lists-memory.md)
 - [HTTP/2 streams without a token exhausted a node](fixed/anonymous-http2-streams-memory.md)
 - [An entry that reached a log before a revocation was confirmed could commit after it](fixed/appended-commit-outlasts-revocation.md)
@@ -123,6 +89,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Bulk creations took a node beyond `memory_mib`](fixed/bulk-creations-exceed-memory.md)
 - [On Bun, an unavailable database or idle feed iterators delayed all other calls](fixed/bun-outage-blocks-other-databases.md)
 - [A burst of single calls beyond a gateway's memory share was refused](fixed/burst-beyond-gateway-memory.md)
+- [Half of a burst timed out while its link was idle](fixed/burst-times-out-on-idle-link.md)
 - [A gateway alternated between two ingresses that were cut off from their region](fixed/bypassed-ingresses-alternate.md)
 - [The cache recipe served a value for 5 s after its TTL had ended](fixed/cache-recipe-serves-expired-value.md)
 - [A cancellation got the quota refusal of the commit that it cancelled](fixed/cancel-shares-refusal.md)
@@ -139,25 +106,31 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A brief cut ended a tie of the clocks, and keys expired](fixed/clock-tie-ends-at-brief-cut.md)
 - [In a tie, a rolling restart stopped the correct region's time](fixed/clock-tie-stops-expiry-unreported.md)
 - [A node on a cloned disk became a second leader](fixed/cloned-node-loses-commits.md)
+- [Smaller faults of the `cluster` commands](fixed/cluster-commands-lose-edits.md)
 - [A commit to the target of a move was lost if the catalog and the source resumed from before that move](fixed/commit-reaches-copy-of-lost-move.md)
 - [RocksDB's own compaction stopped nodes whose reserve a foreign file had used](fixed/compaction-fills-low-disk.md)
+- [After a briefly full disk, one table was not compacted any more](fixed/compactions-stay-disabled.md)
 - [Concurrent balance moves took a node below its reserve](fixed/concurrent-balance-moves-fill-node.md)
 - [A concurrent `cluster` command undid a rotation](fixed/concurrent-command-undoes-rotation.md)
 - [Concurrent bulk creations of one token took all database names](fixed/concurrent-creations-take-all-names.md)
 - [On a limited link, eight concurrent moves all aborted](fixed/concurrent-moves-abort-on-limited-link.md)
 - [`cluster confirm` succeeded after an interrupted rotation](fixed/confirm-after-interrupted-rotation.md)
+- [A `token confirm` on a node with an old image locked the current admin token out of every node](fixed/confirmation-on-image-locks-out-admin.md)
 - [A power loss undid a confirmed rotation](fixed/confirmed-rotation-not-durable.md)
 - [A control shard grew and shrank through four voters, so the loss of one zone ended it](fixed/control-shard-resizes-through-four-voters.md)
 - [Commits were refused after wrong clocks were corrected](fixed/corrected-clocks-refuse-commits.md)
 - [One batch of counting reads delays the commits of the shard's other databases by seconds](fixed/counting-reads-delay-other-databases.md)
 - [On Deno, one `createToken` call issued two tokens](fixed/create-token-resent-on-deno.md)
 - [Starting the current disk beside two old ones ended every shard](fixed/current-disk-ends-old-voters.md)
+- [A cut link between two regions made healthy nodes fail `/readyz`](fixed/cut-link-fails-readiness.md)
+- [In a cut-off region, each eventual read waited for its timeout](fixed/cut-off-eventual-read-waits-for-timeout.md)
 - [A busy gateway kept an ingress that was cut off from its own region](fixed/cut-off-ingress.md)
 - [Every node of a cut-off region failed `/readyz` while it committed](fixed/cut-off-region-fails-readiness.md)
 - [A flipped bit in `CURRENT` made every start fail](fixed/damaged-current-file-crash-loop.md)
 - [A damaged footer was taken for a newer format](fixed/damaged-footer-crash-loop.md)
 - [A flipped bit in the `MANIFEST` deleted the data files](fixed/damaged-manifest-deletes-files.md)
 - [A flipped bit in the `MANIFEST` made the start loop](fixed/damaged-manifest-hangs-start.md)
+- [Creations of databases ignored the disk reserve](fixed/database-creation-fills-disk.md)
 - [Two databases could share a counter of a gateway's memory](fixed/databases-share-gateway-partition.md)
 - [Moves to a dead target delayed all other moves of their node](fixed/dead-target-holds-move-slots.md)
 - [A drain beside a dead node left two voters for as long as that node was dead](fixed/death-during-drain-keeps-two-voters.md)
@@ -168,6 +141,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [RocksDB's default column family accumulated files](fixed/default-family-is-never-compacted.md)
 - [A read with 10 ranges without a limit refuses any rank listing](fixed/default-range-limits-refuse-rank-query.md)
 - [A commit that began before a deletion wrote into the next database](fixed/delayed-uuid-commit-writes-successor.md)
+- [A deleted database with large values kept over half of its space](fixed/deleted-database-keeps-blob-space.md)
 - [A deleted database answered retries with their outcomes](fixed/deleted-database-returns-outcome.md)
 - [The history of a deleted database stayed on the disk if it was under an eighth of the node's history](fixed/deleted-database-space-stays.md)
 - [Deleting a small database below the disk reserve stopped every node](fixed/deletion-fills-low-disk.md)
@@ -187,9 +161,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One upgraded node rewrote admin tokens, and a downgrade did not undo that](fixed/downgrade-keeps-token-rebound.md)
 - [On a limited link the leader sent each large entry many times](fixed/duplicate-appends-stall-shard.md)
 - [A gateway repeated a feed poll while its page was in transit](fixed/duplicate-results-stall-remote-feed.md)
+- [After a confirmation, the command line of `08ba9a9b` could not rotate the admin token](fixed/earlier-command-line-cannot-rotate-admin-token.md)
+- [After a disk replacement, a region-survivable shard's commits took a third round trip](fixed/early-replica-gets-local-timeouts.md)
 - [A node that restarted while another still drained voided that node's stop record](fixed/early-restart-voids-stop-record.md)
 - [In workerd, calls beyond 10,000 in one request never ended](fixed/edge-calls-exceed-timer-limit.md)
 - [In workerd, 6,000 independent `transact` calls of one request never ended](fixed/edge-transact-heartbeats-exceed-timer-limit.md)
+- [An outage with empty 404 replies could end a restore early](fixed/empty-404-ends-restore-early.md)
 - [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
 - [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
 - [A database that was scanned before its first commit was restored 2^48 too high](fixed/empty-scan-inflates-restored-sequence.md)
@@ -197,6 +174,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)
 - [An error reply left a healthy shard marked as silent](fixed/error-reply-marks-shard-silent.md)
 - [A busy gateway discards an outcome that grows in JSON](fixed/escaped-outcome-is-discarded.md)
+- [Eventual reads failed with `timeout` after 85 ms when a database returned to a former shard](fixed/eventual-read-times-out-after-move.md)
 - [A commit that waited in its connection executed in the next database of the name](fixed/exchange-commit-reaches-successor.md)
 - [Blocked `Exchange` streams held input outside the budgets](fixed/exchange-input-exceeds-memory.md)
 - [Long polls over gRPC excluded the large requests of other tokens](fixed/exchange-polls-exclude-large-requests.md)
@@ -217,17 +195,24 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The simulator destroyed two of a new shard's three disks](fixed/fault-model-damages-future-founders.md)
 - [Two readers of one feed event took a gateway to 935 MiB of 512](fixed/feed-json-exceeds-memory.md)
 - [After a loss of commits, a feed position skipped the events that replace the lost ones](fixed/feed-position-survives-lost-commits.md)
+- [A long poll waited for its whole `wait_ms` if a move's former home stopped](fixed/feed-stalls-at-former-home.md)
 - [A node that was paused during a deletion refused a later call with `conflict`](fixed/fence-refuses-call-after-creation.md)
+- [The finalization made creations skip incarnations for a loss from before the upgrade](fixed/finalization-applies-earlier-catalog-loss.md)
+- [A first `token confirm` on a node that had missed `finish` kept a retired admin token in the list](fixed/first-confirmation-lists-retired-admin-token.md)
 - [Callers with a fixed concurrency were refused as `overloaded`](fixed/fixed-concurrency-refused.md)
 - [A flush aborted nodes whose reserve a foreign file had used](fixed/flush-fills-low-disk.md)
 - [A followed backup stayed with a lost region](fixed/follow-pinned-to-region.md)
+- [`backup --all --follow` printed no report and skipped its last extension if a database was unavailable at its start](fixed/follow-silent-until-all-available.md)
 - [A followed backup kept the settings of its start](fixed/follow-stale-settings.md)
 - [After a rotation of the authority and a restart, `backup --follow` silently stored nothing](fixed/follow-stalls-after-authority-rotation.md)
 - [A followed backup did not read the feed before its first report](fixed/follow-start-not-buffered.md)
+- [`backup NAME --follow` stayed in the cut-off home region of a region-survivable database](fixed/follow-stays-in-cut-off-home-region.md)
 - [A followed backup of a moving database stopped during an outage of the catalog](fixed/follow-stops-without-catalog.md)
 - [`force-recovery` reported success, but the survivor of two voters waited for an absent learner](fixed/force-recovery-ignores-absent-learner.md)
 - [The snapshot that replaced a withheld backlog erased an intact voter and filled its disk](fixed/forced-snapshot-fills-low-disk.md)
 - [A foreign file on one disk made its shards refuse all removals](fixed/foreign-file-refuses-removals.md)
+- [A node did not start on a disk that a foreign file had filled](fixed/full-disk-prevents-start.md)
+- [A leader with a full disk kept its leadership](fixed/full-leader-blocks-catalog.md)
 - [A burst, stall or failover that filled a leader's memory was refused](fixed/full-leader-queue-refuses.md)
 - [A full node never gives up replicas whose home is another region, so their databases refuse writes for ever](fixed/full-node-keeps-remote-replica.md)
 - [A queue that had filled the size quota could not be drained with `claim`](fixed/full-queue-cannot-be-claimed.md)
@@ -237,14 +222,19 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A graceful stop lost the new secret of a rotation](fixed/graceful-stop-drops-rotated-secret.md)
 - [gRPC's `CreateDatabases` refused more than 16,384 definitions](fixed/grpc-bulk-creation-limit.md)
 - [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
+- [Of two histories that exchanged memberships, one was retired](fixed/histories-that-meet-retire-one-side.md)
 - [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
 - [One node's hung disk made the logs of the two healthy nodes grow until they answered `disk_full`](fixed/hung-disk-pins-other-logs.md)
 - [An idle `Exchange` stream kept the memory of its last burst](fixed/idle-exchanges-retain-memory.md)
 - [An idle follower reported a time that it had not stored](fixed/idle-follower-reports-unstored-time.md)
+- [An idle node hid its stalled disk, so a later restart of another node stopped the shard](fixed/idle-node-hides-stalled-disk.md)
 - [Idle connections to the peer port kept a node from rejoining](fixed/idle-peer-connections-block-restart.md)
 - [On an idle shard, two clocks that were fast up to 2.6 s apart formed a quorum](fixed/idle-shard-joins-fast-clocks.md)
+- [An idle shard did not replace a watermark that its keeper had lost](fixed/idle-shard-keeps-lost-watermark.md)
 - [A token's idle streams excluded its commits](fixed/idle-streams-refuse-commits.md)
 - [Idle streams excluded large gRPC commits](fixed/idle-streams-refuse-large-grpc-commits.md)
+- [Images from before `add-region` resumed beside the added region](fixed/image-before-added-region.md)
+- [Drained nodes on machine images served a second history](fixed/images-of-drained-nodes-commit.md)
 - [An import accepted stale replies of KV Connect](fixed/import-accepts-stale-source.md)
 - [`import` gave up on a URL after 6 s](fixed/import-gives-up-on-short-outage.md)
 - [A resumed import did not fence the earlier run](fixed/import-mixed-snapshots.md)
@@ -255,6 +245,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The cluster's own copy of a commit executed in the next database of the name](fixed/internal-copy-writes-successor.md)
 - [The databases of an interrupted bulk creation keep appearing for minutes, not after 3 s](fixed/interrupted-bulk-creation-is-slow.md)
 - [Three commands failed when they were repeated after an interruption](fixed/interrupted-command-cannot-be-repeated.md)
+- [A restore that was interrupted twice was refused, and the backup reported a lost database](fixed/interrupted-restore-counts-as-lost-database.md)
 - [One token's concurrent requests delayed another token on the event loops](fixed/json-flood-delays-other-token.md)
 - [Two voters with an empty and an old disk lost commits silently](fixed/kb1-two-voters-empty-and-old-disk.md)
 - [A delayed `PUT` changed the next database, and a delayed rotation replaced the next secret](fixed/kb10-delayed-administration.md)
@@ -277,6 +268,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Types that were generated from docs/openapi.yaml lacked fields](fixed/kb46-openapi-drops-fields.md)
 - [A fast leader clock expired a lock early](fixed/kb5-fast-leader-clock.md)
 - [An attempt that waited at a paused gateway committed in the next database](fixed/kb9-string-id-after-recreation.md)
+- [`restore --keep-tokens` failed on a gateway of `3fea47d4`](fixed/keep-tokens-fails-on-earlier-gateway.md)
 - [A kept token got 409 for every string id](fixed/kept-token-implies-no-incarnation.md)
 - [After a commit while a majority's clocks were ahead, nothing in that database expired until real time caught up](fixed/keys-outlive-corrected-clocks.md)
 - [Voters that all started on machine images lost commits that a reachable remote watermark showed](fixed/kn1-machine-images-ignore-remote-watermark.md)
@@ -292,7 +284,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A retired admin token made the intact majority discard acknowledged commits](fixed/kn21-retired-admin-token-rolls-back-cluster.md)
 - [Through `force-recovery`, a retired admin token read data and created tokens](fixed/kn21-retired-admin-token-takes-over-node.md)
 - [An image revived an admin token that `08ba9a9b` had retired](fixed/kn22-earlier-release-retired-admin-token-returns.md)
+- [A token that an earlier release had revoked worked just after the upgrade](fixed/kn23-revoked-token-works-after-upgrade.md)
 - [A move took effect long after the revocation of its token](fixed/kn24-move-finishes-after-revocation.md)
+- [Connections between nodes outlived the rotation of their authority](fixed/kn25-connections-outlive-authority.md)
 - [A finished erasure left old counter results, and entries that a pop had moved](fixed/kn26-erased-values-stay-readable.md)
 - [With all nodes stopped, a stale cluster directory revived a retired authority](fixed/kn28-stale-directory-revives-authority.md)
 - [After an override, a revocation and a deletion answered 200 from one disk](fixed/kn3-override-confirms-revocation-on-one-disk.md)
@@ -302,6 +296,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [In an edge runtime, concurrent `transact` calls of one client exhausted their runs](fixed/kn58-edge-transact-calls-fail-each-other.md)
 - [A diverged copy was not reported after the other had moved twice](fixed/kn6-diverged-copy-unreported-after-two-moves.md)
 - [A move's source on machine images acknowledged commits that vanished](fixed/kn6-source-on-images-commits-to-moved-database.md)
+- [One of two backups that created a location at once failed](fixed/kn60-concurrent-creation-fails-backup.md)
 - [A rolling restart under one region's fast clocks removed keys](fixed/kn64-region-with-fast-clocks-expires-keys.md)
 - [A node that started with a slow clock committed for an expired token](fixed/kn64-slow-gateway-accepts-expired-token.md)
 - [A restore missed the loss of an object that the follower had reported](fixed/kn7-followed-backup-reports-uncounted-objects.md)
@@ -318,6 +313,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After one large `delete_range`, a snapshot over a slow link started again and again](fixed/large-record-restarts-snapshot.md)
 - [gRPC and KV Connect decoded up to 8 MiB on an event loop](fixed/large-requests-block-event-loops.md)
 - [Reads of 64 MB beside a bulk load took a small node beyond `memory_mib`](fixed/largest-reads-exceed-memory.md)
+- [A gateway that missed a deletion refuses a UUIDv7 from after it](fixed/late-gateway-refuses-later-uuid.md)
 - [A retry under a string id that reaches the cluster only after its database was deleted and created again executes in the new one](fixed/late-string-id-reaches-successor.md)
 - [A damaged file from after the time prevented `restore --time`](fixed/later-damage-prevents-time-restore.md)
 - [A later restore started below an earlier one](fixed/later-restore-has-lower-sequence.md)
@@ -334,6 +330,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An incomplete database answered lookups](fixed/lookup-during-restore.md)
 - [The TypeScript SDK could not look up the ids `.` and `..`](fixed/lookup-refuses-dot-id.md)
 - [Lookups of a large outcome block the shard while an erasure is unfinished](fixed/lookups-during-erasure-block-shard.md)
+- [A database whose creation the catalog had lost was unreachable and unreported](fixed/lost-creation-hides-database.md)
 - [A loss went unreported if the lost history had skipped more terms](fixed/lost-history-term-exceeds-skip.md)
 - [A later database got the incarnation and revision of a lost one](fixed/lost-incarnation-is-issued-again.md)
 - [A secret became valid again after the catalog had lost its revocation](fixed/lost-revocation-revives-secret.md)
@@ -344,6 +341,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
+- [A message of up to 128 KiB never crossed a link whose queue was smaller than the message](fixed/medium-message-never-crosses-limited-link.md)
 - [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
 - [The creation of a missing database issued its sequence numbers again](fixed/missing-database-reissues-numbers.md)
 - [At cluster version 7, a region's outvoted step makes a lock of 1 s last a day](fixed/mixed-cluster-lengthens-lock.md)
@@ -353,6 +351,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The automatic move of a busy database took its nodes to the disk reserve](fixed/move-fills-disk-to-reserve.md)
 - [A move filled the disks of its target](fixed/move-log-fills-target-disks.md)
 - [A name that was created again had the deleted rows, after its shard resumed from old disks](fixed/new-database-has-deleted-rows.md)
+- [`backup --all` never ended while new, active databases kept appearing](fixed/new-databases-keep-backup-running.md)
 - [A new machine beside an old image of a whole machine lost commits](fixed/new-machine-beside-machine-image.md)
 - [A new region is stuck for ever if its first node never runs on its original `data/`](fixed/new-region-stuck-without-first-node.md)
 - [Transfers did not wait for a cluster that was down at their start](fixed/no-retry-at-start.md)
@@ -360,11 +359,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A voter on an old disk ignored a later shard](fixed/old-disk-ignores-later-shard.md)
 - [A node on an old disk was ready without a later shard](fixed/old-disk-ready-without-later-shard.md)
 - [An earlier command line restored committed ids as rejected](fixed/old-restore-reports-commit-as-rejected.md)
+- [A leader overwrote the home region's watermark that showed its loss](fixed/one-region-overwrites-late-watermark.md)
 - [A link that failed in one direction hid the leader](fixed/one-way-link-hides-leader.md)
 - [SDK calls that got only refusals ended at the total timeout](fixed/only-refusals-wait-for-total-timeout.md)
+- [The generated Go client cannot decode the cluster's status or topology](fixed/openapi-schemas-differ-from-replies.md)
 - [A silent outage of S3 raised the upload timeout to 10 minutes](fixed/outage-raises-upload-timeout.md)
 - [While two regions were dead, a gateway of 512 MiB refused every large read of a healthy database](fixed/outage-refuses-large-requests.md)
 - [At the start of a region's outage, a gateway refuses large requests to healthy databases](fixed/outage-start-refuses-large-requests.md)
+- [Two runs of `backup --all --follow` on one location restarted each other's scans without end](fixed/overlapping-backups-restart-scans.md)
 - [An overtaken `finalize` reported a cluster version that no longer held](fixed/overlapping-finalize-reports-old-version.md)
 - [Callers that retried at once blocked the event loop during an overload](fixed/overloaded-callers-block-event-loop.md)
 - [A batched commit got `overloaded` after it had committed](fixed/overloaded-commit-has-effect.md)
@@ -380,12 +382,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`--accept-data-loss` could not resume a shard from disks that preceded the move of a replica](fixed/override-refuses-earlier-membership.md)
 - [`force-recovery` ignored a replica that waited only for its remote watermark](fixed/override-skips-watermark-wait.md)
 - [An oversized gRPC retry got the final error `invalid`](fixed/oversized-grpc-retry-is-final.md)
+- [Overwritten large values took five times their size](fixed/overwritten-blobs-exceed-bound.md)
 - [A token that recreated its database got a final 403 from a lagging node](fixed/own-recreation-denied.md)
 - [A saturated gateway could delay a timeout by another 10 s](fixed/pacer-delays-timeout.md)
 - [One bundle of scores exceeds the message limit, and stops its shard beyond a restart](fixed/padded-rank-rows-stop-shard.md)
 - [A target that resumed in the middle of a finished move made the name unusable](fixed/partial-import-forwards-for-ever.md)
 - [Past bursts on connections with a watch filled their token's share](fixed/past-bursts-fill-request-share.md)
 - [One batch of valid patches ends a node, and its retry ends the next](fixed/patch-batch-ends-node.md)
+- [A small bundle of patches or claims got `disk_full` on an empty disk](fixed/patch-bundle-refused-on-empty-disk.md)
 - [After 10 s of a pause, a gateway failed Deno KV writes that it had admitted](fixed/pause-fails-kv-writes.md)
 - [A learner whose snapshot is paused blocks every placement change of its shard, also a drain](fixed/paused-learner-blocks-placement.md)
 - [A retry that waited at a paused node executed in a later database](fixed/paused-node-passes-string-id-fence.md)
@@ -401,7 +405,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
 - [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
+- [A gateway missed the quick restart of its ingress, and most of the requests that it held timed out](fixed/quick-restart-hides-lost-requests.md)
 - [Raft states filled the last of a disk](fixed/raft-states-fill-disk.md)
+- [Brief pauses before a leader's death delayed its removal, so a later restart stopped the shard](fixed/raised-timeout-delays-voter-removal.md)
 - [A few concurrent `delete_range` bundles over long keys take nodes beyond `memory_mib`](fixed/range-deletes-exceed-memory.md)
 - [The JSON text of a range was reserved only after it was written](fixed/range-escapes-unreserved.md)
 - [One rate-limited database kept the TypeScript SDK's other calls from failing over](fixed/rate-limited-tenant-blocks-failover.md)
@@ -413,7 +419,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --keep-tokens` gave a token another tenant's data in a cluster that was rebuilt on empty disks](fixed/rebuilt-cluster-rebinds-foreign-token.md)
 - [Two histories of a shard both served after a reconnection](fixed/reconnected-histories-both-commit.md)
 - [One record upload of 5 KB takes two nodes to two to four times `memory_mib`](fixed/record-upload-exceeds-memory.md)
+- [Recovered entries had no disk reservation until the replica's first turn](fixed/recovered-entries-lack-disk-reservation.md)
 - [A new database was replaced by another tenant's lost one](fixed/recreated-name-yields-to-lost-database.md)
+- [After a loss of the catalog, a recreation makes a backup record a database that never existed](fixed/recreation-after-loss-invents-deletion.md)
 - [A retry got an erased value after a deletion and a creation](fixed/recreation-releases-erased-outcome.md)
 - [A gRPC reflection stream kept answering after its token was revoked](fixed/reflection-stream-outlives-token.md)
 - [A region whose time was an hour behind the catalog's could not write to it](fixed/region-behind-catalog-cannot-write.md)
@@ -426,15 +434,20 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A rejected override made the quorum skip 2^32 numbers and trim its feeds](fixed/rejected-override-trims-feeds.md)
 - [One batch of rejected patches blocks a shard's loop, and ends two of three nodes](fixed/rejected-patches-block-shard-loop.md)
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
+- [A saturation delayed the failover of a region-survivable database](fixed/remote-failover-is-slow-after-saturation.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
 - [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
 - [A deletion did not wait for the read lease of a node that was just removed](fixed/removed-node-serves-deleted-database.md)
 - [Two removed nodes that reached no other peer supplied a trusted copy of the catalog](fixed/removed-nodes-supply-catalog-copy.md)
+- [After a leader change, a repair sent a replica to a node that could not hold it](fixed/repair-after-leader-change-fills-node.md)
+- [The repair of a zone got requests refused on busy nodes](fixed/repair-displaces-requests.md)
 - [A repeated creation of 20,000 databases took 41 s while a region with 1% of them was down](fixed/repeated-bulk-creation-waits.md)
 - [A repeated creation deleted confirmed rows, after the catalog resumed from old disks](fixed/repeated-creation-deletes-rows.md)
 - [Repeating an unconfirmed deletion deleted the next database](fixed/repeated-deletion-removes-successor.md)
+- [`restore --keep-tokens` still gave a token another tenant's data after a repeated incarnation](fixed/repeated-incarnation-rebinds-foreign-token.md)
 - [A second long pause ended SDK calls as `overloaded`](fixed/repeated-pause-ends-sdk-calls-as-overloaded.md)
 - [A second restore deleted a complete database on an intact shard](fixed/repeated-restore-deletes-live-database.md)
+- [A repeated `restore --keep-tokens` dropped the tokens that were newer than the backup](fixed/repeated-restore-drops-tokens.md)
 - [The old admin token changed the cluster after its rotation was confirmed](fixed/replaced-admin-token-changes-cluster.md)
 - [A replaced machine was accepted by a peer that could not resolve the node's address](fixed/replaced-machine-accepted-without-dns.md)
 - [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
@@ -446,7 +459,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A backlog that commits needed filled the disk of a voter below its reserve](fixed/required-backlog-fills-low-disk.md)
 - [On Deno, a commit that ended as `rate_limited` could still apply](fixed/resent-commit-ends-as-rate-limited.md)
 - [A commit got `overloaded` for a retransmission while its first transmission committed](fixed/resent-commit-refused-after-effect.md)
+- [During a cut, a graceful restart of the leader stopped its shard, although all nodes ran](fixed/restart-beside-cut-link-stops-shard.md)
 - [A restart just after the deletion of a database kept its rows on the disk](fixed/restart-forgets-deleted-database.md)
+- [`backup NAME` recorded no deletion that preceded its start](fixed/restarted-backup-omits-deletion.md)
 - [A restarted gateway let a UUIDv7 from before a deletion write into the successor](fixed/restarted-gateway-admits-delayed-uuid.md)
 - [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
 - [A replaced machine that started again confirmed a revocation for its paused successor](fixed/restarted-replaced-machine-confirms-revocation.md)
@@ -454,6 +469,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore damaged a ranked set that had a score from sequence number 10^18](fixed/restore-damages-rank-order.md)
 - [The end of a restore undid an acknowledged `db update`](fixed/restore-discards-settings-update.md)
 - [After one commit under fast clocks, backups could not be restored, and a restore under that name refused every UUIDv7](fixed/restore-fails-after-corrected-clocks.md)
+- [`restore` did not wait for an unmounted directory](fixed/restore-fails-on-unmounted-directory.md)
 - [A backup near sequence 2^62 could not be restored](fixed/restore-high-initial-sequence.md)
 - [`restore --all --time` included a later database](fixed/restore-includes-later-database.md)
 - [A restore after corrected clocks executed an included UUIDv7 again](fixed/restore-repeats-fast-request.md)
@@ -481,12 +497,16 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A database that was moving to a retired region hung for ever](fixed/retire-region-omits-sealed-database.md)
 - [`retire-region` retired a region whose nodes ran](fixed/retire-region-while-running.md)
 - [`backup` did not retry after the retirement of the first region](fixed/retired-first-region-ends-retries.md)
+- [The retirement of a move's source lost a database whose target had a complete copy](fixed/retired-source-loses-complete-target.md)
 - [A change after `retire-region` never reached the target of a move](fixed/retired-source-skips-deletion.md)
+- [Before the finalization, the retirement of a move's target freed the only copy](fixed/retired-target-loses-source-before-finalization.md)
+- [One SDK call of `createDatabase` takes effect again after a deletion](fixed/retried-creation-reaches-later-database.md)
 - [One batch of retries loads all recorded outcomes at once, and takes a node to over twice `memory_mib`](fixed/retried-outcomes-exceed-memory.md)
 - [On Deno with TLS, every retry used the same silent connection](fixed/retries-reuse-silent-connection.md)
 - [Retries for one unavailable database kept other calls from leaving a dead gateway](fixed/retry-budget-starves-other-databases.md)
 - [A retry with a large outcome was refused as `overloaded`](fixed/retry-refused-as-overloaded.md)
 - [A node that was down while its peers were replaced never rejoins, even with a current spec.json](fixed/returning-node-ignores-current-spec.md)
+- [A revocation aborted a move that a valid token had also requested](fixed/revocation-aborts-move-of-valid-token.md)
 - [The streams of an unreachable shard were silent for 15 s, and outlived a revocation by 10 s](fixed/revoked-stream-outlives-bound.md)
 - [A revoked token kept working in a region that was cut off, and nothing could end it](fixed/revoked-token-in-isolated-region.md)
 - [A revoked token committed a KV Connect write at a time of its choice](fixed/revoked-token-kv-write.md)
@@ -533,12 +553,16 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
 - [Moves of small databases filled their target](fixed/small-moves-fill-target.md)
 - [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
+- [A snapshot or a truncation hid a loss of commits from `status`](fixed/snapshot-drops-term-gaps.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
+- [A sole voter waited without end while its node's router was full](fixed/sole-voter-waits-for-remote-watermark.md)
 - [A resumed leader used a past commit time](fixed/stale-commit-time.md)
 - [An earlier copy of the cluster directory was accepted if half of the nodes had missed the rotation](fixed/stale-directory-passes-on-a-tie.md)
 - [A cluster directory from before a rotation of the authority made the retired secrets valid again](fixed/stale-directory-revives-retired-secrets.md)
 - [A replaced machine confirmed a revocation through a stale DNS record](fixed/stale-dns-record-confirms-revocation.md)
 - [An idle router accepted a leader of an earlier term](fixed/stale-leader-query.md)
+- [A node that had missed a rotation verified a stale cluster directory](fixed/stale-node-verifies-stale-directory.md)
+- [A stale sealed source served again while the current copy was moving](fixed/stale-source-serves-beside-moving-copy.md)
 - [A member with a stalled disk was never removed, so a restart of another node stopped all their shards](fixed/stalled-disk-blocks-restart.md)
 - [When a move's target failed, the source's node refused all other databases for 16 s](fixed/stalled-move-fills-router.md)
 - [While one region's disks stalled, gateways of another refused healthy databases](fixed/stalled-region-fills-router.md)
@@ -575,6 +599,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A truncation of the log hid a loss on machine images](fixed/truncation-hides-late-watermark.md)
 - [A TTL counts from 1 ms before its request](fixed/ttl-starts-one-millisecond-early.md)
 - [A slow node that started before its peers accepted an expired token](fixed/unanswered-start-accepts-expired-token.md)
+- [One database whose home region was down kept all others of `restore --all` incomplete](fixed/unavailable-home-blocks-restore-all.md)
+- [A region that failed during the first pass of `backup --all` stopped the scans of all others](fixed/unavailable-scans-block-other-databases.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
 - [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](fixed/unfinished-purges-exceed-memory.md)
