@@ -569,6 +569,7 @@ paths:
                 failed_stage: {enum: [sequencer, writer, null]}
                 blocks_event_loops: {type: boolean}
                 blocks_shard_loop: {type: boolean}
+                busy_turn_ms: {type: integer, format: int64, minimum: 0, maximum: 65535}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

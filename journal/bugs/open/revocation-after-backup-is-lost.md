@@ -6,3 +6,10 @@
   Within one cluster, the shards' fences restore a revocation that the catalog has lost.
 - **Not fixed.** Nothing was built. A revocation could wait for every backup location, but the cluster knows none, and an outage of a bucket would then block revocations. Keeping no token is the default of `restore`.
 - **Test.** `token_revoked_after_the_end_of_the_backup_does_not_reach_the_copy_in_another_cluster`, an expected failure.
+
+## Review
+
+A second model-run reading checked this against `token_transfer.rs`. **The argument holds if the source cluster is lost,** which is the case that the flag is for.
+
+While the source runs, as in the test, the evidence exists, and only the command's inputs omit it. Extending the backup before the restore supplies it without new code. `restore` cannot do that unaided,
+because a backup holds no credential of its source, and must not. Storing revocations in every location would still miss a copy of the backup's files.

@@ -7,3 +7,10 @@
   certificates bound the time, but need a service that renews them, and its outage would end a healthy cluster.
 - **Remedy.** A rotation of the authority, which [closes the connections](../fixed/kn25-connections-outlive-authority.md). A node that was absent needs the new files before it starts.
 - **Test.** `node_that_missed_a_removal_refuses_the_removed_node`, an expected failure.
+
+## Review
+
+A second model-run reading checked this against `Node::apply_topology`. **The argument holds.** The node already refuses every removal that its copy, a lease or its watermarks show, and in the test neither node has any of them.
+
+A removal that waits for every node would make the test's state unreachable, but could not remove a node while another is dead, and an image would undo it. Listing removals in the nodes' files needs the same
+distribution as the rotation, and does not stop a stolen key of the authority. The review did not test what the removed node can do through the connection.
