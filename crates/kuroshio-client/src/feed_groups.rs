@@ -34,6 +34,8 @@ struct Member {
     filter: FeedFilter,
     position: FeedPosition,
     queue: mpsc::Sender<Page>,
+    /// Set from the refusal of a shared poll until the next page, because the cause may be the filter of any member.
+    must_poll_alone: bool,
 }
 
 struct Group {
@@ -119,7 +121,10 @@ impl PollingGroup {
     }
 }
 
-fn measure_filter(filter: &FeedFilter) -> usize {
+fn measure_filter(Member { filter, must_poll_alone, .. }: &Member) -> usize {
+    if *must_poll_alone {
+        return FeedFilter::MAX_BYTES + 1;
+    }
     filter.get_keys().iter().chain(filter.get_prefixes()).map(|key| key.len().max(MIN_KEY_BYTES)).sum()
 }
 
@@ -146,7 +151,7 @@ impl Database {
                 None => self.poll_feed(None, FeedFilter::default()).await?.position,
             };
             let (queue, mut pages) = mpsc::channel(MAX_QUEUED_PAGE_COUNT);
-            self.spawn_group(Member { filter: filter.clone(), position, queue });
+            self.spawn_group(Member { filter: filter.clone(), position, queue, must_poll_alone: false });
             let events = stream::poll_fn(move |context| pages.poll_recv(context))
                 .map_ok(|events| stream::iter(events).map(Ok))
                 .try_flatten();
@@ -175,7 +180,7 @@ impl Database {
                 .for_each(|member| self.spawn_group(member));
             let Some(position) = group.members.iter().map(|member| member.position).min() else { return };
             let (_cancellation, absorption) = oneshot::channel();
-            let filter_bytes = group.members.iter().map(|member| measure_filter(&member.filter)).sum();
+            let filter_bytes = group.members.iter().map(measure_filter).sum();
             let polling =
                 PollingGroup { group, position, filter_bytes, start_time: Instant::now(), _cancellation };
             let groups = &self.client.0.feed_groups;
@@ -230,6 +235,10 @@ impl Database {
         start: FeedPosition,
         result: Result<ChangesResponse, RequestError>,
     ) -> Vec<Member> {
+        if members.len() > 1 && matches!(result, Err(RequestError::Invalid(_))) {
+            members.into_iter().for_each(|member| self.spawn_group(Member { must_poll_alone: true, ..member }));
+            return Vec::new();
+        }
         // The result says nothing about a later position than `start`, unless that is in the epoch of its end.
         let epoch_id = result.as_ref().ok().map(|page| page.position.history_id.epoch_id);
         let is_unproven = |member: &mut Member| {
@@ -255,6 +264,7 @@ impl Database {
         for (member, mut events) in members.iter_mut().zip(selections) {
             events.retain(|event| event.versionstamp.sequence > member.position.sequence);
             member.position = member.position.max(page.position);
+            member.must_poll_alone = false;
             if !events.is_empty() {
                 drop(member.queue.try_send(Ok(events)));
             }

@@ -80,11 +80,10 @@ pub async fn serve_clients(
         admin_routes,
         limits,
     } = context;
-    let service = Arc::new(Service::new(cluster, catalog, feeds, &limits));
-    let readiness = Arc::new(readiness::ReadinessCache::new(inspector.clone()));
+    let service = Arc::new(Service::new(cluster, catalog, feeds, inspector.clone(), &limits));
     let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
-        .merge(grpc::build_router(service.clone(), cluster_id, readiness.clone()))
-        .merge(kv_connect::build_router(service.clone(), kv_write_policy, readiness))
+        .merge(grpc::build_router(service.clone(), cluster_id))
+        .merge(kv_connect::build_router(service.clone(), kv_write_policy))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     // This converts the handlers to routes once, instead of once per request.
     let router = http::add_error_fallbacks(router).with_state(());

@@ -102,8 +102,11 @@ export class Batcher {
   }
 
   #sendGroup(calls: Call[], preferredGateway: Gateway | undefined): void {
+    const { pool } = this.#context;
     for (const batch of splitIntoBatches(calls)) {
-      new HttpCarrier(this.#context, this.#context.pool.chooseGateway(batch.length, preferredGateway), batch);
+      // A call with an extended timeout would not notice a silent gateway.
+      const trialGateway = batch[0]!.hasExtendedTimeout() ? undefined : pool.takeTrialGateway();
+      new HttpCarrier(this.#context, trialGateway ?? pool.chooseGateway(batch.length, preferredGateway), batch);
     }
   }
 }

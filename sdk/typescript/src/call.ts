@@ -31,7 +31,7 @@ export interface CallRequest extends HttpRequest {
   batchLine?: string;
   /** With `batchLine`, whether the request has no `path`, because URLs drop the segments `.` and `..`. */
   isBatchOnly?: boolean;
-  /** With `batchLine`, names the database and the class whose calls share credits. */
+  /** Names the database and the class whose calls share credits. */
   throttleKey?: string;
   /** Whether the request changes nothing although its method is not GET. */
   isReadOnly?: boolean;
@@ -40,7 +40,7 @@ export interface CallRequest extends HttpRequest {
 export interface CallOptions {
   /** The time that the node may deliberately take. It extends the attempt timeout and the total timeout. */
   waitMs?: number;
-  /** Sends the request only once, because it is not idempotent. */
+  /** Repeats the request only after a network error or a proxy's page, once per gateway, because a copy is a `conflict`. */
   isSingleAttempt?: boolean;
   /** Restarts the total timeout whenever a part of the reply arrives, because the caller would repeat the call. */
   extendsDeadline?: boolean;
@@ -75,6 +75,10 @@ export interface CallContext {
   sendAttempt(call: Call): void;
   /** Makes `call` wait for a credit, or returns false if this runtime cannot. */
   throttleCall(call: Call, refusal: RequestError): boolean;
+  /** Records that the database of `call` has answered it. */
+  recordAnswer(call: Call): void;
+  /** Returns whether `call`, whose attempt has failed or timed out, now waits for a connection. */
+  suspendIfStalled(call: Call): boolean;
   removeCall(call: Call): void;
 }
 
@@ -92,8 +96,9 @@ export class Call {
   carriers: readonly Carrier[] = [];
   /** The latest network error or proxy's page of each gateway, since a node last refused the call. */
   gatewayFailures: Map<Gateway, RequestError> | undefined;
+  readonly startMs = performance.now();
   deadlineMs: number;
-  /** Set by its first wait for a credit. Later attempts use the batch route, whose replies carry credits. */
+  /** Set by its first wait for a credit. Later attempts use the batch route if they can. */
   throttleStartMs: number | undefined;
   /** The gateway that granted the credit or the allowance for the queued attempt. */
   creditGateway: Gateway | undefined;
@@ -118,13 +123,18 @@ export class Call {
     private readonly reject: (error: unknown) => void,
   ) {
     this.#context = context;
-    this.deadlineMs = (options.startMs ?? performance.now()) + context.config.totalTimeoutMs + (options.waitMs ?? 0);
+    this.deadlineMs = (options.startMs ?? this.startMs) + context.config.totalTimeoutMs + (options.waitMs ?? 0);
     const { signal } = options;
     this.#removeAbortHandler = signal && addAbortHandler(signal, () => this.#failCall(signal.reason));
   }
 
   isLongPoll(): boolean {
     return this.request.feedDatabase !== undefined && !!this.options.waitMs;
+  }
+
+  /** Returns whether a gateway may take longer than the attempt timeout by design. */
+  hasExtendedTimeout(): boolean {
+    return !!this.options.waitMs;
   }
 
   startAttempt(carrier: Carrier): void {
@@ -152,16 +162,18 @@ export class Call {
     carrier.gateway.setResponsive(isFromNode);
     if (!(result instanceof RequestError)) {
       this.#context.retryBudget.recordAnswer(this.getDatabase(), this.#hasTakenToken);
+      this.#context.recordAnswer(this);
       this.#finishCall();
       return this.resolve(result.result as never);
     }
     if (excludesEffect(result)) this.#ineffectiveAttemptCount++;
-    if (this.options.isSingleAttempt || (isFromNode && !result.retryable)) return this.#failCall(result);
+    const gatewayCount = this.#context.config.gatewayUrls.length;
+    const isLastAttempt = this.options.isSingleAttempt && (isFromNode || this.attemptCount >= gatewayCount);
+    if (isLastAttempt || (isFromNode && !result.retryable)) return this.#failCall(result);
     this.carriers = this.carriers.filter((other) => other !== carrier);
     carrier.releaseCall();
     this.#lastError = result;
     this.gatewayFailures = isFromNode ? undefined : new Map(this.gatewayFailures).set(carrier.gateway, result);
-    const gatewayCount = this.#context.config.gatewayUrls.length;
     if (!result.retryable) {
       const pageCount = [...this.gatewayFailures!.values()].filter(({ retryable }) => !retryable).length;
       if (pageCount === gatewayCount && this.carriers.length === 0) return this.#failCall(result);
@@ -170,6 +182,7 @@ export class Call {
     }
     if (this.state === "queued" || this.state === "throttled") return;
     if (!isFromNode && this.listTriedGateways().length < gatewayCount) return this.#retryCall(true);
+    if (this.#context.suspendIfStalled(this)) return;
     if (creditCount === 0 && this.carriers.length === 0) {
       if (this.#context.throttleCall(this, result)) return;
       const waitMs = performance.now() - (this.throttleStartMs ??= performance.now());
@@ -185,8 +198,11 @@ export class Call {
     this.#setTimer(Infinity);
   }
 
-  /** Keeps the deadline of a call whose first attempt has to wait. */
+  /** Closes the open attempts, and keeps only the deadline. */
   waitForConnection(): void {
+    this.state = "queued";
+    for (const carrier of this.carriers) carrier.releaseCall();
+    this.carriers = [];
     this.#setTimer(Infinity);
   }
 
@@ -279,12 +295,18 @@ export class Call {
       return gateway ? this.queueAttempt(gateway) : this.#setTimer(delayMs);
     }
     if (this.state === "sent") this.carriers.at(-1)!.suspectGateway();
-    if (!isDeadline) return this.#retryCall(false);
+    if (isDeadline) this.failWithTimeout();
+    else if (!this.#context.suspendIfStalled(this)) this.#retryCall(false);
+  }
+
+  /** Ends the call as at its deadline. */
+  failWithTimeout(): void {
     if (this.attemptCount === 0 && this.state === "queued") {
       const message = `all of maxConnectionCount ${this.#context.config.maxConnectionCount} were in use until the timeout`;
       return this.#failCall(new RequestError("overloaded", message, { retryable: true }));
     }
-    const message = `no reply within ${totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
+    const timeoutMs = this.#context.config.totalTimeoutMs + (this.options.waitMs ?? 0);
+    const message = `no reply within ${timeoutMs - Math.max(Math.floor(this.deadlineMs - performance.now()), 0)} ms`;
     this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
   }
 

@@ -13,6 +13,8 @@ import { Timer } from "./timer.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
 const SILENCE_TICK_COUNT = 3;
+/** The further rounds of probes for an upload, whose copy is costly, and which can make a slow link lose a probe. */
+const UPLOAD_CONFIRMATION_COUNT = 2;
 /** A shorter request body fits in the first packets of a connection. */
 const MIN_UPLOAD_LENGTH = 4096;
 /** The slowest link on which the uploads of a client are not copied: 256 kbit/s. */
@@ -26,7 +28,7 @@ export interface CarrierContext {
   readonly silenceTimeoutMs: number;
   /** Handles the credits in the reply of `gateway` to `call`. */
   recordReply(call: Call, gateway: Gateway, creditCount: number | undefined, kind: ReplyKind): void;
-  /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got a batch with `calls`. */
+  /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got `calls`. */
   handleSilence(gateway: Gateway, calls: Call[]): void;
 }
 
@@ -71,11 +73,14 @@ export class HttpCarrier implements Carrier {
     this.#calls = calls;
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
-    this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined || !!calls[0]!.request.isBatchOnly;
+    const { request: firstRequest, throttleStartMs } = calls[0]!;
+    const isThrottled = throttleStartMs !== undefined && firstRequest.batchLine !== undefined;
+    this.#isBatch = calls.length > 1 || isThrottled || !!firstRequest.isBatchOnly;
     this.#initialReceiptCount = gateway.receiptCount;
-    const request = this.#isBatch ? this.#prepareBatch(calls) : calls[0]!.request;
+    const request = this.#isBatch ? this.#prepareBatch(calls) : firstRequest;
     [this.#initialInputLength, this.#transferLength] = [gateway.inputLength, request.body?.length ?? 0];
     if (request.body && request.body.length >= MIN_UPLOAD_LENGTH) this.#startUpload(request.body.length);
+    if (!this.#isBatch && !calls[0]!.hasExtendedTimeout()) this.#startSilenceProbes(calls[0]!);
     this.#exchange = context.startExchange(
       gateway,
       request,
@@ -158,7 +163,38 @@ export class HttpCarrier implements Carrier {
     if (this.#upload)
       gateway.lastUpload = { startMs, lengthPerMs: this.#upload.length / (performance.now() - startMs) };
     this.#finishUpload();
+    this.#silenceTimer.clearTimeout();
     if (isIncompleteReply) this.#downloadTimeMs = performance.now();
+  }
+
+  /**
+   * The route of a lone call has no heartbeat. Its gateway is silent if another one answers a later readiness probe
+   * first, which excludes the client's own link as the cause.
+   */
+  #startSilenceProbes(call: Call): void {
+    const [{ gateway }, { pool, silenceTimeoutMs }] = [this, this.#context];
+    if (pool.gateways.length === 1) return;
+    const tickMs = silenceTimeoutMs / SILENCE_TICK_COUNT;
+    let [receiptCount, tickCount, witnessTimeMs] = [gateway.receiptCount, 0, -Infinity];
+    let witness: Gateway | undefined;
+    const maxTickCount = SILENCE_TICK_COUNT + (this.#upload ? UPLOAD_CONFIRMATION_COUNT : 0);
+    this.#silenceTimer.setInterval(() => {
+      if (gateway.readyTimeMs > this.startMs) return this.#silenceTimer.clearTimeout();
+      if (gateway.receiptCount !== receiptCount) {
+        [receiptCount, tickCount, witness] = [gateway.receiptCount, 0, undefined];
+        return;
+      }
+      // No probe follows an unanswered one of the witness, because they would fill a slow link.
+      if (witness && witness.readyTimeMs < witnessTimeMs) return;
+      if (++tickCount === maxTickCount) {
+        this.#silenceTimer.clearTimeout();
+        return this.#context.handleSilence(gateway, [call]);
+      }
+      if (tickCount !== 2) pool.probeGateway(gateway, tickMs);
+      if (tickCount === 1) return;
+      pool.probeGateway((witness ??= pool.chooseOtherGateway([gateway])), tickMs);
+      witnessTimeMs = witness.probeTimeMs;
+    }, tickMs);
   }
 
   /** Starts the test for silence, and returns the request. */
@@ -175,7 +211,6 @@ export class HttpCarrier implements Carrier {
 
   #handleChunk(text: string): void {
     this.#recordInput(text.length, !text.endsWith("\n"));
-    this.#silenceTimer.clearTimeout();
     const lines = text.split("\n");
     lines[0] = this.#incompleteLine + lines[0];
     this.#incompleteLine = lines.pop()!;
@@ -206,7 +241,8 @@ export class HttpCarrier implements Carrier {
       ? describeBatchFailure(gateway.url, token, response)
       : interpretResponse(gateway.url, token, response, this.#calls[0]!.decodeReply);
     const isFromNode = !(result instanceof RequestError) || result.reason !== "unexpected_response";
-    this.#calls.forEach((_, index) => this.#deliverResult(index, result, isFromNode, response.preferredGatewayId));
+    const { preferredGatewayId, creditCount } = response;
+    this.#calls.forEach((_, index) => this.#deliverResult(index, result, isFromNode, preferredGatewayId, creditCount));
   }
 
   #handleNetworkError(error: unknown): void {

@@ -239,7 +239,7 @@ export class Client {
       return await this.#sendRequest(request, decodeIssuedToken, true);
     } catch (error) {
       if (!hasReason(error, "conflict")) throw error;
-      // `fetch` or a proxy has re-sent the request, and nobody received the secret of its first copy.
+      // The request was sent again, and nobody received the secret of its first copy.
       return await this.rotateToken(id);
     }
   }
@@ -263,7 +263,7 @@ export class Client {
       try {
         return await this.#sendRequest({ method: "POST", path: `${path}/rotate`, body }, decodeRotatedToken, true);
       } catch (error) {
-        // If `fetch` has re-sent the request, its first copy may have issued a secret that nobody received.
+        // If the request was sent again, its first copy may have issued a secret that nobody received.
         if (!hasReason(error, "conflict") || roundCount === MAX_ROTATION_ROUND_COUNT) throw error;
       }
     }

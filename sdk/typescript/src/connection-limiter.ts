@@ -1,20 +1,40 @@
 /**
- * Bounds the connections of calls that are too large to share one with many others. A call keeps its share until it
- * ends, so no retry or failover waits here. A database gets a connection only while it holds fewer than are free, so
- * one that stalls leaves half of them to the others.
+ * Bounds the connections of calls that are too large to share one with many others. A pool of calls gets a connection
+ * only while it holds fewer than are free, so it leaves half of them to the others. Normally each database has a pool.
+ *
+ * An outage of a region stalls any number of databases, so all stalled calls share one pool. One that does not fit closes
+ * its attempts, and waits. Meanwhile a database has its own pool only if it has answered since the oldest stalled call
+ * began. The others share the pool of stalled calls if they have one, and otherwise a second pool.
  */
 
+import type { AnswerTimes } from "./answer-times.js";
 import { MAX_BATCH_LENGTH } from "./batcher.js";
 import type { Call } from "./call.js";
 
 /** A shorter call never waits. */
 const MIN_LIMITED_LENGTH = 1000;
 
-interface DatabaseUsage {
+class Pool {
   /** In the unit of `MAX_BATCH_LENGTH` per connection. */
-  usedLength: number;
+  usedLength = 0;
   /** Oldest first. */
-  waitingCalls: Set<Call>;
+  readonly waitingShares = new Set<Share>();
+}
+
+class DatabaseUsage {
+  readonly pool = new Pool();
+  /** Those that wait in a pool of several databases. */
+  readonly deferredShares = new Set<Share>();
+  callCount = 0;
+  stalledCount = 0;
+}
+
+interface Share {
+  readonly call: Call;
+  readonly usage: DatabaseUsage;
+  /** The pool in which the call waits or has a connection. */
+  pool: Pool;
+  admissionTimeMs: number;
 }
 
 function measureCall(call: Call): number {
@@ -23,12 +43,20 @@ function measureCall(call: Call): number {
 
 export class ConnectionLimiter {
   #freeLength: number;
+  readonly #shares = new Map<Call, Share>();
   readonly #usages = new Map<string | undefined, DatabaseUsage>();
+  /** Oldest first. */
+  readonly #stalledShares = new Set<Share>();
+  readonly #stalledPool = new Pool();
+  readonly #unconfirmedPool = new Pool();
   /** Those with waiting calls, in round-robin order. */
-  readonly #waitingUsages = new Set<DatabaseUsage>();
+  readonly #waitingPools = new Set<Pool>();
 
+  /** A call is stalled if its database has answered nothing for `stallTimeoutMs` since the call got a connection. */
   constructor(
     maxConnectionCount: number,
+    private readonly stallTimeoutMs: number,
+    private readonly answerTimes: AnswerTimes,
     private readonly startCall: (call: Call) => void,
   ) {
     this.#freeLength = maxConnectionCount * MAX_BATCH_LENGTH;
@@ -36,53 +64,118 @@ export class ConnectionLimiter {
 
   /** Starts `call`, at once or when a connection is free. */
   addCall(call: Call): void {
-    if (!this.#isLimited(call)) return this.startCall(call);
-    const usage = this.#usages.get(call.getDatabase()) ?? { usedLength: 0, waitingCalls: new Set() };
+    const isLimited = measureCall(call) >= MIN_LIMITED_LENGTH && this.#freeLength < Infinity && !call.isLongPoll();
+    if (!isLimited) return this.startCall(call);
+    const usage = this.#usages.get(call.getDatabase()) ?? new DatabaseUsage();
     this.#usages.set(call.getDatabase(), usage);
-    if (usage.waitingCalls.size === 0 && this.#hasCapacity(usage)) return this.#admitCall(usage, call);
-    call.waitForConnection();
-    usage.waitingCalls.add(call);
-    this.#waitingUsages.add(usage);
+    usage.callCount++;
+    const share = { call, usage, pool: usage.pool, admissionTimeMs: Infinity };
+    this.#shares.set(call, share);
+    this.#requestConnection(share);
   }
 
-  /** Must be called once for each added call. */
   removeCall(call: Call): void {
-    if (!this.#isLimited(call)) return;
-    const usage = this.#usages.get(call.getDatabase())!;
-    const releasedLength = usage.waitingCalls.delete(call) ? 0 : measureCall(call);
-    usage.usedLength -= releasedLength;
-    this.#freeLength += releasedLength;
-    if (usage.waitingCalls.size === 0) {
-      this.#waitingUsages.delete(usage);
-      if (usage.usedLength === 0) this.#usages.delete(call.getDatabase());
+    const share = this.#shares.get(call);
+    if (!share) return;
+    this.#shares.delete(call);
+    if (--share.usage.callCount === 0) this.#usages.delete(call.getDatabase());
+    this.#clearStall(share);
+    if (this.#leavePool(share)) this.#admitWaitingCalls();
+  }
+
+  /** Handles a failure or a timeout of an attempt of `call`. Returns whether the call now waits for a connection. */
+  suspendIfStalled(call: Call): boolean {
+    const share = this.#shares.get(call);
+    if (!share || this.#stalledShares.has(share)) return false;
+    const progressTimeMs = Math.max(share.admissionTimeMs, this.answerTimes.getTimeMs(call.getDatabase()));
+    if (performance.now() < progressTimeMs + this.stallTimeoutMs) return false;
+    this.#leavePool(share);
+    this.#stalledShares.add(share);
+    share.usage.stalledCount++;
+    const hasCapacity = this.#hasCapacity(this.#stalledPool);
+    if (hasCapacity) this.#takeConnection(share, this.#stalledPool);
+    else this.#waitInPool(share, this.#stalledPool);
+    this.#admitWaitingCalls();
+    return !hasCapacity;
+  }
+
+  /** Returns the waiting calls of `database`, which has just answered, to its own pool. */
+  resumeDatabase(database: string | undefined): void {
+    const shares = this.#usages.size > 0 && this.#usages.get(database)?.deferredShares;
+    if (!shares || shares.size === 0) return;
+    for (const share of [...shares]) {
+      this.#leavePool(share);
+      this.#clearStall(share);
+      this.#requestConnection(share);
     }
-    if (releasedLength > 0) this.#admitWaitingCalls();
   }
 
-  #isLimited(call: Call): boolean {
-    return measureCall(call) >= MIN_LIMITED_LENGTH && this.#freeLength < Infinity && !call.isLongPoll();
+  #choosePool(share: Share): Pool {
+    const [oldestStall] = this.#stalledShares;
+    if (this.#stalledShares.has(share)) return this.#stalledPool;
+    if (!oldestStall || this.answerTimes.getTimeMs(share.call.getDatabase()) > oldestStall.admissionTimeMs) {
+      return share.usage.pool;
+    }
+    return share.usage.stalledCount > 0 ? this.#stalledPool : this.#unconfirmedPool;
   }
 
-  #hasCapacity({ usedLength }: DatabaseUsage): boolean {
+  #hasCapacity({ usedLength }: Pool): boolean {
     return this.#freeLength >= MAX_BATCH_LENGTH && usedLength < this.#freeLength;
   }
 
-  #admitCall(usage: DatabaseUsage, call: Call): void {
-    usage.usedLength += measureCall(call);
-    this.#freeLength -= measureCall(call);
-    this.startCall(call);
+  #requestConnection(share: Share): void {
+    const pool = this.#choosePool(share);
+    if (pool.waitingShares.size === 0 && this.#hasCapacity(pool)) this.#admitCall(share, pool);
+    else this.#waitInPool(share, pool);
+  }
+
+  #waitInPool(share: Share, pool: Pool): void {
+    share.pool = pool;
+    pool.waitingShares.add(share);
+    this.#waitingPools.add(pool);
+    if (pool !== share.usage.pool) share.usage.deferredShares.add(share);
+    share.call.waitForConnection();
+  }
+
+  #takeConnection(share: Share, pool: Pool): void {
+    share.pool = pool;
+    pool.usedLength += measureCall(share.call);
+    this.#freeLength -= measureCall(share.call);
+  }
+
+  #admitCall(share: Share, pool: Pool): void {
+    this.#takeConnection(share, pool);
+    if (!this.#stalledShares.has(share)) share.admissionTimeMs = performance.now();
+    this.startCall(share.call);
+  }
+
+  /** Returns whether that has freed a connection. */
+  #leavePool(share: Share): boolean {
+    const { pool } = share;
+    if (pool.waitingShares.delete(share)) {
+      share.usage.deferredShares.delete(share);
+      if (pool.waitingShares.size === 0) this.#waitingPools.delete(pool);
+      return false;
+    }
+    pool.usedLength -= measureCall(share.call);
+    this.#freeLength += measureCall(share.call);
+    return true;
+  }
+
+  #clearStall(share: Share): void {
+    if (this.#stalledShares.delete(share)) share.usage.stalledCount--;
   }
 
   #admitWaitingCalls(): void {
     // The iteration also visits each element that is added again.
-    for (const usage of this.#waitingUsages) {
+    for (const pool of this.#waitingPools) {
       if (this.#freeLength < MAX_BATCH_LENGTH) return;
-      if (!this.#hasCapacity(usage)) continue;
-      const [call] = usage.waitingCalls;
-      usage.waitingCalls.delete(call!);
-      this.#waitingUsages.delete(usage);
-      if (usage.waitingCalls.size > 0) this.#waitingUsages.add(usage);
-      this.#admitCall(usage, call!);
+      if (!this.#hasCapacity(pool)) continue;
+      const share = pool.waitingShares.values().next().value!;
+      this.#leavePool(share);
+      if (this.#waitingPools.delete(pool)) this.#waitingPools.add(pool);
+      if (this.#choosePool(share) === pool) this.#admitCall(share, pool);
+      else this.#requestConnection(share);
     }
   }
 }

@@ -7,6 +7,7 @@ import { appendQuery, type Dispatcher } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
 import type { FeedGroups } from "./feed-groups.js";
 import { checkSelection, iterateChanges, parseFeedPosition, parseSignal, type WatchOptions } from "./feed.js";
+import type { HttpRequest } from "./http.js";
 import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
@@ -58,6 +59,10 @@ const LIST_PAGE_ENTRY_COUNT = 1000;
 const MAX_BATCHED_ENTRY_COUNT = 32;
 const MAX_BATCHED_BODY_LENGTH = 16_000;
 const MAX_WAIT_MS = 60_000n;
+/** A poll with a longer path has its filter in the body, because many proxies refuse a URL above 8 KiB. */
+const MAX_POLL_PATH_LENGTH = 7500;
+/** With the headers, this fits the 64 KiB that a node accepts for a request head. */
+const MAX_NODE_PATH_LENGTH = 64_000;
 
 /** The calls of one database and class share credits. */
 type RequestClass = "commit" | "cancel" | Consistency;
@@ -262,9 +267,17 @@ export class Database {
     hasSmallReply = true,
   ): CallRequest {
     const isBatchable = hasSmallReply && body.length <= MAX_BATCHED_BODY_LENGTH;
-    const { batchLine, throttleKey } = isBatchable ? this.#buildBatchForm(operation, requestClass, body) : {};
+    const { batchLine, throttleKey } = this.#buildBatchForm(operation, requestClass, body);
     const [path, isReadOnly] = [`${this.#path}/${operation}`, operation === "read"];
-    return { method: "POST", path, body, batchLine, throttleKey, database: this.name, isReadOnly };
+    return {
+      method: "POST",
+      path,
+      body,
+      batchLine: isBatchable ? batchLine : undefined,
+      throttleKey,
+      database: this.name,
+      isReadOnly,
+    };
   }
 
   /** Sends a commit, cancellation, lookup or read to the incarnation of this handle, or else to `incarnation`. */
@@ -350,19 +363,29 @@ export class Database {
     checkSelection(fields);
     const { after, prefix, limit, signal } = fields;
     const waitMs = Number(fields.waitMs ?? 0);
-    const [keys, prefixes] = [fields.keys, fields.prefixes].map((list) =>
-      list?.length ? JSON.stringify(list) : undefined,
-    );
-    const filter = {
-      prefix: prefix && JSON.stringify(prefix),
-      prefixes,
-      keys,
-      omit_empty: fields.omitEmpty ? "true" : undefined,
-    };
-    const parameters = { after, limit, wait_ms: waitMs, ...filter };
-    const path = appendQuery(`${this.#path}/changes`, parameters);
-    const request = { method: "GET", path, feedDatabase: this.name } as const;
-    const page = await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal, extendsDeadline });
+    const [keys, prefixes] = [fields.keys, fields.prefixes].map((list) => (list?.length ? list : undefined));
+    const filter = { prefix, prefixes, keys };
+    const parameters = { after, limit, wait_ms: waitMs, omit_empty: fields.omitEmpty ? "true" : undefined };
+    const filterTexts = Object.entries(filter).map(([name, value]) => [name, value && JSON.stringify(value)] as const);
+    const route = `${this.#path}/changes`;
+    const path = appendQuery(route, { ...parameters, ...Object.fromEntries(filterTexts) });
+    const sendPoll = (request: HttpRequest) =>
+      this.#dispatcher.sendRequest({ ...request, feedDatabase: this.name, isReadOnly: true }, decodeFeedPage, {
+        waitMs,
+        signal,
+        extendsDeadline,
+      });
+    const sendWithBody = () =>
+      sendPoll({ method: "POST", path: appendQuery(route, parameters), body: JSON.stringify(filter) }).catch(
+        (error: unknown) => {
+          // A node of an earlier release has only the `GET` route.
+          if (!(error instanceof RequestError && error.reason === "method_not_allowed")) throw error;
+          if (path.length <= MAX_NODE_PATH_LENGTH) return sendPoll({ method: "GET", path });
+          const message = `the filter needs a URL of ${path.length} characters, expected at most ${MAX_NODE_PATH_LENGTH} until every node is upgraded`;
+          throw new RequestError("method_not_allowed", message);
+        },
+      );
+    const page = await (path.length > MAX_POLL_PATH_LENGTH ? sendWithBody() : sendPoll({ method: "GET", path }));
     this.#dispatcher.sequences.recordSequence(this.name, page.nextAfter);
     return page;
   }

@@ -1,5 +1,6 @@
 /** The unfinished calls of a client. Nothing runs while there is none. */
 
+import { AnswerTimes } from "./answer-times.js";
 import { Batcher } from "./batcher.js";
 import { CallList } from "./call-list.js";
 import { Call, type CallContext, type CallOptions, type CallRequest } from "./call.js";
@@ -21,6 +22,8 @@ const MIN_SILENCE_TIMEOUT_MS = 300;
 const SILENCE_TIMEOUT_RATIO = 0.15;
 /** The part of the silence timeout from which a gateway can be late. */
 const LATE_SILENCE_RATIO = 1 / 8;
+/** The part of the attempt timeout after which a call that has failed or timed out can count as stalled. */
+const STALL_TIMEOUT_RATIO = 0.5;
 
 export interface ClientMetrics {
   /** The calls that were started. Each is one round trip unless it is retried. */
@@ -36,6 +39,7 @@ export class Dispatcher implements CallContext {
   readonly #pool: GatewayPool;
   readonly #batcher: Batcher;
   readonly #limiter: ConnectionLimiter;
+  readonly #answerTimes: AnswerTimes;
   readonly #calls = new CallList();
   readonly #throttles = new Map<string | undefined, Throttle>();
   #callCount = 0;
@@ -44,6 +48,7 @@ export class Dispatcher implements CallContext {
   constructor(readonly config: ResolvedConfig) {
     const startExchange = createSender(config);
     this.retryBudget = new RetryBudget(config.minRetriesPerS);
+    this.#answerTimes = new AnswerTimes(config.totalTimeoutMs);
     const silenceTimeoutMs = Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS);
     this.#pool = new GatewayPool(config.gatewayUrls, startExchange, {
       minSilenceMs: silenceTimeoutMs * LATE_SILENCE_RATIO,
@@ -64,7 +69,9 @@ export class Dispatcher implements CallContext {
       handleSilence: (gateway, calls) => this.#handleSilence(gateway, calls),
     });
     // Without shared I/O, a reply to one incoming request would send the calls of another.
-    this.#limiter = new ConnectionLimiter(HAS_SHARED_IO ? config.maxConnectionCount : Infinity, (call) => {
+    const maxConnectionCount = HAS_SHARED_IO ? config.maxConnectionCount : Infinity;
+    const stallTimeoutMs = config.attemptTimeoutMs * STALL_TIMEOUT_RATIO;
+    this.#limiter = new ConnectionLimiter(maxConnectionCount, stallTimeoutMs, this.#answerTimes, (call) => {
       const throttle = this.#findThrottle(call);
       if (throttle) throttle.addCall(call);
       else this.sendAttempt(call);
@@ -81,7 +88,7 @@ export class Dispatcher implements CallContext {
       options.signal?.throwIfAborted();
       if (!HAS_SHARED_IO) this.#removeAbandonedCalls();
       const { maxPendingCallCount } = this.config;
-      if (this.#calls.size >= maxPendingCallCount) {
+      if (this.#calls.size >= maxPendingCallCount && !this.#evictStalledCall(request)) {
         const message = `the client has reached maxPendingCallCount ${maxPendingCallCount}`;
         // Without the timer, a caller that retries at once would keep the pending calls from completing.
         new Timer(reject).setTimeout(() => reject(new RequestError("overloaded", message, { retryable: true })), 0);
@@ -90,6 +97,7 @@ export class Dispatcher implements CallContext {
       const call = new Call(this, request, decodeReply, options, resolve, reject);
       this.#callCount++;
       this.#calls.addCall(call);
+      if (!call.hasExtendedTimeout()) this.#answerTimes.recordCall(call.getDatabase(), call.startMs);
       if (request.batchLine) this.#batcher.pendingCount++;
       this.#limiter.addCall(call);
     });
@@ -98,6 +106,15 @@ export class Dispatcher implements CallContext {
   sendAttempt(call: Call): void {
     if (call.attemptCount > 0) this.#retryCount++;
     this.#batcher.sendCall(call);
+  }
+
+  recordAnswer(call: Call): void {
+    this.#answerTimes.recordAnswer(call.getDatabase());
+    this.#limiter.resumeDatabase(call.getDatabase());
+  }
+
+  suspendIfStalled(call: Call): boolean {
+    return this.#limiter.suspendIfStalled(call);
   }
 
   throttleCall(call: Call, refusal: RequestError): boolean {
@@ -129,6 +146,25 @@ export class Dispatcher implements CallContext {
     if (this.#calls.size === 0) for (const throttle of this.#throttles.values()) throttle.releaseCalls();
   }
 
+  /**
+   * Ends the oldest call in favor of `request` if only the database of the former has answered nothing for the attempt
+   * timeout. An outage of a region would otherwise leave no room to the calls of the others.
+   */
+  #evictStalledCall(request: CallRequest): boolean {
+    const { attemptTimeoutMs } = this.config;
+    if (this.#answerTimes.measureWaitMs(request.database ?? request.feedDatabase) >= attemptTimeoutMs) return false;
+    for (const call of this.#calls) {
+      if (call.hasExtendedTimeout()) continue;
+      const progressTimeMs = Math.max(call.startMs, this.#answerTimes.getTimeMs(call.getDatabase()));
+      if (performance.now() < progressTimeMs + attemptTimeoutMs) return false;
+      // In an edge runtime, only its own incoming request may stop its timers and I/O, so it just stops counting.
+      if (HAS_SHARED_IO) call.failWithTimeout();
+      else this.removeCall(call);
+      return true;
+    }
+    return false;
+  }
+
   /** An edge runtime drops the timers and the I/O of an incoming request that has ended, so its calls never finish. */
   #removeAbandonedCalls(): void {
     const nowMs = performance.now();
@@ -138,12 +174,13 @@ export class Dispatcher implements CallContext {
     }
   }
 
-  #handleSilence(gateway: Gateway, batchCalls: Call[]): void {
+  #handleSilence(gateway: Gateway, carriedCalls: Call[]): void {
     // If every gateway is suspected, the cause is probably this process or its network, and moving is useless.
     if (this.#pool.gateways.every((other) => other === gateway || other.isSuspected)) return;
-    const calls = HAS_SHARED_IO && !gateway.isSuspected ? this.#calls : batchCalls;
+    const otherCalls = HAS_SHARED_IO && !gateway.isSuspected ? this.#calls : [];
     gateway.recordSilence();
-    for (const call of calls) if (call.request.batchLine) call.leaveGateway(gateway);
+    for (const call of carriedCalls) call.leaveGateway(gateway);
+    for (const call of otherCalls) if (call.request.batchLine) call.leaveGateway(gateway);
   }
 }
 

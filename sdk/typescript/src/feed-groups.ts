@@ -22,8 +22,6 @@ const WAIT_MS = 5000;
 const MAX_UNREAD_PAGE_COUNT = 8;
 /** The URL characters of the keys of a shared poll. Many proxies refuse a URL above 8 KiB. */
 const MAX_SHARED_FILTER_LENGTH = 7000;
-/** A longer filter can exceed the limit of a key, and its refusal must not end other iterators. */
-const MAX_MEMBER_FILTER_LENGTH = 800;
 /** The span of commit times that a group may fetch again when it absorbs another. */
 const MAX_DISTANCE_MS = 100;
 
@@ -54,6 +52,8 @@ export class Member {
   /** Set while the iterator waits for a page. */
   resume: (() => void) | undefined;
   unreadPageCount = 0;
+  /** Set from the refusal of a shared poll until the next page, because the cause may be the filter of any member. */
+  mustPollAlone = false;
   readonly keyTexts: string[];
   readonly prefixTexts: string[];
   readonly filterLength: number;
@@ -64,8 +64,7 @@ export class Member {
     [this.filter, this.position] = [filter, position];
     this.keyTexts = filter.keys.map((key) => formatWireKey("key", key));
     this.prefixTexts = filter.prefixes.map((prefix) => formatWireKey("prefix", prefix));
-    const { length } = encodeURIComponent([...this.keyTexts, ...this.prefixTexts, ""].join());
-    this.filterLength = length > MAX_MEMBER_FILTER_LENGTH || !HAS_SHARED_IO ? Infinity : length;
+    this.filterLength = encodeURIComponent([...this.keyTexts, ...this.prefixTexts, ""].join()).length;
   }
 
   wakeIterator(): void {
@@ -91,6 +90,8 @@ class Group {
   start: Position = "now";
   startMs = 0;
   filterLength = 0;
+  /** It includes those of members that have left since. */
+  #filterCount = 0;
 
   constructor(member: Member) {
     this.members = new Set([member]);
@@ -112,8 +113,8 @@ class Group {
     return this.controller.signal;
   }
 
-  #includeMember({ position, filterLength }: Member): void {
-    this.filterLength += filterLength;
+  #includeMember({ position, filterLength, mustPollAlone }: Member): void {
+    this.filterLength += mustPollAlone ? Infinity : filterLength;
     if (position === this.start) return;
     if (this.start === "now" || splitPosition(position).sequence < splitPosition(this.start).sequence)
       this.start = position;
@@ -143,6 +144,7 @@ class Group {
   /** Retries through any outage. */
   async fetchPage(database: FeedSource, signal: AbortSignal): Promise<FeedPage> {
     const filters = [...this.members].map((member) => member.filter);
+    this.#filterCount = filters.length;
     const lists = { keys: filters.flatMap(({ keys }) => keys), prefixes: filters.flatMap(({ prefixes }) => prefixes) };
     const filter = {
       ...(!filters.some(selectsAllKeys) && lists),
@@ -162,8 +164,10 @@ class Group {
   }
 
   distributeError(error: unknown): void {
+    const isAmbiguous = this.#filterCount > 1 && error instanceof RequestError && error.reason === "invalid_request";
     for (const member of this.members) {
-      if (member.position === this.start) member.failure = { error };
+      if (isAmbiguous) member.mustPollAlone = true;
+      else if (member.position === this.start) member.failure = { error };
       member.leaveGroup();
     }
   }
@@ -178,6 +182,7 @@ class Group {
         continue;
       }
       if (page.nextAfter >= position.sequence) member.position = page.position;
+      member.mustPollAlone = false;
       member.unreadPageCount = member.resume ? 0 : member.unreadPageCount + 1;
       const events = selection.filter((event) => event.sequence > position.sequence);
       if (events.length > 0) {
@@ -243,7 +248,8 @@ export class FeedGroups {
     while (group.hasWaiter()) {
       const signal = group.preparePoll();
       const groups = this.#groups.get(database.name) ?? new Set();
-      this.#groups.set(database.name, groups.add(group));
+      // An edge runtime does not run the `finally` block of a cancelled request.
+      if (HAS_SHARED_IO) this.#groups.set(database.name, groups.add(group));
       try {
         // The iterators that start together then need one poll.
         await Promise.resolve();

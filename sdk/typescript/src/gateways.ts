@@ -3,7 +3,8 @@
  *
  * Requests rotate over the gateways. One that fails or times out is suspected: it gets new requests only if all are,
  * until it answers a request or a readiness probe. An unavailable database makes attempts time out on every gateway, so
- * a suspected gateway that still sends replies ranks above one that does not.
+ * a suspected gateway that still sends replies ranks above one that does not. An edge runtime ends a probe with its
+ * incoming request, so there a suspected gateway also gets a trial request now and then.
  *
  * Replies can name a database's preferred gateway, which saves a hop between two nodes. In each window a gateway gets
  * at most twice its even share of the calls by preference, plus a number that a quiet client never reaches, so that a
@@ -16,6 +17,8 @@ import { LatencyRecord, Ranking, type Hedger } from "./ranking.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 
 const PROBE_INTERVAL_MS = 1000;
+/** The interval of trial requests starts at `PROBE_INTERVAL_MS`, and doubles up to this. */
+const MAX_TRIAL_INTERVAL_MS = 8000;
 /** The table of preferred gateways starts again at this size. */
 const MAX_DATABASE_COUNT = 100_000;
 const WINDOW_MS = 100;
@@ -30,7 +33,9 @@ export class Gateway {
   isUnresponsive = false;
   /** Whether it is unresponsive because of silence. */
   isSilent = false;
-  nextProbeTimeMs = 0;
+  /** Set once a new request has found it suspected. */
+  nextTrial: { timeMs: number; intervalMs: number } | undefined;
+  probeTimeMs = -Infinity;
   /** The time of the latest successful readiness probe. */
   readyTimeMs = -Infinity;
   /** The start and the rate of the latest large request whose response has begun. */
@@ -51,6 +56,16 @@ export class Gateway {
   setResponsive(isResponsive: boolean): void {
     this.isSuspected = this.isUnresponsive = !isResponsive;
     this.isSilent = false;
+    if (isResponsive) this.nextTrial = undefined;
+  }
+
+  /** Returns whether it is suspected and due for a trial request, and then schedules the next one. */
+  takeTrial(nowMs: number): boolean {
+    const trial = this.nextTrial;
+    if (!this.isSuspected || (trial && nowMs < trial.timeMs)) return false;
+    const intervalMs = trial ? Math.min(2 * trial.intervalMs, MAX_TRIAL_INTERVAL_MS) : PROBE_INTERVAL_MS;
+    this.nextTrial = { timeMs: nowMs + intervalMs, intervalMs };
+    return trial !== undefined;
   }
 
   recordSilence(): void {
@@ -102,6 +117,11 @@ export class GatewayPool {
     return gateway?.isSuspected ? undefined : gateway;
   }
 
+  /** Returns a suspected gateway that the next request must test, because no probe may have lasted long enough. */
+  takeTrialGateway(): Gateway | undefined {
+    return HAS_SHARED_IO ? undefined : this.gateways.find((gateway) => gateway.takeTrial(performance.now()));
+  }
+
   /** Returns the gateway for a request with `callCount` calls: `preferredGateway` within its share, or the next. */
   chooseGateway(callCount: number, preferredGateway: Gateway | undefined): Gateway {
     const nowMs = performance.now();
@@ -137,11 +157,11 @@ export class GatewayPool {
     return choices[this.#rotationIndex % choices.length]!;
   }
 
-  /** Sends a readiness probe, unless `gateway` got one recently. */
-  probeGateway(gateway: Gateway): void {
+  /** Sends a readiness probe, unless `gateway` got one within `minIntervalMs`. */
+  probeGateway(gateway: Gateway, minIntervalMs = PROBE_INTERVAL_MS): void {
     const nowMs = performance.now();
-    if (nowMs < gateway.nextProbeTimeMs) return;
-    gateway.nextProbeTimeMs = nowMs + PROBE_INTERVAL_MS;
+    if (nowMs < gateway.probeTimeMs + minIntervalMs) return;
+    gateway.probeTimeMs = nowMs;
     const { response, abort } = this.#startExchange(gateway, { method: "GET", path: "/readyz" });
     const timer = setTimeout(abort, PROBE_INTERVAL_MS);
     void response

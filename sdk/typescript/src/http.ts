@@ -18,9 +18,12 @@ export interface HttpResponse {
   statusCode: number;
   /** Whether the body went to the `ChunkHandler`, in which case `text` is empty. */
   isStreamed: boolean;
+  /** Whether its media type is that of one JSON document. */
+  isJson: boolean;
   text: string;
   gatewayId: number | undefined;
   preferredGatewayId: number | undefined;
+  creditCount: number | undefined;
   /** The time that the node asks its clients to add to the latency of a probe. */
   penaltyMs: number | undefined;
 }
@@ -89,9 +92,11 @@ function parseHead(
   return {
     statusCode,
     isStreamed: isBatch && statusCode === 200 && getHeader("content-type")?.startsWith(LINES_MEDIA_TYPE) === true,
+    isJson: getHeader("content-type")?.startsWith("application/json") === true,
     text: "",
     gatewayId: getNumber("kuroshio-gateway"),
     preferredGatewayId: getNumber("kuroshio-preferred-gateway"),
+    creditCount: getNumber("kuroshio-credit-count"),
     penaltyMs: getNumber("kuroshio-penalty-ms"),
   };
 }

@@ -48,18 +48,22 @@ export function interpretReply<T>(
 export function interpretResponse<T>(
   gatewayUrl: string,
   token: string,
-  { statusCode, text }: HttpResponse,
+  { statusCode, isJson, text }: HttpResponse,
   decodeReply: DecodeReply<T>,
 ): { result: T } | RequestError {
+  let reply: unknown;
   try {
-    const result = interpretReply(token, statusCode, parseJson(text), decodeReply);
+    reply = parseJson(text);
+    const result = interpretReply(token, statusCode, reply, decodeReply);
     if (result) return result;
   } catch {
     // The body is not JSON, or has another form. That is reported below.
   }
   const quotedBody = JSON.stringify(redactToken(text, token).slice(0, MAX_QUOTED_LENGTH));
   const message = `${gatewayUrl} answered HTTP ${statusCode} with ${quotedBody}, expected a reply of the Kuroshio API`;
-  const retryable = statusCode >= 500 || statusCode === 408 || statusCode === 429;
+  // A proxy that speaks HTTP/1.0 to a node cannot tell a broken connection from the end of the body.
+  const isTruncated = statusCode === 200 && isJson && reply === undefined;
+  const retryable = isTruncated || statusCode >= 500 || statusCode === 408 || statusCode === 429;
   return new RequestError("unexpected_response", message, { retryable });
 }
 

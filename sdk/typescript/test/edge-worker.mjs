@@ -2,6 +2,7 @@
 import { BundleBuilder, Client, requireCommitted } from "./sdk/index.js";
 
 let client;
+const references = [];
 
 /** Runs `callCount` calls together while the application holds `timerCount` timers, and counts each result. */
 async function countResults(timerCount, callCount, runCall) {
@@ -58,6 +59,19 @@ export default {
         return Response.json(client.getMetrics().pendingCallCount);
       case "watch":
         return Response.json((await Promise.all([readEvent(), ...startCommits("counter")]))[0]);
+      case "abandon idle watch": {
+        const state = {};
+        references.push(new WeakRef(state));
+        const iterator = database.watchChanges({ after: 0, keys: [["idle"]], omitEmpty: true });
+        iterator.next().then(() => state);
+        await database.getEntry(["idle"]);
+        return Response.json(null);
+      }
+      case "count retained watches":
+        // Only a new call removes the abandoned ones.
+        await database.getEntry(["idle"]);
+        globalThis.gc();
+        return Response.json(references.filter((reference) => reference.deref()).length);
       case "abandon watch":
         readEvent();
         return Response.json(null);

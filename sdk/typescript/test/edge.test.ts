@@ -32,6 +32,7 @@ async function startWorker(context: TestContext, totalTimeoutMs = WAIT_TIMEOUT_M
         (name = "main", worker = (modules = [${modules.join()}], compatibilityDate = "2026-01-01", globalOutbound = "node")),
         (name = "node", external = (address = "${new URL(gatewayUrl).host}", http = ())),
       ],
+      v8Flags = ["--expose-gc"],
       sockets = [(name = "http", address = "127.0.0.1:0", http = (), service = "main")],
     );`,
   );
@@ -105,6 +106,12 @@ test("no feed iterator waits for the poll of a finished request", async (context
   const runAction = await startWorker(context);
   await runAction("abandon watch");
   assert.equal(await runAction("watch"), 1);
+});
+
+test("the client does not retain the feed iterator of a finished request", async (context) => {
+  const runAction = await startWorker(context, 5000);
+  await Promise.all(createRange(10).map(() => runAction("abandon idle watch")));
+  await waitUntil("no iterator is reachable", async () => (await runAction("count retained watches")) === 0);
 });
 
 test("the calls of a finished request stop counting toward maxPendingCallCount", async (context) => {

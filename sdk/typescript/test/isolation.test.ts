@@ -171,3 +171,114 @@ testInVirtualTime("a call continues if a balancer passes its first three attempt
   });
   assert.equal((await client.getDatabase("game").commit(new BundleBuilder())).status, "committed");
 });
+
+const READ_RESULT = JSON.stringify({ ...STAMP, entries: [], ranges: [{ entries: [], count: 0, cursor: null }] });
+const listItems = (client: Client, name: string) =>
+  client.getDatabase(name).read({ ranges: [{ prefix: ["item"], limit: 100 }] });
+
+for (const [callsPerTick, hasColdDatabases] of [
+  [0.5, true],
+  [5, false],
+] as const) {
+  testInVirtualTime(`${100 * callsPerTick} large calls/s to a failed region leave connections to others`, async () => {
+    let [openCount, peakCount, isRegionDown] = [0, 0, true];
+    const sendRequest = async (url: string, { signal }: RequestInit) => {
+      if (!url.includes("remote") || !isRegionDown) return new Response(READ_RESULT);
+      peakCount = Math.max(peakCount, ++openCount);
+      await new Promise((resolve) => signal!.addEventListener("abort", resolve));
+      openCount--;
+      throw new TypeError("the request was aborted");
+    };
+    const client = createClient(() => new Response(), { fetch: sendRequest });
+    const [localReads, remoteReads] = [[] as Promise<number>[], [] as Promise<boolean>[]];
+    for (let tickCount = 0; tickCount < 3500; tickCount++, await sleepFor(TICK_MS)) {
+      while (remoteReads.length < tickCount * callsPerTick) {
+        const read = listItems(client, `remote-${remoteReads.length}`);
+        remoteReads.push(read.then(Boolean, () => false));
+      }
+      if (tickCount % 20 !== 0) continue;
+      const startMs = performance.now();
+      const read = listItems(client, hasColdDatabases ? `local-${tickCount}` : "local");
+      localReads.push(read.then(() => performance.now() - startMs));
+    }
+    isRegionDown = false;
+    const maxLatencyMs = Math.max(...(await Promise.all(localReads)));
+    assert.ok(maxLatencyMs <= (hasColdDatabases ? 100 : 2500), `maxLatencyMs is ${maxLatencyMs}`);
+    // A call has at most three open attempts.
+    assert.ok(peakCount <= 3 * 512, `peakCount is ${peakCount}`);
+    assert.ok((await Promise.all(remoteReads)).slice(-1000 * callsPerTick).every(Boolean));
+    assert.equal(client.getMetrics().pendingCallCount, 0);
+  });
+}
+
+testInVirtualTime("the calls of a failed region leave room in maxPendingCallCount to others", async () => {
+  const client = createClient(
+    (_, path) => (path.includes("local") ? new Response(COMMIT) : new Promise(() => undefined)),
+    {
+      maxPendingCallCount: 100,
+    },
+  );
+  const commitTo = (name: string) => client.getDatabase(name).commit(new BundleBuilder());
+  const remoteCommits = [];
+  for (; remoteCommits.length < 100; await sleepFor(TICK_MS))
+    remoteCommits.push(commitTo(`remote-${remoteCommits.length}`));
+  await sleepFor(2000);
+  const refusal = await commitTo("remote-99");
+  assert.equal(refusal.status === "unknown" && refusal.reason, "overloaded");
+  assert.equal((await commitTo("local")).status, "committed");
+  const evicted = await remoteCommits[0]!;
+  assert.deepEqual(
+    [evicted.status === "unknown" && evicted.reason, client.getMetrics().pendingCallCount],
+    ["timeout", 99],
+  );
+});
+
+testInVirtualTime("the lasting excess of calls that cannot be batched ends after the overload timeout", async () => {
+  const init = { status: 429, headers: { "kuroshio-credit-count": "0" } };
+  const client = createClient(() => Response.json({ ...REFUSAL, reason: "overloaded" }, init));
+  await Promise.all(
+    Array.from({ length: 200 }, () => assert.rejects(listItems(client, "game"), { reason: "overloaded" })),
+  );
+  assert.ok(performance.now() < 1500 && client.getMetrics().retryCount < 100);
+});
+
+testInVirtualTime("a lone call leaves a silent gateway, but not a slow database or a slow link", async () => {
+  for (const fault of ["gateway", "database", "link"]) {
+    for (const valueLength of [1, 50_000]) {
+      let firstPort: string | undefined;
+      const sendRequest = async (url: string) => {
+        const { port, pathname } = new URL(url);
+        if (fault === "gateway" && port === (firstPort ??= port)) await new Promise(() => undefined);
+        if (fault === "link" || (fault === "database" && pathname !== "/readyz")) await sleepFor(1500);
+        return new Response(COMMIT);
+      };
+      const [client, startMs] = [createClient(() => new Response(), { fetch: sendRequest }), performance.now()];
+      await client.getDatabase("game").commit(new BundleBuilder().setValue(["key"], "x".repeat(valueLength)));
+      assert.equal(client.getMetrics().retryCount, Number(fault === "gateway"));
+      if (fault === "gateway") assert.ok(performance.now() - startMs < (valueLength === 1 ? 400 : 600));
+    }
+  }
+});
+
+testInVirtualTime("a token request leaves a gateway that refuses its connection", async () => {
+  const token = { id: "id", token: "secret", databases: ["game"], access: "read", description: "", issued_at_ms: 1 };
+  for (const route of ["/v1/tokens", "/rotate"]) {
+    let refusalCount = 0;
+    const client = createClient((_, path) => {
+      if (path.endsWith(route) && refusalCount++ === 0) throw new TypeError("connection refused");
+      return Response.json({ ...token, unconfirmed_nodes: [] });
+    });
+    const call =
+      route === "/rotate" ? client.rotateToken("id") : client.createToken({ databases: ["game"], access: "read" });
+    assert.equal((await call).token, "secret");
+  }
+});
+
+testInVirtualTime("a long filter falls back to the URL on a node of an earlier release", async () => {
+  const refusal = { ...REFUSAL, retryable: false, reason: "method_not_allowed" };
+  const client = createClient((_, __, body) => (body ? Response.json(refusal, { status: 405 }) : new Response(PAGE)));
+  const getChanges = (length: number) =>
+    client.getDatabase("game").getChanges({ after: 0, keys: Array.from({ length }, () => ["x".repeat(60)]) });
+  assert.equal((await getChanges(500)).nextAfter, 1n);
+  await assert.rejects(getChanges(1000), /until every node is upgraded/);
+});

@@ -71,6 +71,13 @@ for (const [senderName, sender] of [
     assert.deepEqual(bodies, Array(5).fill(bodies[0]));
   });
 
+  test(`${senderName}: a reply that a proxy has truncated is retried`, async (context) => {
+    const { commitBundle } = await startServer(context, (response, index) =>
+      response.writeHead(200, { "content-type": "application/json" }).end(index === 0 ? COMMIT.slice(0, 30) : COMMIT),
+    );
+    assert.equal((await commitBundle()).status, "committed");
+  });
+
   test(`${senderName}: an attempt that has timed out can still complete the call`, async (context) => {
     const responses: ServerResponse[] = [];
     const answerFirstRequest = (response: ServerResponse) =>

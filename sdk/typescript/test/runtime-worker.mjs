@@ -26,6 +26,22 @@ const SCENARIOS = {
     void Promise.allSettled(startCommits(client, "stalled", 300));
     await commitTo(client, "game");
   },
+  async returnToGateway(_, config) {
+    const [gatewayUrls, commitUrls] = [["http://127.0.0.1:1", "http://127.0.0.1:2"], []];
+    let isDown = true;
+    const sendRequest = async (url, init) => {
+      // No probe ends, as if each incoming request were shorter.
+      if (url.endsWith("/readyz")) await new Promise(() => undefined);
+      commitUrls.push(url);
+      if (isDown && url.startsWith(gatewayUrls[0])) throw new TypeError("connection refused");
+      return await fetch(config.gatewayUrls[0], init);
+    };
+    const client = new Client({ ...config, gatewayUrls, fetch: sendRequest });
+    for (const expectedCount of [1, 4]) {
+      while (commitUrls.filter((url) => url.startsWith(gatewayUrls[0])).length < expectedCount) await commitTo(client, "game");
+      isDown = false;
+    }
+  },
   async watchOtherDatabase(client) {
     for (let index = 0; index < 300; index++) void client.getDatabase("stalled").watchChanges({ after: 0 }).next();
     await new Promise((resolve) => setTimeout(resolve));
@@ -36,5 +52,5 @@ const SCENARIOS = {
 };
 
 export function runScenario({ name, config, hasCustomFetch }) {
-  return SCENARIOS[name](new Client({ ...config, fetch: hasCustomFetch ? (url, init) => fetch(url, init) : undefined }));
+  return SCENARIOS[name](new Client({ ...config, fetch: hasCustomFetch ? (url, init) => fetch(url, init) : undefined }), config);
 }

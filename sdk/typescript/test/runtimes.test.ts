@@ -101,3 +101,6 @@ for (const runtime of ["node", "deno", "bun", "workerd"] as const) {
   test(`on ${runtime}, idle feed iterators share a poll`, (context) =>
     runScenario(context, runtime, "watchOtherDatabase", timeouts));
 }
+
+test("on workerd, calls return to a failed gateway although no probe ends", (context) =>
+  runScenario(context, "workerd", "returnToGateway", {}));

@@ -117,20 +117,25 @@ test("a commit under a UUIDv7 that is delayed beyond a recreation does not reach
 });
 
 test("a new commit reaches the successor in one round trip, and with a slow clock in two", async (context) => {
-  const statuses: number[] = [];
-  const fetch = interceptCommits(async (_, send) => {
-    const response = await send();
-    // A retryable refusal is a transient state of the cluster.
-    if (response.status !== 503) statuses.push(response.status);
+  const trips: string[] = [];
+  const recordTrip = async (url: string, init: RequestInit) => {
+    const response = await fetch(url, init);
+    const route = new URL(url).pathname.split("/").at(-1)!;
+    // A retryable refusal is a transient state of the cluster, and no call waits for a probe.
+    if (response.status !== 503 && !["healthz", "readyz"].includes(route)) trips.push(`${route} ${response.status}`);
     return response;
-  });
-  const { database } = await cluster.createDatabase({ fetch });
+  };
+  const { database } = await cluster.createDatabase({ fetch: recordTrip });
   await recreateDatabase(database.name);
-  requireCommitted(await database.commit(new BundleBuilder()));
+  const listTripsOfCommit = async () => {
+    trips.length = 0;
+    requireCommitted(await database.commit(new BundleBuilder()));
+    return trips;
+  };
+  assert.deepEqual(await listTripsOfCommit(), ["commit 200"]);
   const slowTimeMs = Date.now() - 600_000;
   context.mock.method(Date, "now", () => slowTimeMs);
-  requireCommitted(await database.commit(new BundleBuilder()));
-  assert.deepEqual(statuses, [200, 409, 200]);
+  assert.deepEqual(await listTripsOfCommit(), ["commit 409", "commit 200"]);
 });
 
 test("a resolved id is new in each later database", async () => {

@@ -17,6 +17,7 @@ mod call;
 mod gateways;
 mod hedging;
 mod replies;
+mod stalls;
 mod throttling;
 mod timers;
 
@@ -34,6 +35,7 @@ use tokio::sync::{Notify, oneshot};
 
 use self::call::{Call, CallState, throttle_call};
 use self::gateways::Gateway;
+use self::stalls::StalledDatabases;
 use crate::ClientConfig;
 use crate::affinity::Affinity;
 use crate::feed_affinity::FeedAffinity;
@@ -93,6 +95,7 @@ pub(crate) struct Dispatcher {
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
     retry_budget: RetryBudget,
+    stalled_databases: StalledDatabases,
     throttles: IndexMap<ThrottleKey, Throttle, foldhash::fast::RandomState>,
     metrics: ClientMetrics,
 }
@@ -116,6 +119,7 @@ impl Dispatcher {
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
+            stalled_databases: StalledDatabases::default(),
             throttles: IndexMap::default(),
             metrics: ClientMetrics::default(),
             config,
@@ -150,6 +154,7 @@ impl Dispatcher {
             let message = format!("the client has reached its max_pending_call_count of {max_count}");
             return Err(Unknown::new(UnknownReason::Overloaded, message));
         }
+        self.stalled_databases.admit_call(now_ms, &throttle_key.database, self.calls.len(), max_count)?;
         let was_idle = self.timers.is_empty();
         let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
             .then(|| self.feed_affinity.start_poll(now_ms, &throttle_key.database))

@@ -37,6 +37,7 @@ impl Dispatcher {
                 let reply = call.convert_invalid_retry(reply);
                 self.record_bulk_answer(now_ms, index, &call, batch_bytes);
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
+                self.stalled_databases.record_answer(&call.throttle_key.database);
                 self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);
                 if call.throttle_key.class == RequestClass::Feed {
                     self.feed_affinity.record_answer(&call.throttle_key.database, index);

@@ -71,6 +71,28 @@ fn consecutive_polls_of_a_feed_use_one_gateway() {
     assert_eq!(indexes, [indexes[0]; 4]);
 }
 
+#[test]
+fn stalled_databases_leave_a_part_of_the_pending_calls_to_others() {
+    let config = ClientConfig { max_pending_call_count: 100, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
+    let mut dispatcher = Dispatcher::new(config);
+    dispatcher.handle_connected(0, 0, 0);
+    let mut receivers = Vec::new();
+    let mut start_call = |dispatcher: &mut Dispatcher, tag: u64, database: String| {
+        let (key, (sender, receiver)) =
+            (ThrottleKey { database: database.into(), class: RequestClass::Commit }, oneshot::channel());
+        receivers.push(receiver);
+        dispatcher.start_call(100 * tag, tag, key, Bytes::new(), CallOptions::default(), sender).is_ok()
+    };
+    for tag in 0..200 {
+        dispatcher.handle_timers(100 * tag);
+        assert_eq!(start_call(&mut dispatcher, tag, format!("remote-{}", tag % 10)), tag < 75);
+    }
+    assert!(start_call(&mut dispatcher, 200, "local".into()));
+    let replies = vec![StreamReply { tag: 0, ..StreamReply::default() }];
+    dispatcher.handle_replies(20_000, 0, ReplyBatch { replies, ..ReplyBatch::default() });
+    assert!(start_call(&mut dispatcher, 201, "remote-0".into()));
+}
+
 type CallReceiver = oneshot::Receiver<Result<StreamReply, Unknown>>;
 
 fn start_commit(dispatcher: &mut Dispatcher, now_ms: u64, tag: u64) -> CallReceiver {

@@ -50,6 +50,9 @@ impl Dispatcher {
             };
             return call.send_failure(cause);
         }
+        if now_ms >= call.start_ms + call.attempt_timeout_ms && call.throttle_key.class != RequestClass::Feed {
+            self.stalled_databases.record_overdue_call(&call.throttle_key.database, call.deadline_ms);
+        }
         let next_timer_ms = now_ms + call.attempt_timeout_ms;
         let (CallState::Queued(index) | CallState::Sent(index) | CallState::Refused(index)) = call.state
         else {

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::http::{Method, Request};
+use axum::http::{HeaderValue, Method, Request};
 use axum::response::Response;
 use axum::{BoxError, Router};
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use kuroshio_proto::Unknown;
 use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
+use super::SendWindow;
 use super::refusal_pacer::{RefusalPacer, is_refusal};
 use crate::limits::GatewayMemory;
 use crate::service::{Service, describe_discarded_result};
@@ -80,6 +81,11 @@ pub fn is_feed_route(path: &str) -> bool {
     }
 }
 
+/// Returns whether `path` serves a health probe.
+pub(super) fn is_probe_route(path: &str) -> bool {
+    matches!(path, "/healthz" | "/readyz")
+}
+
 impl RequestHandler {
     pub fn new(
         router: Router,
@@ -125,11 +131,19 @@ impl RequestHandler {
     ) -> impl Future<Output = Response> + use<B> {
         let (protocol, build_refusal) = (Protocol::from_head(&head), self.build_refusal);
         let can_have_effect = head.method != Method::GET;
+        let (service, is_probe) = (self.service.clone(), is_probe_route(head.uri.path()));
+        let window = head.extensions.get::<Arc<SendWindow>>().cloned();
         let routed_request = self.router.clone().call(Request::from_parts(head, body));
         let (refusal_pacer, deadline) =
             (self.refusal_pacer.clone(), Instant::now() + self.service.request_timeout);
         async move {
-            let Ok(response) = routed_request.await;
+            let Ok(mut response) = routed_request.await;
+            // A KV Connect write that has timed out has a status that invites no retry.
+            let has_failed =
+                is_refusal(&response) || (!response.status().is_success() && Instant::now() >= deadline);
+            if has_failed && !is_probe && service.retire_if_cut_off(window.as_deref()) && window.is_none() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             if is_refusal(&response) {
                 // Boxed, so that the future of every request stays small.
                 Box::pin(timeout_at(deadline, refusal_pacer.wait_for_turn())).await.ok();

@@ -6,9 +6,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::SystemTime;
 
 use axum::body::Body;
-use axum::http::header::CONTENT_LENGTH;
+use axum::http::header::{CONTENT_LENGTH, DATE};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Request, Response};
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::admission::{Protocol, is_feed_route};
+use super::admission::{Protocol, is_feed_route, is_probe_route};
 use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
@@ -156,7 +157,7 @@ fn start_stream(
 ) -> bool {
     let (mut head, stream) = request.into_parts();
     // gRPC libraries disable Nagle's algorithm. The Rust SDK probes on the connection of its permanent stream.
-    if !matches!(head.uri.path(), "/healthz" | "/readyz") {
+    if !is_probe_route(head.uri.path()) {
         needs_quick_ack.store(!matches!(Protocol::from_head(&head), Protocol::Grpc), Ordering::Relaxed);
     }
     let admission = handler
@@ -197,6 +198,13 @@ fn copy_head(head: &mut Parts) {
     }
 }
 
+/// Adds the header that `hyper` adds for HTTP/1.1. A client with a wrong clock corrects its request ids with it.
+fn add_date(mut head: axum::http::response::Parts) -> Response<()> {
+    let date = httpdate::fmt_http_date(SystemTime::now());
+    head.headers.insert(DATE, date.try_into().expect("a date is ASCII"));
+    Response::from_parts(head, ())
+}
+
 /// Queues `refusal` if the client has room for all of it, and otherwise resets the stream, so that it holds no memory.
 fn send_refusal(
     mut responder: SendResponse<Bytes>,
@@ -206,7 +214,7 @@ fn send_refusal(
     let (head, body) = refusal.into_parts();
     let content =
         body.collect().now_or_never().and_then(Result::ok).expect("a refusal is in memory").to_bytes();
-    let mut stream = responder.send_response(Response::from_parts(head, ()), content.is_empty())?;
+    let mut stream = responder.send_response(add_date(head), content.is_empty())?;
     if content.is_empty() {
         return Ok(());
     }
@@ -236,7 +244,7 @@ async fn send_response(
     if let Some(length) = body.size_hint().exact() {
         head.headers.entry(CONTENT_LENGTH).or_insert_with(|| length.into());
     }
-    let mut stream = responder.send_response(Response::from_parts(head, ()), is_complete)?;
+    let mut stream = responder.send_response(add_date(head), is_complete)?;
     if is_complete {
         return Ok(());
     }

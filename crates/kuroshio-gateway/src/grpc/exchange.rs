@@ -16,7 +16,6 @@ use tonic::Status;
 use super::page_message::{PageMessage, encode_with_pages};
 use super::reply_body::{encode_message, encode_message_parts, take_large_read};
 use super::request_batches::{RequestBody, RequestMessage};
-use crate::readiness::ReadinessCache;
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
     MAX_INLINE_RESULT_BYTES, MIN_REPLY_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
@@ -62,7 +61,6 @@ impl EncodedCall for StreamCall {
 
 pub fn open_exchange(
     service: Arc<Service>,
-    readiness: Arc<ReadinessCache>,
     session: Session,
     body: RequestBody,
     shutdown: CancellationToken,
@@ -70,12 +68,12 @@ pub fn open_exchange(
     let reservation = service.create_request_reservation(&session);
     let upload_duration = Arc::<Mutex<Duration>>::default();
     let batches = body.read_batches(reservation.create_sibling(), upload_duration.clone());
-    let report_readiness = readiness.clone();
+    let report_service = service.clone();
     let parts = batches.map_ok(|message| split_message(message).map(Ok)).try_flatten();
     let batches = limit_decoding(parts, StreamLimiter::new(service.clone(), &session));
-    let mut messages = Exchange::new(service, session, batches.boxed(), shutdown)
+    let mut messages = Exchange::new(service.clone(), session, batches.boxed(), shutdown)
         .and_then(move |batch| {
-            let is_unready = !readiness.is_ready();
+            let is_unready = !service.readiness.is_ready();
             convert_result(batch.get_conversion_bytes(), move || encode_batch(batch, is_unready)).map(Ok)
         })
         .try_flatten()
@@ -85,7 +83,7 @@ pub fn open_exchange(
         let mut duration = upload_duration.lock();
         let upload_ms =
             (*duration >= HEARTBEAT_INTERVAL).then(|| std::mem::take(&mut *duration))?.as_millis();
-        let is_unready = !report_readiness.is_ready();
+        let is_unready = !report_service.readiness.is_ready();
         let report = v1::ReplyBatch { upload_ms: upload_ms as u32, is_unready, ..v1::ReplyBatch::default() };
         Some(Poll::Ready(Some(Ok(encode_message(&report, reservation.create_sibling())))))
     };

@@ -32,7 +32,6 @@ use self::reply_body::{
 };
 use self::request_batches::RequestBody;
 use crate::connection::{SendWindow, is_feed_route};
-use crate::readiness::ReadinessCache;
 use crate::service::{
     MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
     get_required_access, measure_commit_excess,
@@ -43,8 +42,8 @@ const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
 type CallResult<T> = Result<Response<T>, Status>;
 
-pub fn build_router(service: Arc<Service>, cluster_id: String, readiness: Arc<ReadinessCache>) -> Router {
-    let api = GrpcApi(service.clone(), cluster_id, readiness);
+pub fn build_router(service: Arc<Service>, cluster_id: String) -> Router {
+    let api = GrpcApi(service.clone(), cluster_id);
     let server = KuroshioServer::new(api.clone()).max_decoding_message_size(MAX_BODY_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
     Router::new()
@@ -108,9 +107,9 @@ fn convert_outcome(outcome: OutcomeReply) -> (v1::Outcome, usize) {
     (message, message_bytes)
 }
 
-/// The service, the id of its cluster, and the readiness of its node.
+/// The service and the id of its cluster.
 #[derive(Clone)]
-struct GrpcApi(Arc<Service>, String, Arc<ReadinessCache>);
+struct GrpcApi(Arc<Service>, String);
 
 impl GrpcApi {
     /// Returns the token that ends the stream of `request`.
@@ -250,7 +249,7 @@ impl Kuroshio for GrpcApi {
     async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Self::ExchangeStream> {
         let body = request.extensions().get::<RequestBody>().expect("admit_call precedes every call").clone();
         let (shutdown, (session, _)) = (self.get_shutdown_token(&request), split_request(request));
-        Ok(reply_with_stream(open_exchange(self.0.clone(), self.2.clone(), session, body, shutdown)))
+        Ok(reply_with_stream(open_exchange(self.0.clone(), session, body, shutdown)))
     }
 
     async fn create_database(

@@ -100,7 +100,7 @@ impl GrpcApi {
     fn get_serving_status(&self, service_name: &str) -> ServingStatus {
         if !["", KuroshioServer::<Self>::NAME].contains(&service_name) {
             ServingStatus::ServiceUnknown
-        } else if self.2.is_ready() {
+        } else if self.0.readiness.is_ready() {
             ServingStatus::Serving
         } else {
             ServingStatus::NotServing

@@ -1,5 +1,7 @@
 //! The change feed, as pages and as server-sent events.
 //!
+//! A `POST` has the keys of its filter in the body, because the longest filter exceeds the limit of a request head.
+//!
 //! A stream has one message per event, whose `id` is its position, so that a client resumes with
 //! `Last-Event-ID` on any node. If the URL does not state the start position, the stream begins with a `position`
 //! message: a client that reconnected before its first event would otherwise start at a later `now`.
@@ -12,20 +14,22 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
-use axum::http::{HeaderMap, Version};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, Version};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::future::Either;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
+use kuroshio_catalog::Access;
 use kuroshio_json::{Element, ErrorReply, FromJson, ToJson, parse_json};
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, InvalidRequest, Key, RequestError};
 use serde::Deserialize;
 
-use super::extract::{PathParameters, QueryParameters};
+use super::extract::{PathParameters, QueryParameters, read_json};
 use super::page_text::{PageFormat, PageText, format_page};
 use super::reply::{HttpResult, reply_within_budget};
 use crate::connection::{SendWindow, StreamFormat, UNBUFFERED_HEADER};
@@ -53,10 +57,10 @@ pub async fn get_changes(
     session: Session,
     window: Option<Extension<Arc<SendWindow>>>,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(parameters): QueryParameters<ChangesParameters>,
-    headers: HeaderMap,
-    version: Version,
+    QueryParameters(mut parameters): QueryParameters<ChangesParameters>,
+    request: Request,
 ) -> HttpResult {
+    let (Parts { method, headers, version, .. }, body) = request.into_parts();
     let get_header = |name: &str| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
     let is_stream = accepts_event_stream(&headers);
     let last_event_id = get_header("last-event-id").filter(|id| is_stream && !id.is_empty());
@@ -64,17 +68,21 @@ pub async fn get_changes(
         Some(id) => parse_position("Last-Event-ID", id)?,
         None => parse_position("after", parameters.after.as_deref().unwrap_or("missing"))?,
     };
-    let has_list = parameters.keys.is_some() || parameters.prefixes.is_some();
-    let prefix = parse_keys("prefix", "a key", parameters.prefix)?;
-    let parse_list = |field, text| {
-        parse_keys(field, "an array of keys", text)
-            .map(|list| list.map_or_else(Vec::new, |KeyList(keys)| keys))
-    };
-    let (keys, prefixes) =
-        (parse_list("keys", parameters.keys)?, parse_list("prefixes", parameters.prefixes)?);
+    let mut selection = KeySelection::take_from_query(&mut parameters)?;
+    if method == Method::POST {
+        if selection.prefix.is_some() || selection.has_list() {
+            let message =
+                "the query string of a POST has prefix, prefixes or keys, expected them in the body";
+            return Err(InvalidRequest::new(message).into());
+        }
+        session.authorize_access(&name, Access::Read)?;
+        // The poll or stream reserves its filter, so the memory of the body is not held during the wait.
+        selection = read_json(&service, &session, body).await?.value;
+    }
+    let (has_list, KeySelection { prefix, prefixes, keys }) = (selection.has_list(), selection);
     let omit_empty = parameters.omit_empty.unwrap_or(false);
     let filter = if has_list {
-        FeedFilter::new(keys, prefixes, omit_empty)
+        FeedFilter::new(keys.unwrap_or_default().0, prefixes.unwrap_or_default().0, omit_empty)
     } else {
         FeedFilter::for_all_keys(omit_empty)
     };
@@ -113,6 +121,39 @@ fn parse_position(field: &str, text: &str) -> Result<Option<FeedPosition>, Inval
     })
 }
 
+/// The keys whose changes a request selects.
+struct KeySelection {
+    prefix: Option<Key>,
+    prefixes: Option<KeyList>,
+    keys: Option<KeyList>,
+}
+
+impl KeySelection {
+    fn take_from_query(parameters: &mut ChangesParameters) -> Result<Self, InvalidRequest> {
+        Ok(Self {
+            prefix: parse_keys("prefix", "a key", parameters.prefix.take())?,
+            keys: parse_keys("keys", "an array of keys", parameters.keys.take())?,
+            prefixes: parse_keys("prefixes", "an array of keys", parameters.prefixes.take())?,
+        })
+    }
+
+    fn has_list(&self) -> bool {
+        self.keys.is_some() || self.prefixes.is_some()
+    }
+}
+
+impl FromJson for KeySelection {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(&["prefix", "prefixes", "keys"])?;
+        Ok(Self {
+            prefix: object.parse_optional("prefix")?,
+            prefixes: object.parse_optional("prefixes")?,
+            keys: object.parse_optional("keys")?,
+        })
+    }
+}
+
+#[derive(Default)]
 struct KeyList(Vec<Key>);
 
 impl FromJson for KeyList {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_json::{
@@ -18,8 +18,8 @@ use kuroshio_proto::{
 use super::extract::{CallParameters, PathParameters, read_json};
 use super::read_text::insert_entries;
 use super::reply::{
-    GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_body,
-    reply_with_json, reply_with_text, reply_within_budget,
+    CREDIT_COUNT_HEADER, GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header,
+    reply_with_body, reply_with_json, reply_with_text, reply_within_budget,
 };
 use crate::service::{
     ParsedBody, Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
@@ -32,6 +32,14 @@ fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Respons
         add_node_header(&mut response, GATEWAY_HEADER, affinity.get_local_gateway());
         add_node_header(&mut response, PREFERRED_GATEWAY_HEADER, affinity.choose_gateway(route.route));
     }
+    response
+}
+
+/// Returns the response for `result`, with the credits that the shard's reply has given to `session`.
+fn add_credit_count(session: &Session, result: HttpResult) -> Response {
+    let mut response = result.into_response();
+    let credit_count = *session.credit_count.0.lock();
+    response.headers_mut().extend(credit_count.map(|count| (CREDIT_COUNT_HEADER, u16::from(count).into())));
     response
 }
 
@@ -82,8 +90,8 @@ pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static
     service
         .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
         .await?;
-    let response = reply_with_outcome(&service, &session, route, operation).await?;
-    Ok(add_gateway_hint(&service, route, response))
+    let result = reply_with_outcome(&service, &session, route, operation).await;
+    Ok(add_credit_count(&session, result.map(|response| add_gateway_hint(&service, route, response))))
 }
 
 async fn reply_with_outcome(
@@ -137,7 +145,7 @@ pub async fn cancel_request(
     service
         .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
         .await?;
-    reply_with_outcome(&service, &session, route, operation).await
+    Ok(add_credit_count(&session, reply_with_outcome(&service, &session, route, operation).await))
 }
 
 pub async fn look_up_request(
@@ -150,7 +158,7 @@ pub async fn look_up_request(
     let route = service.resolve_bound_database(&session, &name, Access::Read, binding).await?.route;
     let _charge = service.charge_database(&session, route, 0)?;
     let operation = Operation::Lookup(OutcomeRequest { request_id }.parse_id()?);
-    reply_with_outcome(&service, &session, route, operation).await
+    Ok(add_credit_count(&session, reply_with_outcome(&service, &session, route, operation).await))
 }
 
 pub struct IncarnationReply(pub u64);
@@ -184,8 +192,9 @@ pub async fn read_entries(
         read_json::<ReadRequest>(&service, &session, body).await?;
     let _charge = service.charge_database(&session, database.route, get_body_bytes(&reservation))?;
     let ranges = request.ranges.clone();
-    let mut response = service.read_entries(&session, &database, request, &mut reservation).await?;
+    let result = service.read_entries(&session, &database, request, &mut reservation).await;
     let reply = convert_result(reservation.get_size_bytes(), move || {
+        let mut response = result?;
         check_escape_bytes(&response)?;
         reserve_escapes(&response, &mut reservation)?;
         let large_entries = take_large_entries(&mut response);
@@ -195,5 +204,6 @@ pub async fn read_entries(
         let parts = insert_entries(reservation.attach_to(text), entries);
         HttpResult::Ok(reply_with_body(Body::from_stream(parts.map(Ok::<_, Infallible>))))
     });
-    Ok(add_gateway_hint(&service, database.route, reply.await?))
+    let result = reply.await.map(|response| add_gateway_hint(&service, database.route, response));
+    Ok(add_credit_count(&session, result))
 }

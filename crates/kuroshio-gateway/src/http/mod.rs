@@ -79,7 +79,7 @@ pub fn build_router(
         .route("/v1/databases", get(databases::list_databases))
         .route("/v1/databases/{name}", put(databases::put_database).delete(databases::delete_database))
         .route("/v1/databases/{name}/move", post(databases::move_database))
-        .route("/v1/databases/{name}/changes", get(changes::get_changes))
+        .route("/v1/databases/{name}/changes", get(changes::get_changes).post(changes::get_changes))
         .with_state(service)
         .merge(probes)
         .merge(metrics)

@@ -16,6 +16,9 @@ pub const GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-gateway
 /// The id of the node of the same region through which the database's leader is closest.
 pub const PREFERRED_GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-preferred-gateway");
 
+/// The `credit_count` of a call on its own route.
+pub const CREDIT_COUNT_HEADER: HeaderName = HeaderName::from_static("kuroshio-credit-count");
+
 /// The result of a handler.
 pub type HttpResult = Result<Response, HttpError>;
 

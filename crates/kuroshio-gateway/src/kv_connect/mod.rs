@@ -31,7 +31,6 @@ use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 pub use self::resend_guard::KvWritePolicy;
 use crate::connection::UNBUFFERED_HEADER;
-use crate::readiness::ReadinessCache;
 use crate::service::{DatabaseCharge, Reservation, Service, Session, convert_result};
 use crate::v8;
 
@@ -39,17 +38,12 @@ use crate::v8;
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
 
 /// Builds the routes under `/kv`. npm's client sends eventual reads and watches to the eventual endpoint.
-pub fn build_router(
-    service: Arc<Service>,
-    write_policy: KvWritePolicy,
-    readiness: Arc<ReadinessCache>,
-) -> Router {
+pub fn build_router(service: Arc<Service>, write_policy: KvWritePolicy) -> Router {
     let write = move |service, name, request| write::write_atomically(service, name, write_policy, request);
     let read_with = |consistency| {
         post(move |service, name, request| read::read_snapshot(service, name, consistency, request))
     };
-    let watch = move |service, name, request| watch::watch_keys(service, name, readiness, request);
-    let watch = post(watch).layer(map_response(async |version: Version, response: Response| {
+    let watch = post(watch::watch_keys).layer(map_response(async |version: Version, response: Response| {
         // The client's next attempt may then reach another node.
         ([UNBUFFERED_HEADER], (version == Version::HTTP_11).then_some([(CONNECTION, "close")]), response)
     }));

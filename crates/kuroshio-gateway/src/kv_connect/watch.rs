@@ -24,14 +24,13 @@ use futures::{StreamExt, stream};
 use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_feed::SharedEvent;
 use kuroshio_proto::{
-    Entry, FeedFilter, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown, UnknownReason,
+    Entry, FeedFilter, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown,
 };
 use prost::Message;
 use tokio::time::Instant;
 
 use super::{AdmittedRequest, EndpointPath, KvError, admit_request, encode_entry, measure_conversion};
 use crate::connection::{SendWindow, StreamFormat};
-use crate::readiness::ReadinessCache;
 use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
@@ -43,7 +42,6 @@ const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(4);
 pub(super) async fn watch_keys(
     State(service): State<Arc<Service>>,
     Path(EndpointPath { name, .. }): Path<EndpointPath>,
-    readiness: Arc<ReadinessCache>,
     request: Request,
 ) -> Result<Response, KvError> {
     let window = request.extensions().get::<Arc<SendWindow>>().cloned();
@@ -72,18 +70,9 @@ pub(super) async fn watch_keys(
         _key_reservation: key_reservation,
         read_position: FeedPosition::default(),
         window,
-        readiness,
     };
     let mut reservation = service.create_stream_reservation(&session);
-    watcher.read_states(&mut reservation).await.inspect_err(|error| {
-        if let RequestError::Unknown(Unknown {
-            reason: UnknownReason::Unavailable | UnknownReason::Timeout,
-            ..
-        }) = error
-        {
-            watcher.retire_if_cut_off();
-        }
-    })?;
+    watcher.read_states(&mut reservation).await?;
     let pad_frame = move |frame| StreamFormat::KvWatch.pad_chunk(version, frame);
     let first_frame = pad_frame(watcher.encode_frame(reservation).await?);
     let filter = FeedFilter::new(watcher.keys.clone(), Vec::new(), true).with_purges();
@@ -159,7 +148,6 @@ struct Watcher {
     read_position: FeedPosition,
     /// `None` with HTTP/1.1, where a watch has its own connection.
     window: Option<Arc<SendWindow>>,
-    readiness: Arc<ReadinessCache>,
 }
 
 impl Watcher {
@@ -175,16 +163,6 @@ impl Watcher {
         Ok(())
     }
 
-    /// Retires the connection if the node is cut off, and returns whether it is. All of its watches end, because
-    /// Node.js can hold a call until every stream of a connection with a GOAWAY has ended.
-    fn retire_if_cut_off(&self) -> bool {
-        let is_cut_off = self.readiness.is_cut_off();
-        if is_cut_off && let Some(window) = &self.window {
-            window.get_retirement_token().cancel();
-        }
-        is_cut_off
-    }
-
     /// Returns `None` at the end of the stream.
     async fn receive_frame(&mut self, subscription: &mut PageStream) -> Option<Bytes> {
         let started_at = Instant::now();
@@ -198,9 +176,6 @@ impl Watcher {
                     Box::pin(self.read_states(&mut reservation)).await.ok()?;
                 }
                 return Box::pin(self.encode_frame(reservation)).await.ok();
-            }
-            if subscription.is_feed_unreachable() && self.retire_if_cut_off() {
-                return None;
             }
             if started_at.elapsed() >= KEEP_ALIVE_DELAY {
                 return Some(Bytes::from_static(&[0; 4]));

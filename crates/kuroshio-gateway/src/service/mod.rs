@@ -55,7 +55,9 @@ pub(crate) use self::reply_queue::{MIN_REPLY_BYTES, ReplyQueue};
 pub use self::session::Session;
 pub(crate) use self::shortage::describe_discarded_result;
 pub use self::subscription::FeedPage;
+use crate::connection::SendWindow;
 use crate::limits::{GatewayLimits, GatewayMemory};
+use crate::readiness::{NodeInspector, ReadinessCache};
 
 /// The state that all client connections of a node share.
 pub struct Service {
@@ -69,6 +71,7 @@ pub struct Service {
     pub shutdown: CancellationToken,
     /// The administrative changes in flight. A shutdown closes it, and waits for them.
     pub(crate) changes: TaskTracker,
+    pub(crate) readiness: ReadinessCache,
     memory: GatewayMemory,
     stream_stall_timeout: Duration,
     max_database_count: usize,
@@ -84,6 +87,7 @@ impl Service {
         cluster: Arc<dyn ClusterClient>,
         catalog: Arc<Catalog>,
         feeds: Arc<FeedHub>,
+        inspector: Arc<dyn NodeInspector>,
         limits: &GatewayLimits,
     ) -> Self {
         Self {
@@ -92,6 +96,7 @@ impl Service {
             request_timeout: limits.request_timeout,
             shutdown: CancellationToken::new(),
             changes: TaskTracker::new(),
+            readiness: ReadinessCache::new(inspector),
             memory: limits.memory.clone(),
             stream_stall_timeout: limits.stream_stall_timeout,
             max_database_count: limits.max_database_count,
@@ -100,6 +105,17 @@ impl Service {
             decoding_limiter: DecodingLimiter::new(),
             feeds,
         }
+    }
+
+    /// Returns whether the node is cut off, and then retires the HTTP/2 connection of `window`, so that a load balancer can
+    /// choose another node. All of its streams end, because Node.js can hold a call until every stream of a connection with a
+    /// GOAWAY has ended.
+    pub(crate) fn retire_if_cut_off(&self, window: Option<&SendWindow>) -> bool {
+        let is_cut_off = self.readiness.is_cut_off();
+        if is_cut_off && let Some(window) = window {
+            window.get_retirement_token().cancel();
+        }
+        is_cut_off
     }
 
     /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached, or to

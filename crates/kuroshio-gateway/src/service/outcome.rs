@@ -9,7 +9,7 @@ use kuroshio_budget::MemoryPriority;
 use kuroshio_catalog::Access;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{FencedRoute, Operation, Outcome, OutcomeReply, RequestError};
-use kuroshio_routing::decode_result;
+use kuroshio_routing::{Delivery, decode_result};
 use tokio::time::Instant;
 
 use super::shortage::{describe_discarded_result, wait_for_memory};
@@ -41,7 +41,9 @@ impl Service {
         let deadline = Instant::now() + self.request_timeout;
         let (mut timeout, mut reservation) = (self.request_timeout, None);
         loop {
-            let result = self.fetch_delivery(session, route, operation, timeout, |_| ()).await.result;
+            let Delivery { result, credit_count, .. } =
+                self.fetch_delivery(session, route, operation, timeout, |_| ()).await;
+            *session.credit_count.0.lock() = credit_count;
             let (mut size_bytes, is_repeated) = (result.len(), reservation.is_some());
             if self.reserve_outcome(session, &mut reservation, size_bytes) {
                 let (catalog, encode) = (self.catalog.clone(), encode.clone());

@@ -59,11 +59,14 @@ impl PageStream {
     }
 
     /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
-    /// failure. An error is final, and `None` means that the node is shutting down or was removed.
+    /// failure. An error is final, and `None` means that the node is shutting down, was removed or is cut off.
     pub async fn receive_page(&mut self) -> Option<Result<FeedPage, RequestError>> {
         let deadline = Instant::now() + KEEP_ALIVE_INTERVAL;
         let result =
             self.service.clone().shutdown.run_until_cancelled(self.wait_for_page(deadline)).await??;
+        if self.is_feed_unreachable() && self.service.retire_if_cut_off(self.session.window.as_deref()) {
+            return None;
+        }
         match self
             .service
             .catalog
@@ -76,7 +79,7 @@ impl PageStream {
     }
 
     /// Returns whether the latest page followed a failure, and no fetch has reached a leader for the request timeout.
-    pub fn is_feed_unreachable(&self) -> bool {
+    fn is_feed_unreachable(&self) -> bool {
         let Some(FetchState::Idle(subscription)) = &self.state else { return false };
         subscription.outage_start_time.is_some_and(|time| time.elapsed() >= self.service.request_timeout)
     }

@@ -116,6 +116,7 @@ impl Service {
         attempts.exceeds_connection_share = session.exceeds_connection_share;
         let operation = build_read_operation(&self.catalog, database, request)?;
         let result = self.run_query(&mut attempts, operation, reservation).await;
+        *session.credit_count.0.lock() = attempts.credit_count;
         self.verify_session(session)?;
         match result? {
             Response::Read(response) => Ok(response),

@@ -6,8 +6,10 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
 use kuroshio_catalog::{Access, Credential, Grant};
 use kuroshio_proto::{Authentication, Unknown, UnknownReason};
+use parking_lot::Mutex;
 
 use super::Service;
+use crate::connection::SendWindow;
 use crate::connection_slots::ConnectionSlot;
 
 /// An authenticated token.
@@ -27,6 +29,19 @@ pub struct Session {
     pub(super) exceeds_connection_share: bool,
     /// Whether the body belongs to one call, and can stay in its socket without delaying another.
     pub(crate) can_pause_upload: bool,
+    /// `None` with HTTP/1.1.
+    pub(super) window: Option<Arc<SendWindow>>,
+    pub(crate) credit_count: CreditCount,
+}
+
+/// The [`kuroshio_routing::Delivery::credit_count`] of the latest result of a unary call.
+#[derive(Default)]
+pub(crate) struct CreditCount(pub(crate) Mutex<Option<u8>>);
+
+impl Clone for CreditCount {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(*self.0.lock()))
+    }
 }
 
 pub(super) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -61,6 +76,7 @@ impl Service {
         Ok(Session {
             received_us,
             exceeds_connection_share: slot.is_some_and(|slot| slot.exceeds_share()),
+            window: extensions.get().cloned(),
             ..session
         })
     }
@@ -68,8 +84,8 @@ impl Service {
     /// Authenticates the token of an open stream again if any token has changed, or it has expired. It is cheap otherwise.
     pub fn refresh_session(&self, session: &mut Session) -> Result<(), Unknown> {
         if !self.catalog.is_grant_current(&session.grant, session.token_revision) {
-            *session =
-                Session { received_us: session.received_us, ..self.authenticate_token(&session.token)? };
+            let (received_us, window) = (session.received_us, session.window.clone());
+            *session = Session { received_us, window, ..self.authenticate_token(&session.token)? };
         }
         Ok(())
     }
@@ -96,6 +112,8 @@ impl Service {
             received_us: 0,
             exceeds_connection_share: false,
             can_pause_upload: false,
+            window: None,
+            credit_count: CreditCount::default(),
         })
     }
 }

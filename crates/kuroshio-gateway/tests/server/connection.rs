@@ -323,3 +323,35 @@ async fn burst_of_connections_fits_the_backlog() {
     let connections: Result<Vec<_>, _> = (0..300).map(open_connection).collect();
     assert!(connections.is_ok(), "{connections:?}");
 }
+
+#[tokio::test]
+async fn replies_of_both_http_versions_have_the_date() {
+    let gateway = TestGateway::start().await;
+    for client in [&gateway.client, &build_direct_http2_client()] {
+        for path in ["/healthz", "/v1/tokens"] {
+            let earliest_time = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
+            let response = client.get(format!("http://{}{path}", gateway.address)).send().await.unwrap();
+            let date = httpdate::parse_http_date(response.headers()["date"].to_str().unwrap()).unwrap();
+            assert!(date > earliest_time, "the date of {path} is {date:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn single_calls_report_their_credits() {
+    let gateway = TestGateway::start().await;
+    for (credit_count, expected_header) in [(None, None), (Some(0), Some("0")), (Some(3), Some("3"))] {
+        gateway.cluster.state.lock().credit_count = credit_count;
+        for (method, route, body) in [
+            (Method::POST, "commit", r#"{"request_id": "a"}"#),
+            (Method::POST, "cancel", r#"{"request_id": "a"}"#),
+            (Method::POST, "read", "{}"),
+            (Method::GET, "requests/unseen", ""),
+        ] {
+            let request = gateway.build_request(method, &format!("/v1/databases/game/{route}"));
+            let response = request.body(body).send().await.unwrap();
+            let header = response.headers().get("kuroshio-credit-count");
+            assert_eq!(header.map(|value| value.to_str().unwrap()), expected_header, "{route}");
+        }
+    }
+}

@@ -479,3 +479,21 @@ async fn change_of_settings_keeps_the_progress_of_a_filtered_poll() {
     let ((status, page), ()) = tokio::join!(poll, write_keys);
     assert_eq!((status, &page["events"][0]["changes"][0]["key"]), (200, &json!(["player", 1])), "{page}");
 }
+
+#[tokio::test]
+async fn filter_in_a_body_may_exceed_the_limit_of_a_request_head() {
+    let gateway = TestGateway::start().await;
+    let keys: Vec<_> = (0..1000).map(|index| json!([format!("{}{index}", "黒".repeat(18))])).collect();
+    for key in [json!(["other"]), keys[999].clone()] {
+        gateway.set_key(key, "value").await;
+    }
+    let path = "/v1/databases/game/changes?after=0&omit_empty=true";
+    let (status, page) = gateway.post_json(path, json!({"keys": keys})).await;
+    assert_eq!((status, &page["events"][0]["changes"][0]["key"]), (200, &keys[999]));
+    let request = gateway.build_request(Method::POST, path).json(&json!({"keys": keys}));
+    EventStream::open(request).await.read_event(2).await;
+
+    for (path, body) in [(path, json!({"keys": []})), (&format!("{path}&keys=[[1]]"), json!({}))] {
+        assert_eq!(gateway.post_json(path, body).await.1["reason"], "invalid_request");
+    }
+}

@@ -23,7 +23,7 @@ use crate::local_cluster::{LocalCluster, NODE};
 
 pub const ADMIN_TOKEN: &str = "admin";
 
-struct RecoveringNode(Arc<LocalCluster>);
+pub struct RecoveringNode(pub Arc<LocalCluster>);
 
 impl NodeInspector for RecoveringNode {
     fn get_readiness(&self) -> Result<(), String> {

@@ -65,6 +65,41 @@ async fn watch_ends_with_its_connection_only_on_a_cut_off_node() {
 }
 
 #[tokio::test]
+async fn feed_streams_end_and_failed_calls_close_their_connection_only_on_a_cut_off_node() {
+    const READ_PATH: &str = "/v1/databases/game/read";
+    let limits = GatewayLimits { request_timeout: Duration::from_secs(2), ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let (watch_client, client) =
+        (Http2Client::connect(&gateway, 1 << 20).await, Http2Client::connect(&gateway, 1 << 20).await);
+    let changes = encode_grpc_message(&v1::ChangesRequest { database: "game".into(), ..Default::default() });
+    let grpc_watch = watch_client.send_post(GRPC_WATCH_PATH, ADMIN_TOKEN, changes.into(), true).await.0;
+    let grpc_watch = grpc_watch.await.unwrap().into_body();
+    let request = gateway.build_request(Method::GET, "/v1/databases/game/changes?after=0");
+    let event_stream = request.header("accept", "text/event-stream").send().await.unwrap();
+    let send_reads = async || {
+        let response = client.send_post(READ_PATH, ADMIN_TOKEN, "{}".into(), true).await.0.await.unwrap();
+        let http1_response = gateway.build_request(Method::POST, READ_PATH).body("{}").send().await.unwrap();
+        assert!(response.status() == 503 && http1_response.status() == 503);
+        http1_response.headers().contains_key("connection")
+    };
+
+    gateway.cluster.state.lock().are_tenants_unavailable = true;
+    // It takes effect all the same, which ends the poll in flight.
+    gateway.post_json("/v1/databases/game/commit", json!({"request_id": "a"})).await;
+    assert!(!send_reads().await && client.can_send_request().await);
+
+    gateway.cluster.state.lock().is_node_cut_off = true;
+    timeout(WAIT_TIMEOUT, read_to_end(grpc_watch)).await.unwrap();
+    timeout(WAIT_TIMEOUT, event_stream.bytes()).await.unwrap().unwrap();
+    let probe = gateway.build_request(Method::GET, "/readyz").send().await.unwrap();
+    assert!(probe.status() == 503 && !probe.headers().contains_key("connection"));
+    assert!(send_reads().await);
+    for client in [watch_client, client] {
+        wait_until("the client has a GOAWAY", async || !client.can_send_request().await).await;
+    }
+}
+
+#[tokio::test]
 async fn client_leaves_a_connection_before_its_watches_take_every_stream() {
     let gateway = TestGateway::start().await;
     let client = Http2Client::connect(&gateway, 1 << 20).await;

@@ -188,7 +188,9 @@ async fn stream_of_a_silent_shard_has_keep_alives_and_ends_after_the_revocation(
     let token = gateway.create_token("game", "read").await;
     let limits = GatewayLimits::default();
     let feeds = crate::harness::create_feed_hub(&gateway.cluster, &gateway.catalog, &limits);
-    let service = Arc::new(Service::new(gateway.cluster.clone(), gateway.catalog.clone(), feeds, &limits));
+    let inspector = Arc::new(RecoveringNode(gateway.cluster.clone()));
+    let service =
+        Arc::new(Service::new(gateway.cluster.clone(), gateway.catalog.clone(), feeds, inspector, &limits));
     let open_stream = async |token: &str| {
         let headers = [(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())].into_iter().collect();
         let session = service.open_session(&headers, &Default::default()).await.unwrap();
