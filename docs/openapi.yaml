@@ -113,6 +113,7 @@ paths:
           headers:
             Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
             Kuroshio-Preferred-Gateway: {$ref: "#/components/headers/PreferredGateway"}
+            Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadReply"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -165,20 +166,30 @@ paths:
         - {name: omit_empty, in: query, description: Omits the events without a selected change., schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
-        "200":
-          description: Consecutive events.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [events, next_after, position]
-                properties:
-                  events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
-                  next_after: {$ref: "#/components/schemas/LargeInteger"}
-                  position: {type: string, description: The opaque after of the next request.}
-            text/event-stream:
-              schema: {type: string, description: "The data of each message is a FeedEvent, or an Error for the type error."}
+        "200": {$ref: "#/components/responses/Changes"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: getFilteredChanges
+      summary: Like getChanges, for a filter that is too long for a URL.
+      parameters:
+        - {name: after, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 100000, default: 1000}}
+        - {name: wait_ms, in: query, schema: {type: integer, format: int64, minimum: 0, maximum: 60000, default: 0}}
+        - {name: omit_empty, in: query, schema: {type: boolean, default: false}}
+        - {name: Last-Event-ID, in: header, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                prefix: {$ref: "#/components/schemas/Key"}
+                prefixes: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
+                keys: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
+      responses:
+        "200": {$ref: "#/components/responses/Changes"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/databases/{name}:
@@ -633,6 +644,7 @@ components:
 
   headers:
     Gateway: {description: "The id of the answering node, if it names preferred gateways.", schema: {type: integer, format: int64}}
+    CreditCount: {description: "While the database is overloaded, the number of such calls that may replace this one.", schema: {type: integer, format: int64}}
     PreferredGateway: {description: "The id of the database's preferred gateway, if it has one.", schema: {type: integer, format: int64}}
 
   responses:
@@ -641,6 +653,7 @@ components:
       headers:
         Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
         Kuroshio-Preferred-Gateway: {$ref: "#/components/headers/PreferredGateway"}
+        Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
       content:
         application/json:
           schema: {oneOf: [$ref: "#/components/schemas/Committed", $ref: "#/components/schemas/Rejected"]}
@@ -648,7 +661,22 @@ components:
       description: An invalid request (400, 413), or a request without a final answer.
       headers:
         Retry-After: {description: Seconds to wait. Present with 429 and 503., schema: {type: integer, format: int64}}
+        Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Changes:
+      description: Consecutive events.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [events, next_after, position]
+            properties:
+              events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
+              next_after: {$ref: "#/components/schemas/LargeInteger"}
+              position: {type: string, description: The opaque after of the next request.}
+        text/event-stream:
+          schema: {type: string, description: "The data of each message is a FeedEvent, or an Error for the type error."}
     PutDatabase:
       description: The database is usable through every node.
       content:

@@ -17,7 +17,7 @@ probably larger, and the p50 is 2 ms higher.
 
 The gRPC stream sends a heartbeat every 100 ms. A client can start 1,000 batches per second, and each can wait 10 s for one call to an
 unreachable shard, which would be 100,000 heartbeats per second. So a response has at most one, at its start. A busy client still notices a
-paused gateway through its newer batches. A lone call has no heartbeat, and waits for the attempt timeout as before.
+paused gateway through its newer batches. A lone call has no heartbeat, and [probes its gateway](../bugs/fixed/unbatched-call-waits-on-silent-gateway.md).
 
 An error of the whole batch is always `unknown`. On a commit's own route, 400 means `not_committed`; for a batch that would be false.
 

@@ -236,7 +236,9 @@ impl Database {
         result: Result<ChangesResponse, RequestError>,
     ) -> Vec<Member> {
         if members.len() > 1 && matches!(result, Err(RequestError::Invalid(_))) {
-            members.into_iter().for_each(|member| self.spawn_group(Member { must_poll_alone: true, ..member }));
+            members
+                .into_iter()
+                .for_each(|member| self.spawn_group(Member { must_poll_alone: true, ..member }));
             return Vec::new();
         }
         // The result says nothing about a later position than `start`, unless that is in the epoch of its end.

@@ -391,6 +391,9 @@ async fn check_feed(client: &ValidatingClient) {
         collect_field(&get_page("after=0&limit=3&prefix=%5B%22gold%22%5D").await["events"], "changes");
     let describe_gold = |amount: i64| json!([{"key": ["gold", 42], "value": {"int": amount}}]);
     assert_eq!(changes, json!([describe_gold(150), [], describe_gold(50)]));
+    let path = format!("{GAME}/changes?after=0&limit=3");
+    let page = client.expect_reply("POST", &path, json!({"prefixes": [["gold"]]}), 200).await;
+    assert_eq!(collect_field(&page["events"], "changes"), changes);
 
     client
         .expect_reply(

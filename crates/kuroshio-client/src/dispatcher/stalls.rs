@@ -32,7 +32,13 @@ impl StalledDatabases {
     }
 
     /// Refuses a new call to a stalled `database` if only the reserve of `max_count` is left beside `pending_count` calls.
-    pub fn admit_call(&self, now_ms: u64, database: &str, pending_count: usize, max_count: usize) -> Result<(), Unknown> {
+    pub fn admit_call(
+        &self,
+        now_ms: u64,
+        database: &str,
+        pending_count: usize,
+        max_count: usize,
+    ) -> Result<(), Unknown> {
         if pending_count < max_count - max_count / RESERVE_DIVISOR
             || self.deadlines_ms.get(database).is_none_or(|&deadline_ms| deadline_ms <= now_ms)
         {

@@ -73,7 +73,8 @@ fn consecutive_polls_of_a_feed_use_one_gateway() {
 
 #[test]
 fn stalled_databases_leave_a_part_of_the_pending_calls_to_others() {
-    let config = ClientConfig { max_pending_call_count: 100, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
+    let config =
+        ClientConfig { max_pending_call_count: 100, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
     let mut dispatcher = Dispatcher::new(config);
     dispatcher.handle_connected(0, 0, 0);
     let mut receivers = Vec::new();

@@ -50,7 +50,8 @@ impl Dispatcher {
             };
             return call.send_failure(cause);
         }
-        if now_ms >= call.start_ms + call.attempt_timeout_ms && call.throttle_key.class != RequestClass::Feed {
+        if now_ms >= call.start_ms + call.attempt_timeout_ms && call.throttle_key.class != RequestClass::Feed
+        {
             self.stalled_databases.record_overdue_call(&call.throttle_key.database, call.deadline_ms);
         }
         let next_timer_ms = now_ms + call.attempt_timeout_ms;

@@ -448,6 +448,36 @@ async fn feed_resumes_after_a_failover_and_ends_when_trimmed() {
 }
 
 #[tokio::test]
+async fn invalid_filter_ends_only_its_own_feed_stream() {
+    let mut cluster = MockCluster::start(1, None);
+    let database = cluster.connect_client(|_| {}).await.get_database("game");
+    let spawn_stream = |key: Key| {
+        let mut events = database.watch_changes(Some(0), FeedFilter::new(vec![key], Vec::new(), false));
+        tokio::spawn(async move { events.next().await.unwrap().map(|event| event.versionstamp.sequence) })
+    };
+    let streams = [spawn_stream(key!["valid"]), spawn_stream(key!["invalid"])];
+    let (mut has_shared_poll, mut held_attempts) = (false, Vec::new());
+    cluster.answer_attempts(move |attempt| {
+        let Operation::Changes(request) = &attempt.operation else { panic!("the attempt is no poll") };
+        has_shared_poll |= request.filter.get_keys().len() == 2;
+        if !has_shared_poll || request.after != Some(0) {
+            return held_attempts.push(attempt);
+        }
+        if request.filter.get_keys().contains(&key!["invalid"]) {
+            return attempt.send_result(Err(InvalidRequest::new("from the mock").into()));
+        }
+        let event = FeedEvent {
+            versionstamp: Versionstamp { sequence: 1, term: 1 },
+            time_ms: 5,
+            changes: Vec::new(),
+        };
+        attempt.send_result(Ok(Response::Changes(ChangesResponse::new(0.into(), vec![event]))));
+    });
+    let results = tokio::time::timeout(WAIT_TIMEOUT, join_all(streams)).await.unwrap();
+    assert!(matches!(results[..], [Ok(Ok(1)), Ok(Err(RequestError::Invalid(_)))]), "{results:?}");
+}
+
+#[tokio::test]
 async fn eventual_read_requires_the_highest_seen_sequence_until_the_database_is_below_it() {
     let mut cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|_| {}).await;

@@ -1,7 +1,7 @@
 //! `kuroshio get`, `list` and `watch`.
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use kuroshio_backup::FAILOVER_DELAY;
@@ -11,6 +11,7 @@ use kuroshio_client::{
     RangeRead, ReadRequest, RequestError, UnknownReason,
 };
 use kuroshio_json::parse_json;
+use kuroshio_progress::print_notice;
 
 use super::connection::CommonArguments;
 use super::output::{format_text, format_time, print_lines, print_table};
@@ -18,6 +19,8 @@ use super::output::{format_text, format_time, print_lines, print_table};
 pub(super) const ABSENT_EXIT_CODE: u8 = 5;
 const PAGE_LENGTH: u64 = 1000;
 const WATCH_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The event limit of a poll starts at 1, and grows by this factor, so that a page crosses a slow link within the timeout.
+const PAGE_GROWTH_FACTOR: u32 = 4;
 
 #[derive(clap::Args)]
 pub struct GetArguments {
@@ -145,6 +148,12 @@ fn format_event(event: &FeedEvent) -> String {
     text
 }
 
+/// Returns the event limit that follows a poll with `limit`, which has passed `event_count` events in `duration`.
+fn adjust_page_limit(limit: u32, event_count: u64, duration: Duration) -> u32 {
+    let can_grow = event_count >= limit.into() && duration < FAILOVER_DELAY;
+    if can_grow { (limit * PAGE_GROWTH_FACTOR).min(MAX_FEED_EVENT_COUNT) } else { limit }
+}
+
 pub async fn run_watch(
     WatchArguments { database, prefix, keys, omit_empty, after, limit, common }: WatchArguments,
 ) -> Result<()> {
@@ -155,21 +164,27 @@ pub async fn run_watch(
     } else {
         FeedFilter::new(keys, Vec::new(), omit_empty)
     };
-    let request =
-        ChangesRequest { limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, filter, ..ChangesRequest::default() };
+    let request = ChangesRequest { limit: 1, wait_ms, prefix, filter, ..ChangesRequest::default() };
     let mut request = after.into_iter().fold(request, ChangesRequest::with_position);
     let mut remaining_count = limit.unwrap_or(usize::MAX);
     while remaining_count > 0 {
+        let start_time = Instant::now();
         let page = match connection.get_changes(&request).await {
             Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
                 bail!("the feed is trimmed: {cause}")
             }
             Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+                if cause.reason == UnknownReason::Timeout {
+                    print_notice!("retrying: {cause}");
+                    request.limit = 1;
+                }
                 tokio::time::sleep(WATCH_RETRY_DELAY).await;
                 continue;
             }
             result => result?,
         };
+        let event_count = page.position.sequence.saturating_sub(request.after.unwrap_or(u64::MAX));
+        request.limit = adjust_page_limit(request.limit, event_count, start_time.elapsed());
         for event in page.events.iter().take(remaining_count) {
             if common.json {
                 print_lines([format_event(event)])?;
@@ -181,4 +196,22 @@ pub async fn run_watch(
         request = request.with_position(page.position);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_limit_grows_only_with_a_backlog_and_within_the_speed_of_the_link() {
+        let compute_limit = |max_event_count: u32, event_duration: Duration| {
+            (0..100).fold(1, |limit: u32, _| {
+                let event_count = limit.min(max_event_count);
+                adjust_page_limit(limit, event_count.into(), event_duration * event_count)
+            })
+        };
+        assert_eq!(compute_limit(u32::MAX, Duration::from_micros(1)), MAX_FEED_EVENT_COUNT);
+        assert_eq!(compute_limit(u32::MAX, Duration::from_millis(250)), 16);
+        assert_eq!(compute_limit(1, Duration::ZERO), 4);
+    }
 }
