@@ -185,8 +185,11 @@ export class Call {
     if (this.#context.suspendIfStalled(this)) return;
     if (creditCount === 0 && this.carriers.length === 0) {
       if (this.#context.throttleCall(this, result)) return;
-      const waitMs = performance.now() - (this.throttleStartMs ??= performance.now());
-      if (waitMs >= this.#context.config.overloadTimeoutMs) return this.#failCall(result);
+      // Any other failure can come from a stall, which the call must outlast.
+      if (result.reason === "overloaded") {
+        const waitMs = performance.now() - (this.throttleStartMs ??= performance.now());
+        if (waitMs >= this.#context.config.overloadTimeoutMs) return this.#failCall(result);
+      }
     }
     this.#startBackoff();
   }

@@ -62,10 +62,10 @@ export class ConnectionLimiter {
     this.#freeLength = maxConnectionCount * MAX_BATCH_LENGTH;
   }
 
-  /** Starts `call`, at once or when a connection is free. */
-  addCall(call: Call): void {
+  /** Starts the next attempt of `call`, at once or when a connection is free. */
+  startAttempt(call: Call): void {
     const isLimited = measureCall(call) >= MIN_LIMITED_LENGTH && this.#freeLength < Infinity && !call.isLongPoll();
-    if (!isLimited) return this.startCall(call);
+    if (!isLimited || this.#shares.has(call)) return this.startCall(call);
     const usage = this.#usages.get(call.getDatabase()) ?? new DatabaseUsage();
     this.#usages.set(call.getDatabase(), usage);
     usage.callCount++;
@@ -81,6 +81,12 @@ export class ConnectionLimiter {
     if (--share.usage.callCount === 0) this.#usages.delete(call.getDatabase());
     this.#clearStall(share);
     if (this.#leavePool(share)) this.#admitWaitingCalls();
+  }
+
+  /** Frees the connection of a `call` that waits for a credit. A stalled one stays in its pool, which delays no other. */
+  releaseUnlessStalled(call: Call): void {
+    const share = this.#shares.get(call);
+    if (share && !this.#stalledShares.has(share)) this.removeCall(call);
   }
 
   /** Handles a failure or a timeout of an attempt of `call`. Returns whether the call now waits for a connection. */

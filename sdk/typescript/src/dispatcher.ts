@@ -72,9 +72,8 @@ export class Dispatcher implements CallContext {
     const maxConnectionCount = HAS_SHARED_IO ? config.maxConnectionCount : Infinity;
     const stallTimeoutMs = config.attemptTimeoutMs * STALL_TIMEOUT_RATIO;
     this.#limiter = new ConnectionLimiter(maxConnectionCount, stallTimeoutMs, this.#answerTimes, (call) => {
-      const throttle = this.#findThrottle(call);
-      if (throttle) throttle.addCall(call);
-      else this.sendAttempt(call);
+      if (call.attemptCount > 0) this.#retryCount++;
+      this.#batcher.sendCall(call);
     });
   }
 
@@ -99,13 +98,14 @@ export class Dispatcher implements CallContext {
       this.#calls.addCall(call);
       if (!call.hasExtendedTimeout()) this.#answerTimes.recordCall(call.getDatabase(), call.startMs);
       if (request.batchLine) this.#batcher.pendingCount++;
-      this.#limiter.addCall(call);
+      const throttle = this.#findThrottle(call);
+      if (throttle) throttle.addCall(call);
+      else this.sendAttempt(call);
     });
   }
 
   sendAttempt(call: Call): void {
-    if (call.attemptCount > 0) this.#retryCount++;
-    this.#batcher.sendCall(call);
+    this.#limiter.startAttempt(call);
   }
 
   recordAnswer(call: Call): void {
@@ -120,6 +120,7 @@ export class Dispatcher implements CallContext {
   throttleCall(call: Call, refusal: RequestError): boolean {
     const throttle = this.#startThrottle(call);
     throttle?.addCall(call, refusal);
+    this.#limiter.releaseUnlessStalled(call);
     return throttle !== undefined;
   }
 

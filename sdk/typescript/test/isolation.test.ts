@@ -242,6 +242,30 @@ testInVirtualTime("the lasting excess of calls that cannot be batched ends after
   assert.ok(performance.now() < 1500 && client.getMetrics().retryCount < 100);
 });
 
+testInVirtualTime("the calls that wait for a connection do not hide an overload", async () => {
+  let [freeTimeMs, maxLatencyMs] = [0, 0];
+  const client = createClient(
+    async () => {
+      // The database answers 50 calls/s, and queues them for at most 200 ms.
+      const delayMs = Math.max(freeTimeMs - performance.now(), 0);
+      const headers = { "kuroshio-credit-count": delayMs > 100 ? "0" : "1" };
+      if (delayMs > 200) return Response.json({ ...REFUSAL, reason: "overloaded" }, { status: 429, headers });
+      freeTimeMs = performance.now() + delayMs + 20;
+      await sleepFor(delayMs);
+      return new Response(READ_RESULT, { headers });
+    },
+    { maxConnectionCount: 32 },
+  );
+  const calls = [];
+  for (; calls.length < 3000; await sleepFor(TICK_MS)) {
+    const startMs = performance.now();
+    const recordLatency = () => (maxLatencyMs = Math.max(maxLatencyMs, performance.now() - startMs));
+    for (let index = 0; index < 5; index++) calls.push(listItems(client, "game").then(recordLatency, recordLatency));
+  }
+  await Promise.all(calls);
+  assert.ok(maxLatencyMs < 3000, `maxLatencyMs is ${maxLatencyMs}`);
+});
+
 testInVirtualTime("a lone call leaves a silent gateway, but not a slow database or a slow link", async () => {
   for (const fault of ["gateway", "database", "link"]) {
     for (const valueLength of [1, 50_000]) {

@@ -42,6 +42,13 @@ const SCENARIOS = {
       isDown = false;
     }
   },
+  async outlastStall(_, config) {
+    const endMs = Date.now() + 3000;
+    const failure = { status: "unknown", retryable: true, reason: "unavailable", message: "" };
+    const sendRequest = async (url, init) =>
+      Date.now() < endMs ? Response.json(failure, { status: 503, headers: { "kuroshio-credit-count": "0" } }) : await fetch(url, init);
+    await Promise.all(startCommits(new Client({ ...config, fetch: sendRequest }), "game", 1));
+  },
   async watchOtherDatabase(client) {
     for (let index = 0; index < 300; index++) void client.getDatabase("stalled").watchChanges({ after: 0 }).next();
     await new Promise((resolve) => setTimeout(resolve));

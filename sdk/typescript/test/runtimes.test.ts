@@ -104,3 +104,6 @@ for (const runtime of ["node", "deno", "bun", "workerd"] as const) {
 
 test("on workerd, calls return to a failed gateway although no probe ends", (context) =>
   runScenario(context, "workerd", "returnToGateway", {}));
+
+test("on workerd, a failure without credits is no overload", (context) =>
+  runScenario(context, "workerd", "outlastStall", { totalTimeoutMs: WAIT_TIMEOUT_MS }));
