@@ -1,5 +1,4 @@
-//! A bound on the memory of buffers that pass between threads. It performs no I/O, and takes a lock only for a
-//! [`MemoryClaim`].
+//! A bound on the memory of buffers that pass between threads. It performs no I/O.
 //!
 //! A holder may reserve at most twice the memory that is still free. One holder can therefore use two thirds of the
 //! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Each [`MemoryPriority`] leaves a part
@@ -9,6 +8,7 @@
 
 mod disk;
 mod partition;
+mod share_table;
 mod wait_queue;
 
 use std::sync::atomic::AtomicUsize;
@@ -23,18 +23,12 @@ pub use self::disk::{
     DiskBudget, DiskCredit, DiskPriority, DiskReservation, DiskSpace, ENTRY_SPACE_FACTOR, SpaceKind,
 };
 pub use self::partition::PartitionCharge;
+pub use self::share_table::{ShareCharge, ShareTable, TokenCharge, TokenShares, compute_holder_bytes};
 pub use self::wait_queue::MemoryClaim;
 use self::wait_queue::WaitQueue;
 
-/// The number of counters to which holders are hashed.
-pub const SHARE_COUNT: usize = 1 << 12;
 /// A holder of less than 1/16 of a limit may add a buffer that exceeds its share.
 const SMALL_HOLDER_DIVISOR: usize = 16;
-
-/// Returns the index of the counter of `holder`, by Fibonacci hashing.
-pub fn compute_share_index(holder: u64) -> usize {
-    (holder.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_COUNT.ilog2())) as usize
-}
 
 /// Returns the size by which a holder of `holder_bytes` may grow while all holders together have `total_bytes` of `max_bytes`.
 /// This is the rule of every memory share of a node.
@@ -68,10 +62,9 @@ pub struct ByteBudget {
     name: &'static str,
     max_bytes: usize,
     reserved_bytes: AtomicUsize,
-    /// The reserved bytes of the holders that hash to each index.
-    share_bytes: Box<[AtomicUsize]>,
-    /// The same for each [`PartitionCharge`].
-    partition_bytes: Box<[AtomicUsize]>,
+    holder_bytes: ShareTable<u64>,
+    /// The bytes of each [`PartitionCharge`], by holder and partition.
+    partition_bytes: ShareTable<(Option<u64>, u64)>,
     /// No claim fits unless `reserved_bytes` is below this. It is 0 without claims, so a release then takes no lock.
     wake_threshold_bytes: AtomicUsize,
     wait_queue: Mutex<WaitQueue>,
@@ -86,14 +79,13 @@ impl std::fmt::Debug for ByteBudget {
 impl ByteBudget {
     /// Creates a budget of `max_bytes`.
     pub fn new(name: &'static str, max_bytes: usize) -> Arc<Self> {
-        let [share_bytes, partition_bytes] =
-            std::array::from_fn(|_| (0..SHARE_COUNT).map(|_| AtomicUsize::new(0)).collect());
-        let (reserved_bytes, wake_threshold_bytes, wait_queue) = Default::default();
+        let (reserved_bytes, holder_bytes, partition_bytes, wake_threshold_bytes, wait_queue) =
+            Default::default();
         Arc::new(Self {
             name,
             max_bytes,
             reserved_bytes,
-            share_bytes,
+            holder_bytes,
             partition_bytes,
             wake_threshold_bytes,
             wait_queue,
@@ -102,8 +94,7 @@ impl ByteBudget {
 
     /// Returns an empty reservation of `holder`. With `None`, only the limit of the whole budget applies.
     pub fn create_reservation(self: &Arc<Self>, holder: Option<u64>) -> Reservation {
-        let share_index = holder.map(compute_share_index);
-        Reservation { budget: self.clone(), share_index, size_bytes: 0 }
+        Reservation { budget: self.clone(), holder, size_bytes: 0 }
     }
 
     /// Returns the sum of all reservations.
@@ -111,17 +102,17 @@ impl ByteBudget {
         self.reserved_bytes.load(SeqCst)
     }
 
-    /// Returns [`compute_free_bytes`] for the holder with `share_index`, which is the same in every budget.
-    pub fn get_free_bytes(&self, share_index: Option<usize>) -> usize {
-        self.get_free_bytes_within(share_index, MemoryPriority::Small)
+    /// Returns [`compute_free_bytes`] for `holder`.
+    pub fn get_free_bytes(&self, holder: Option<u64>) -> usize {
+        self.get_free_bytes_within(holder, MemoryPriority::Small)
     }
 
     /// Like [`Self::get_free_bytes`], within the limit of `priority`.
-    pub fn get_free_bytes_within(&self, share_index: Option<usize>, priority: MemoryPriority) -> usize {
+    pub fn get_free_bytes_within(&self, holder: Option<u64>, priority: MemoryPriority) -> usize {
         compute_free_bytes(
             self.get_limit_bytes(priority),
             self.get_reserved_bytes(),
-            self.get_holder_bytes(share_index),
+            self.get_holder_bytes(holder),
         )
     }
 
@@ -149,23 +140,22 @@ impl ByteBudget {
         }
     }
 
-    fn get_holder_bytes(&self, share_index: Option<usize>) -> usize {
-        share_index.map_or(0, |index| self.share_bytes[index].load(SeqCst))
+    fn get_holder_bytes(&self, holder: Option<u64>) -> usize {
+        holder.map_or(0, |holder| self.holder_bytes.get_bytes(holder))
     }
 
-    fn get_max_addition(&self, share_index: Option<usize>, priority: MemoryPriority) -> usize {
-        self.compute_max_addition(self.get_reserved_bytes(), share_index, priority)
+    fn get_max_addition(&self, holder: Option<u64>, priority: MemoryPriority) -> usize {
+        self.compute_max_addition(self.get_reserved_bytes(), holder, priority)
     }
 
     /// Like [`compute_free_bytes`], for an addition that is itself large enough to count toward the holder's share.
     fn compute_max_addition(
         &self,
         total_bytes: usize,
-        share_index: Option<usize>,
+        holder: Option<u64>,
         priority: MemoryPriority,
     ) -> usize {
-        let (limit_bytes, holder_bytes) =
-            (self.get_limit_bytes(priority), self.get_holder_bytes(share_index));
+        let (limit_bytes, holder_bytes) = (self.get_limit_bytes(priority), self.get_holder_bytes(holder));
         match compute_free_bytes(limit_bytes, total_bytes, holder_bytes) {
             1.. if priority == MemoryPriority::Overcommit => usize::MAX,
             free_bytes if holder_bytes < limit_bytes / SMALL_HOLDER_DIVISOR => free_bytes,
@@ -173,14 +163,14 @@ impl ByteBudget {
         }
     }
 
-    fn try_add_bytes(&self, share_index: Option<usize>, size_bytes: usize, priority: MemoryPriority) -> bool {
+    fn try_add_bytes(&self, holder: Option<u64>, size_bytes: usize, priority: MemoryPriority) -> bool {
         let add_within_limit = |total_bytes: usize| {
-            (size_bytes <= self.compute_max_addition(total_bytes, share_index, priority))
+            (size_bytes <= self.compute_max_addition(total_bytes, holder, priority))
                 .then(|| total_bytes + size_bytes)
         };
         let is_added = self.reserved_bytes.fetch_update(SeqCst, SeqCst, add_within_limit).is_ok();
-        if is_added && let Some(index) = share_index {
-            self.share_bytes[index].fetch_add(size_bytes, SeqCst);
+        if is_added && let Some(holder) = holder {
+            self.holder_bytes.add_bytes(holder, size_bytes);
         }
         is_added
     }
@@ -190,7 +180,7 @@ impl ByteBudget {
 #[derive(Debug)]
 pub struct Reservation {
     budget: Arc<ByteBudget>,
-    share_index: Option<usize>,
+    holder: Option<u64>,
     size_bytes: usize,
 }
 
@@ -200,9 +190,9 @@ impl Reservation {
         self.size_bytes
     }
 
-    /// Returns a number that all reservations of one holder have in common.
-    pub fn get_share_index(&self) -> Option<usize> {
-        self.share_index
+    /// Returns the `holder` of [`ByteBudget::create_reservation`].
+    pub fn get_holder(&self) -> Option<u64> {
+        self.holder
     }
 
     /// Returns the budget of which this is a part.
@@ -212,12 +202,12 @@ impl Reservation {
 
     /// Returns an empty reservation of the same budget and holder.
     pub fn create_sibling(&self) -> Self {
-        Self { budget: self.budget.clone(), share_index: self.share_index, size_bytes: 0 }
+        Self { budget: self.budget.clone(), holder: self.holder, size_bytes: 0 }
     }
 
     /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
     pub fn get_free_bulk_bytes(&self) -> usize {
-        self.budget.get_max_addition(self.share_index, MemoryPriority::Bulk)
+        self.budget.get_max_addition(self.holder, MemoryPriority::Bulk)
     }
 
     /// Grows by `size_bytes`, or refuses with `Overloaded` and stays unchanged.
@@ -248,8 +238,8 @@ impl Reservation {
     /// Grows by `size_bytes` even beyond the limit, for memory that is already in use and cannot be discarded.
     pub fn force_bytes(&mut self, size_bytes: usize) {
         self.budget.reserved_bytes.fetch_add(size_bytes, SeqCst);
-        if let Some(share) = self.get_share() {
-            share.fetch_add(size_bytes, SeqCst);
+        if let Some(holder) = self.holder {
+            self.budget.holder_bytes.add_bytes(holder, size_bytes);
         }
         self.size_bytes += size_bytes;
     }
@@ -260,8 +250,8 @@ impl Reservation {
             return;
         }
         self.subtract_bytes(size_bytes);
-        if let Some(share) = self.get_share() {
-            share.fetch_sub(size_bytes, SeqCst);
+        if let Some(holder) = self.holder {
+            self.budget.holder_bytes.release_bytes(holder, size_bytes);
         }
         let total_bytes = self.budget.reserved_bytes.fetch_sub(size_bytes, SeqCst) - size_bytes;
         if total_bytes < self.budget.wake_threshold_bytes.load(SeqCst) {
@@ -272,7 +262,7 @@ impl Reservation {
     /// Moves `size_bytes`, which the reservation must hold, to a new reservation.
     pub fn split_off(&mut self, size_bytes: usize) -> Self {
         self.subtract_bytes(size_bytes);
-        Self { budget: self.budget.clone(), share_index: self.share_index, size_bytes }
+        Self { budget: self.budget.clone(), holder: self.holder, size_bytes }
     }
 
     /// Moves all bytes to a new reservation.
@@ -283,11 +273,11 @@ impl Reservation {
     /// Takes over the bytes of `other`, which has the same budget and holder.
     pub fn merge_from(&mut self, mut other: Self) {
         assert!(
-            Arc::ptr_eq(&self.budget, &other.budget) && self.share_index == other.share_index,
-            "other has share_index {:?} of {}, expected {:?} of {}",
-            other.share_index,
+            Arc::ptr_eq(&self.budget, &other.budget) && self.holder == other.holder,
+            "other has holder {:?} of {}, expected {:?} of {}",
+            other.holder,
             other.budget.name,
-            self.share_index,
+            self.holder,
             self.budget.name
         );
         self.size_bytes += std::mem::take(&mut other.size_bytes);
@@ -321,7 +311,7 @@ impl Reservation {
 
     /// Like [`Self::add_bytes`], within the limit of `priority`. It does not queue behind claims.
     pub fn add_bytes_within(&mut self, size_bytes: usize, priority: MemoryPriority) -> Result<(), Unknown> {
-        if !self.budget.try_add_bytes(self.share_index, size_bytes, priority) {
+        if !self.budget.try_add_bytes(self.holder, size_bytes, priority) {
             return Err(self.budget.build_refusal(size_bytes));
         }
         self.size_bytes += size_bytes;
@@ -335,10 +325,6 @@ impl Reservation {
             self.size_bytes
         );
         self.size_bytes -= size_bytes;
-    }
-
-    fn get_share(&self) -> Option<&AtomicUsize> {
-        self.share_index.map(|index| &self.budget.share_bytes[index])
     }
 }
 
@@ -381,6 +367,22 @@ mod tests {
         assert_eq!(small_reservation.add_bytes(134), Ok(()));
         drop((reservations, small_reservation));
         assert_eq!(budget.get_reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn full_share_refuses_no_other_holder_or_partition() {
+        let budget = ByteBudget::new("tests", 1200);
+        let reservations = reserve_all_bulk(&budget, Some(0));
+        let _charge = reservations[0].charge_partition(0, 600, MemoryPriority::Bulk).unwrap();
+        assert!(reservations[0].charge_partition(0, 10, MemoryPriority::Bulk).is_err());
+        for number in 1..=20_000 {
+            let mut reservation = budget.create_reservation(Some(number));
+            assert_eq!(reservation.add_bulk_bytes(10), Ok(()), "holder {number}");
+            assert!(
+                reservations[0].charge_partition(number, 10, MemoryPriority::Bulk).is_ok(),
+                "partition {number}"
+            );
+        }
     }
 
     #[test]

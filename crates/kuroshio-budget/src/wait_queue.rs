@@ -14,8 +14,10 @@ use std::task::{Context, Poll, Waker};
 
 use crate::{ByteBudget, MemoryPriority, Reservation};
 
-/// A share index and a priority.
-type LaneId = (Option<usize>, MemoryPriority);
+const MIN_CLEANUP_ORDER_COUNT: usize = 1000;
+
+/// A holder and a priority.
+type LaneId = (Option<u64>, MemoryPriority);
 /// The `order` of a claim, and a unique number that increases with each claim.
 type ClaimKey = (u64, u64);
 
@@ -25,6 +27,8 @@ pub(crate) struct WaitQueue {
     lanes: BTreeMap<LaneId, Lane>,
     /// The highest `order` that each lane has granted.
     granted_orders: BTreeMap<LaneId, u64>,
+    /// The length of `granted_orders` after its latest cleanup.
+    retained_order_count: usize,
     last_number: u64,
 }
 
@@ -60,6 +64,14 @@ impl WaitQueue {
         waiter
     }
 
+    /// Removes the `granted_orders` of holders without memory, whose grants can delay no earlier claim.
+    fn remove_idle_orders(&mut self, budget: &ByteBudget) {
+        if self.granted_orders.len() > 2 * self.retained_order_count + MIN_CLEANUP_ORDER_COUNT {
+            self.granted_orders.retain(|id, _| id.0.is_none() || budget.get_holder_bytes(id.0) > 0);
+            self.retained_order_count = self.granted_orders.len();
+        }
+    }
+
     /// Reserves the memory of all claims that fit in `budget`, and returns their wakers.
     fn grant_claims(&mut self, budget: &ByteBudget) -> Vec<Waker> {
         // A concurrent release either sees this value, or precedes the loads below.
@@ -79,6 +91,7 @@ impl WaitQueue {
                 wakers.extend(self.remove_waiter(id, key).and_then(|waiter| waiter.waker));
             }
         }
+        self.remove_idle_orders(budget);
         let thresholds = self.iter_first_claims().map(|(_, _, size_bytes, priority)| match priority {
             MemoryPriority::Overcommit => budget.max_bytes,
             _ => (budget.get_limit_bytes(priority) + 1).saturating_sub(size_bytes),
@@ -122,7 +135,7 @@ pub struct MemoryClaim {
 impl Reservation {
     /// Queues for a further reservation of `size_bytes`, after the holder's claims of `priority` and at most this `order`.
     pub fn claim_bytes(&self, size_bytes: usize, priority: MemoryPriority, order: u64) -> MemoryClaim {
-        let lane = (self.share_index, priority);
+        let lane = (self.holder, priority);
         let add_waiter = |queue: &mut WaitQueue| {
             queue.last_number += 1;
             let empty_lane = Lane { turn_number: queue.last_number, waiters: BTreeMap::new() };
@@ -254,6 +267,17 @@ mod tests {
             claims.each_mut().map(take_grant).map(|grant| grant.is_some()),
             [true, false, false, true]
         );
+    }
+
+    #[test]
+    fn former_holders_leave_bounded_state() {
+        let budget = ByteBudget::new("tests", 1200);
+        for holder in 0..10_000 {
+            assert!(
+                take_grant(&mut budget.create_reservation(Some(holder)).claim_bytes(10, Bulk, 1)).is_some()
+            );
+        }
+        assert!(budget.lock_queue().granted_orders.len() < 2 * MIN_CLEANUP_ORDER_COUNT);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use kuroshio_proto::{
 };
 
 use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
+use crate::coalesced_reader::Requester;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
@@ -192,7 +193,8 @@ impl Catalog {
         {
             return self.authenticate_credential(&credential);
         }
-        let stored = self.token_reader.read_record(Table::Token.build_key(id)).await?;
+        let stored =
+            self.token_reader.read_record(Requester::Client(None), Table::Token.build_key(id)).await?;
         let Stored { record, versionstamp } = stored.ok_or_else(build_invalid_token_error)?;
         let stored_hash = record.into_token().map(|record| record.hash);
         // A wrong secret must not end the streams of a token whose binding alone has changed.

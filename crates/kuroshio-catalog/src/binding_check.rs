@@ -5,6 +5,7 @@
 
 use kuroshio_proto::{RequestError, Unknown, UnknownReason, build_invalid_token_error};
 
+use crate::coalesced_reader::Requester;
 use crate::record::Table;
 use crate::{Access, Catalog, DatabaseScope, Grant, Incarnation, TokenRecord};
 
@@ -19,7 +20,10 @@ impl Catalog {
             Grant::Scoped(token) if token.definition.access == Access::Admin => token,
             _ => return Ok(()),
         };
-        let stored = self.token_reader.read_record(Table::Token.build_key(&token.id)).await?;
+        let stored = self
+            .token_reader
+            .read_record(Requester::from_grant(grant), Table::Token.build_key(&token.id))
+            .await?;
         let current =
             stored.and_then(|stored| stored.record.into_token()).ok_or_else(build_invalid_token_error)?;
         if iter_bindings(&current).eq(iter_bindings(token)) {

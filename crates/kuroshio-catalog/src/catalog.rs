@@ -24,7 +24,7 @@ use crate::authentication::AdminTokens;
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_catalog_error};
 use crate::change_finisher::FinishAttempts;
-use crate::coalesced_reader::CoalescedReader;
+use crate::coalesced_reader::{CoalescedReader, Requester};
 use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, NameLimiter, build_contention_error};
@@ -269,10 +269,21 @@ impl Catalog {
 
     /// Looks `name` up in this node's copy, and then in the catalog itself.
     pub async fn resolve_database(&self, name: &str) -> Result<Arc<DatabaseRecord>, RequestError> {
+        self.resolve_database_as(&Grant::ClusterAdmin, name).await
+    }
+
+    /// Like [`Self::resolve_database`], within the share of lookups of `grant`. It does not authorize.
+    pub async fn resolve_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+    ) -> Result<Arc<DatabaseRecord>, RequestError> {
         match self.get_cached_database(name) {
             Some(record) => Ok(record),
             // Boxed, so that the future of every request on the hot path stays small.
-            None => Box::pin(self.fetch_database(name)).await?.ok_or_else(|| self.describe_absence(name)),
+            None => Box::pin(self.fetch_database_as(grant, name))
+                .await?
+                .ok_or_else(|| self.describe_absence(name)),
         }
     }
 
@@ -284,10 +295,21 @@ impl Catalog {
 
     /// Reads `name` with strong consistency.
     pub async fn fetch_database(&self, name: &str) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
+        self.fetch_database_as(&Grant::ClusterAdmin, name).await
+    }
+
+    async fn fetch_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+    ) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
         if validate_database_name(name).is_err() {
             return Ok(None);
         }
-        let stored = self.database_reader.read_record(Table::Database.build_key(name)).await?;
+        let stored = self
+            .database_reader
+            .read_record(Requester::from_grant(grant), Table::Database.build_key(name))
+            .await?;
         let Some(Stored { record, versionstamp }) =
             stored.and_then(|stored| stored.convert_record(Record::into_database))
         else {
@@ -486,7 +508,7 @@ impl Catalog {
         name: &str,
         allows_stale_record: bool,
     ) -> Result<DatabaseDescription, RequestError> {
-        let mut record = self.resolve_database(name).await?;
+        let mut record = self.resolve_database_as(grant, name).await?;
         let authorized = self.authorize_database(grant, &record)?;
         let cluster = &self.client.cluster;
         let (database_result, mut shard_result, read_replica_result) = future::join3(
@@ -525,7 +547,7 @@ impl Catalog {
             })
         {
             let described_route = record.route;
-            record = self.fetch_database(name).await?.ok_or_else(|| self.describe_absence(name))?;
+            record = self.fetch_database_as(grant, name).await?.ok_or_else(|| self.describe_absence(name))?;
             grant.authorize_incarnation(name, record.get_incarnation())?;
             // The name may have been deleted and created since the shard answered.
             database.take_if(|status| status.revision < record.get_incarnation().get_first_revision());

@@ -21,6 +21,7 @@ use kuroshio_proto::{
 
 use crate::Catalog;
 use crate::catalog_client::{build_response_type_error, get_counter_result};
+use crate::coalesced_reader::Requester;
 use crate::record::Record;
 use crate::regional::RegionalDatabase;
 
@@ -92,7 +93,8 @@ impl Catalog {
 
     /// Waits until the copy includes the latest confirmation request in the catalog.
     pub(crate) async fn wait_for_latest_request(&self) -> Result<(), Unknown> {
-        let read = self.database_reader.read_record(Record::ConfirmationRequest.build_key());
+        let read =
+            self.database_reader.read_record(Requester::LocalNode, Record::ConfirmationRequest.build_key());
         let (request, _) = future::try_join(read, self.verify_history()).await?;
         self.wait_for_copy(request.map_or(0, |request| request.versionstamp.sequence)).await
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use kuroshio_proto::{Key, RequestError, Unknown};
 
+use crate::coalesced_reader::Requester;
 use crate::record::Record;
 use crate::{Catalog, Topology};
 
@@ -103,7 +104,7 @@ impl Catalog {
             let topology = self.get_topology();
             let scopes = [None].into_iter().chain(topology.regions.keys().copied().map(Some));
             let keys = scopes.map(|scope| Record::Fence(scope, 0).build_key()).collect();
-            let fences = self.database_reader.read_records(keys).await?;
+            let fences = self.database_reader.read_records(Requester::LocalNode, keys).await?;
             let current = Topology::from_records(fences.iter().flatten().map(|stored| &stored.record));
             // Otherwise there may be further regions.
             if current.membership_version <= topology.membership_version {

@@ -18,6 +18,7 @@ use kuroshio_proto::{
 };
 
 use crate::catalog_client::{CATALOG_ROUTE, CatalogClient, Stored, build_catalog_error};
+use crate::coalesced_reader::Requester;
 use crate::lifecycle::{Lifecycle, build_contention_error};
 use crate::record::{Record, RecordChange, build_early_loss_key};
 use crate::shard_comparison::Presence;
@@ -145,7 +146,8 @@ impl Catalog {
     pub(crate) async fn verify_history(&self) -> Result<u64, Unknown> {
         let position = self.cache.get_sequence_and_digest();
         let undelivered_sequences = self.cache.list_undelivered_sequences();
-        let stored = self.database_reader.read_record(Record::Digest(0).build_key()).await?;
+        let stored =
+            self.database_reader.read_record(Requester::LocalNode, Record::Digest(0).build_key()).await?;
         let latest = stored.map(|stored| (stored.versionstamp.sequence, stored.record));
         if let Some((copy_sequence, digest)) = position
             && is_history_lost(copy_sequence, digest, &undelivered_sequences, latest.as_ref())

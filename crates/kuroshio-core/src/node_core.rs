@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
+use kuroshio_pipeline::NodeBudget;
+use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
     IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, RegionId, ReplyAddress, ShardId, ShardReply,
 };
@@ -66,7 +67,7 @@ impl NodeCore {
         budget: Arc<NodeBudget>,
     ) -> Self {
         Self {
-            routers: Routers::new(&config),
+            routers: Routers::new(&config, budget.get_result_budget()),
             replica_memory: config.replica_memory_bytes.map(ReplicaMemory::new),
             read_replicas: ReadReplicas::new(budget.clone()),
             view: Mutex::default(),

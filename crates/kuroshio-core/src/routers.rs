@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
+use kuroshio_budget::{ByteBudget, TokenShares};
 use kuroshio_proto::{NodeId, Now, RegionId, ShardId};
 use kuroshio_routing::{
     Detour, ResultSink, Router, RouterMetrics, RouterOutput, SilentTotals, TOKEN_INDEX_SHIFT,
@@ -68,14 +69,16 @@ pub(crate) struct Routers {
 }
 
 impl Routers {
-    pub fn new(config: &CoreConfig) -> Self {
-        let silent_totals = Arc::<SilentTotals>::default();
+    pub fn new(config: &CoreConfig, result_budget: &Arc<ByteBudget>) -> Self {
+        let (silent_totals, token_shares) = (Arc::<SilentTotals>::default(), TokenShares::default());
         let create_partition = |index: u8| {
             // The random part keeps a late reply to the previous process from matching a request of this one.
             let first_token = u64::from(index) << TOKEN_INDEX_SHIFT | config.seed >> (65 - TOKEN_INDEX_SHIFT);
             let mut router = Router::new(config.node, config.router.clone(), first_token);
             router.set_knows_removed_nodes(false);
             router.set_silent_totals(silent_totals.clone());
+            router.set_token_shares(token_shares.clone());
+            router.set_result_budget(result_budget.clone());
             router.set_cancellation_check(|caller: &Caller| caller.sink.is_cancelled());
             let state = RouterState { router, time_us: 0, links: Arc::default() };
             Partition { state: Mutex::new(state), pending_bytes: AtomicUsize::new(0) }

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use kuroshio_budget::{ByteBudget, compute_free_bytes};
-use kuroshio_proto::{Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
+use kuroshio_budget::{ByteBudget, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
+use kuroshio_proto::{Authentication, Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
 use kuroshio_scheduler::BulkRate;
 
 use crate::ResultLimit;
@@ -26,6 +26,8 @@ pub struct NodeBudget {
     max_in_flight_bytes: usize,
     max_cache_bytes: usize,
     in_flight_bytes: AtomicUsize,
+    /// The part of `in_flight_bytes` that the unanswered requests of each token hold.
+    token_shares: TokenShares,
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
     results: Arc<ByteBudget>,
@@ -51,6 +53,7 @@ impl NodeBudget {
             max_in_flight_bytes,
             max_cache_bytes,
             in_flight_bytes: AtomicUsize::new(0),
+            token_shares: TokenShares::default(),
             cache_bytes: AtomicUsize::new(0),
             pipeline_count: AtomicUsize::new(0),
             bulk_rate: Arc::default(),
@@ -174,11 +177,30 @@ impl BudgetShare {
 
     /// Returns whether a database may grow to `database_bytes` in flight.
     pub fn can_admit(&self, database_bytes: usize) -> bool {
+        compute_free_bytes(self.node.max_in_flight_bytes, self.measure_node_bytes(), database_bytes) > 0
+    }
+
+    /// Counts a request of `cost_bytes` toward its token. Returns `None` if it exceeds the share of that token, or of its
+    /// database, which has `database_bytes` in flight.
+    pub fn admit_request(
+        &self,
+        authentication: Option<Authentication>,
+        database_bytes: usize,
+        cost_bytes: usize,
+    ) -> Option<TokenCharge> {
+        let (shares, max_bytes) = (&self.node.token_shares, self.node.max_in_flight_bytes);
+        let node_bytes = self.measure_node_bytes();
+        let token_bytes = shares.get_token_bytes(authentication, max_bytes, node_bytes);
+        let holder_bytes = compute_holder_bytes(database_bytes, token_bytes) + cost_bytes;
+        (compute_free_bytes(max_bytes, node_bytes, holder_bytes) > 0)
+            .then(|| shares.charge_token(authentication, max_bytes, node_bytes, cost_bytes))
+    }
+
+    fn measure_node_bytes(&self) -> usize {
         // One oversized chunk for a stalled target must not refuse all databases.
         let chunk_bytes =
             self.node.move_chunks.get_reserved_bytes().min(self.node.move_chunks.get_max_bytes());
-        let node_bytes = self.in_flight.get_node_bytes(&self.node.in_flight_bytes) + chunk_bytes;
-        compute_free_bytes(self.node.max_in_flight_bytes, node_bytes, database_bytes) > 0
+        self.in_flight.get_node_bytes(&self.node.in_flight_bytes) + chunk_bytes
     }
 
     /// Returns whether the node's caches are full and this pipeline holds more than an equal part.

@@ -12,11 +12,11 @@ use crate::database::token_fences::ShardFences;
 use crate::format::descriptor::Header;
 
 use bytes::Bytes;
-use kuroshio_budget::Reservation;
+use kuroshio_budget::{Reservation, ShareCharge, TokenCharge};
 use kuroshio_proto::{
     Authentication, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
-    OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, ShardId, ShardReply, Shortage,
-    StateEvidence, Unknown, UnknownReason, codec,
+    OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, SecretId, ShardId, ShardReply,
+    Shortage, StateEvidence, Unknown, UnknownReason, codec,
 };
 
 /// The right to send one reply.
@@ -90,6 +90,8 @@ struct WaiterState {
     deadline_us: u64,
     is_write: bool,
     commit_read: Option<Box<CommitRead>>,
+    /// A commit with a read has two. It allocates only while tokens are counted.
+    token_charges: Vec<ShareCharge<SecretId>>,
 }
 
 #[derive(Default)]
@@ -116,12 +118,22 @@ impl Gate {
             deadline_us,
             is_write: false,
             commit_read: None,
+            token_charges: Vec::new(),
         }))
     }
 
     /// Records that the request of `waiter` can change a database until it is answered.
     pub fn mark_write(&mut self, waiter: &Waiter) {
         self.waiters[waiter.0].is_write = true;
+    }
+
+    pub fn get_authentication(&self, waiter: &Waiter) -> Option<Authentication> {
+        self.waiters[waiter.0].authentication
+    }
+
+    /// Holds `charge` until `waiter` is answered.
+    pub fn attach_charge(&mut self, waiter: &Waiter, charge: TokenCharge) {
+        self.waiters[waiter.0].token_charges.extend(charge);
     }
 
     /// Refuses if a token fence applies to `waiter`.

@@ -75,7 +75,7 @@ pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::PipelineMetrics;
 pub use pipeline::Pipeline;
 pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
-pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};
+pub use result_meter::ResultLimit;
 pub use state_reader::{CommittedView, ReadProgress, SnapshotRead};
 pub use unapplied_index::UnappliedIndex;
 pub use usage::{DatabaseLoad, DatabaseUsage};

@@ -8,13 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_budget::{ByteBudget, Reservation};
-use kuroshio_proto::limits::{MAX_READ_RESULT_BYTES, SMALL_RESULT_BYTES};
+use kuroshio_proto::limits::{MAX_READ_RESULT_BYTES, SMALL_RESULT_BYTES, UNRESERVED_RESULT_BYTES};
 use kuroshio_proto::{InvalidRequest, NodeId, OperationResult, Response, Unknown};
 
 use crate::gate::encode_result;
 
-/// A result up to this size needs no reservation, because the limits on requests also bound such results.
-pub const UNRESERVED_RESULT_BYTES: usize = 4096;
 /// A smaller budget, as in the simulator, meters smaller results too.
 const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
 

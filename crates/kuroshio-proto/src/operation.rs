@@ -418,6 +418,11 @@ impl ShardRequest {
         }
     }
 
+    /// Returns the number that identifies the client's token in shares of a queue.
+    pub fn get_holder(&self) -> Option<u64> {
+        self.authentication.map(|authentication| authentication.secret.0)
+    }
+
     /// Returns the memory that the request occupies in a router or a queue.
     pub fn get_memory_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;

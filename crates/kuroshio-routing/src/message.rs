@@ -138,7 +138,7 @@ impl Header {
 pub struct OutgoingMessage {
     /// Keeps large requests and results from delaying small ones, and those of tenants from delaying the catalog's.
     pub priority: MessagePriority,
-    /// Whether it carries the result of a request.
+    /// Whether it carries the result of a request, for which the host must still reserve memory.
     pub is_result: bool,
     /// The envelope and the payload.
     pub content: Bytes,

@@ -32,6 +32,8 @@ struct Model {
     shard_count: u64,
     /// The databases over which the commits are spread.
     high_load_database_count: u64,
+    /// Whether the light database has another token than the others.
+    has_tokens: bool,
     request_count: u64,
     /// The requests that the server takes from its queue in each millisecond.
     service_per_ms: u64,
@@ -65,6 +67,7 @@ impl Model {
             time_ms: 0,
             shard_count,
             high_load_database_count: 1,
+            has_tokens: false,
             request_count: 0,
             service_per_ms: CAPACITY_PER_MS,
             latency_ms,
@@ -88,7 +91,10 @@ impl Model {
         self.request_count += 1;
         let route = Route { shard: build_shard(self.request_count % self.shard_count), database };
         let call = Call { database, start_ms: self.time_ms };
-        self.router.submit_request(self.get_now(), call, ShardRequest::new(route, operation), TIMEOUT_US);
+        let secret = SecretId((database == LOW_LOAD_DATABASE).into());
+        let authentication = self.has_tokens.then_some(Authentication { secret, sequence: 1 });
+        let request = ShardRequest { authentication, ..ShardRequest::new(route, operation) };
+        self.router.submit_request(self.get_now(), call, request, TIMEOUT_US);
     }
 
     /// Offers `rate_per_ms` commits of the heavy database, and 100 reads per second of the light one. Returns the
@@ -148,6 +154,7 @@ impl Model {
                             size_bytes: 0,
                             deadline_us: u64::MAX,
                             is_refusable: true,
+                            holder: request.get_holder(),
                         };
                         queue.push_item(self.time_ms * 1000, request.get_flow(), address, limits);
                     }
@@ -245,6 +252,26 @@ fn region_window_bounds_the_sum_of_many_light_databases() {
             goodput_percent >= 95 && delay_ms < 200,
             "goodput_percent {goodput_percent}, delay_ms {delay_ms} with latency_ms {latency_ms}"
         );
+    }
+}
+
+#[test]
+fn overload_of_one_token_refuses_no_other_token() {
+    for high_load_database_count in [1, 10_000] {
+        for (latency_ms, has_fair_leader) in [(10, false), (300, false), (10, true), (300, true)] {
+            let fair_queue = has_fair_leader.then(FairQueue::default);
+            let mut model =
+                Model { high_load_database_count, has_tokens: true, fair_queue, ..Model::new(1, latency_ms) };
+            let overload_ms = model.run_load(8000, 2 * CAPACITY_PER_MS);
+            let refusals = model.iter_completions(&overload_ms).filter(|completion| completion.is_refused);
+            let (light, heavy): (Vec<_>, Vec<_>) =
+                refusals.partition(|completion| completion.call.database == LOW_LOAD_DATABASE);
+            assert_eq!(
+                (light.len(), heavy.is_empty()),
+                (0, false),
+                "{high_load_database_count} databases, latency_ms {latency_ms}, has_fair_leader {has_fair_leader}"
+            );
+        }
     }
 }
 

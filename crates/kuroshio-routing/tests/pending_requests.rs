@@ -189,6 +189,42 @@ fn tenant_with_the_counter_of_the_catalog_leaves_its_share() {
     assert!(submit_request(&mut router, 0, route, &Operation::Describe));
 }
 
+/// Returns whether the router admits a request of the token `secret`.
+fn submit_token_request(router: &mut Router<()>, secret: u64, database_index: u64) -> bool {
+    let pending_count = router.get_metrics().pending_count;
+    let request = ShardRequest {
+        authentication: Some(Authentication { secret: SecretId(secret), sequence: 1 }),
+        ..ShardRequest::new(build_route(HEALTHY_SHARD, database_index), &Operation::Describe)
+    };
+    router.submit_request(build_time(0), (), request, 10_000_000);
+    router.get_metrics().pending_count > pending_count
+}
+
+#[test]
+fn full_token_leaves_memory_to_another_token() {
+    for database_count in [1, 10_000] {
+        let mut router = create_router();
+        let refused_indexes =
+            (0..10_000).filter(|index| !submit_token_request(&mut router, 1, index % database_count));
+        assert!(refused_indexes.count() > 0);
+        assert!((0..10).all(|_| submit_token_request(&mut router, 2, 10_000)), "{database_count} databases");
+    }
+}
+
+#[test]
+fn full_databases_refuse_no_other_database_of_their_token() {
+    for database_count in [1, 8] {
+        let mut router = create_router();
+        let refused_indexes =
+            (0..1000).filter(|index| !submit_token_request(&mut router, 1, index % database_count));
+        assert!(refused_indexes.count() > 0);
+        for index in database_count..20_000 {
+            assert!(submit_token_request(&mut router, 1, index), "database {index} beside {database_count}");
+            answer_last_request(&mut router, 0, Ok(Response::ResultTooLarge { element_bytes: 0 }));
+        }
+    }
+}
+
 #[test]
 fn redirected_poll_waits_only_for_the_rest_of_its_time() {
     let mut router = create_router();

@@ -1,6 +1,7 @@
 //! Large results and requests that are in transit. A test ends the transit of a message by dropping it.
 
 use bytes::Bytes;
+use kuroshio_budget::ByteBudget;
 use kuroshio_proto::*;
 use kuroshio_routing::*;
 
@@ -121,4 +122,38 @@ fn largest_result_becomes_a_message_in_its_own_buffer() {
     let message = take_reply_message(SHARD, 7, &mut reply).content;
     assert!(message == expected, "the message differs from that of encode_reply");
     assert_eq!(message.as_ptr(), buffer_pointer);
+}
+
+#[test]
+fn relayed_reads_stay_within_the_share_of_their_gateway() {
+    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
+    ingress.set_result_budget(budget.clone());
+    let remote_node = NodeId::new(RegionId(1), 0);
+    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
+    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    let mut relay_request = |operation: &Operation, result_bytes: usize| {
+        let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
+        gateway.submit_request(Now::default(), false, ShardRequest::new(route, operation), TIMEOUT_US);
+        take_messages(&mut gateway)
+            .iter()
+            .for_each(|message| deliver_message(&mut ingress, remote_node, message));
+        let [RouterOutput::Request(address, _)] = ingress.take_outputs()[..] else {
+            panic!("expected an execution")
+        };
+        ingress.handle_local_reply(
+            Now::default(),
+            address.token,
+            ShardReply::Done(vec![0; result_bytes].into()),
+        );
+        take_messages(&mut ingress).pop().unwrap()
+    };
+    let read = Operation::Read(ReadRequest::default());
+    let messages = [(); 20].map(|()| relay_request(&read, 1 << 20));
+    assert_eq!(messages.iter().filter(|message| message.len() > 1 << 20).count(), 4);
+    assert_eq!(budget.create_reservation(Some(LEADER.0.into())).add_bulk_bytes(1 << 20), Ok(()));
+    assert!(relay_request(&read, 10_000).len() > 10_000);
+    let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
+    assert!(relay_request(&commit, 1 << 20).len() > 1 << 20);
+    drop(messages);
+    assert_eq!(budget.get_reserved_bytes(), 0);
 }

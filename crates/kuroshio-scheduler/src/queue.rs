@@ -2,12 +2,12 @@
 //!
 //! Each flow is first in, first out. A flow's turn lasts until it has spent a quantum of cost, and an excess counts against
 //! its next turns. Items are refused at the head of their flow, so an overloaded server works at its capacity and
-//! refuses exactly the excess.
+//! refuses exactly the excess. A token with many flows takes many turns, so a much lighter token has longer turns, and is not refused.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
 
-use kuroshio_budget::compute_free_bytes;
+use kuroshio_budget::{compute_free_bytes, compute_holder_bytes};
 
 use crate::{DeterministicMap, MIN_START_DELAY_US, OverloadDetector, TARGET_DELAY_US};
 
@@ -27,6 +27,8 @@ pub struct ItemLimits {
     pub deadline_us: u64,
     /// Whether an overload may refuse it.
     pub is_refusable: bool,
+    /// Identifies the token of its client, if it has one.
+    pub holder: Option<u64>,
 }
 
 /// What the caller does with an item that leaves the queue.
@@ -50,8 +52,15 @@ struct Flow<T> {
     /// Never empty.
     entries: VecDeque<Entry<T>>,
     size_bytes: usize,
-    /// The cost that the flow may still spend. It is at most `QUANTUM_US`.
+    /// The cost that the flow may still spend. It is at most `QUANTUM_US`, and gains that with each round.
     balance_us: i64,
+}
+
+/// The waiting items of one [`ItemLimits::holder`].
+#[derive(Default)]
+struct HolderLoad {
+    item_count: usize,
+    size_bytes: usize,
 }
 
 /// The items of type `T` that wait for one resource, in flows with keys of type `K`. See the module documentation.
@@ -59,6 +68,8 @@ pub struct FairQueue<K, T> {
     flows: DeterministicMap<K, Flow<T>>,
     /// The keys of `flows`, in the order of their turns.
     turns: VecDeque<K>,
+    /// Has only holders with items.
+    holders: DeterministicMap<Option<u64>, HolderLoad>,
     item_count: usize,
     external_count: Option<usize>,
     size_bytes: usize,
@@ -73,6 +84,7 @@ impl<K, T> Default for FairQueue<K, T> {
         Self {
             flows: DeterministicMap::default(),
             turns: VecDeque::new(),
+            holders: DeterministicMap::default(),
             item_count: 0,
             external_count: None,
             size_bytes: 0,
@@ -110,10 +122,12 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// Returns whether the flow of `key` may grow. It may hold twice what is free of `max_bytes`, so that it leaves a third
-    /// to the others.
-    pub fn check_capacity(&mut self, key: K, max_bytes: usize) -> bool {
+    /// to the others. The other flows of `holder` count as in [`compute_holder_bytes`].
+    pub fn check_capacity(&mut self, key: K, holder: Option<u64>, max_bytes: usize) -> bool {
         let flow_bytes = self.flows.get(&key).map_or(0, |flow| flow.size_bytes);
-        let has_capacity = compute_free_bytes(max_bytes, self.size_bytes, flow_bytes) > 0;
+        let token_bytes = holder.and(self.holders.get(&holder)).map_or(0, |load| load.size_bytes);
+        let holder_bytes = compute_holder_bytes(flow_bytes, token_bytes);
+        let has_capacity = compute_free_bytes(max_bytes, self.size_bytes, holder_bytes) > 0;
         if !has_capacity {
             self.detector.record_overflow();
         }
@@ -149,6 +163,9 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         flow.size_bytes += limits.size_bytes;
         self.size_bytes += limits.size_bytes;
         self.item_count += 1;
+        let load = self.holders.entry(limits.holder).or_default();
+        load.item_count += 1;
+        load.size_bytes += limits.size_bytes;
     }
 
     /// Removes the next item of the flows that satisfy `is_ready`.
@@ -158,16 +175,17 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         mut is_ready: impl FnMut(K) -> bool,
     ) -> Option<(T, DequeueDecision)> {
         loop {
-            // The highest balance of a ready flow, if none is positive.
+            // The highest balance of a ready flow, if none was positive.
             let mut max_balance_us = None;
             for _ in 0..self.turns.len() {
                 let key = self.turns[0];
                 if is_ready(key) {
-                    let balance_us = self.flows[&key].balance_us;
-                    if balance_us > 0 {
+                    let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
+                    if flow.balance_us > 0 {
                         return Some(self.remove_head(now_us));
                     }
-                    max_balance_us = max_balance_us.max(Some(balance_us));
+                    flow.balance_us += QUANTUM_US;
+                    max_balance_us = max_balance_us.max(Some(flow.balance_us));
                 }
                 self.turns.rotate_left(1);
             }
@@ -209,9 +227,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         for _ in 0..self.turns.len() {
             let key = self.turns[0];
             while let Some(flow) = self.flows.get(&key) {
-                if choose_decision(&self.detector, now_us, self.resume_us, &flow.entries[0])
-                    == DequeueDecision::Serve
-                {
+                if self.choose_decision(now_us, &flow.entries[0]) == DequeueDecision::Serve {
                     self.turns.rotate_left(1);
                     break;
                 }
@@ -241,19 +257,27 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// Removes the oldest item of the flow whose turn it is.
     fn remove_head(&mut self, now_us: u64) -> (T, DequeueDecision) {
         let key = self.turns[0];
+        let head = &self.flows[&key].entries[0];
+        let (decision, cost_us) = (self.choose_decision(now_us, head), self.compute_cost_us(&head.limits));
         let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
         let entry = flow.entries.pop_front().expect("no flow is empty");
-        let decision = choose_decision(&self.detector, now_us, self.resume_us, &entry);
+        let load = self.holders.get_mut(&entry.limits.holder).expect("each item counts toward its holder");
+        load.item_count -= 1;
+        load.size_bytes -= entry.limits.size_bytes;
+        if load.item_count == 0 {
+            self.holders.remove(&entry.limits.holder);
+        }
         flow.size_bytes -= entry.limits.size_bytes;
         self.size_bytes -= entry.limits.size_bytes;
         self.item_count -= 1;
         if decision == DequeueDecision::Serve {
-            flow.balance_us -= i64::from(entry.limits.cost_us);
+            flow.balance_us -= cost_us;
         }
         if flow.entries.is_empty() {
             self.flows.remove(&key);
             self.turns.pop_front();
         } else if flow.balance_us <= 0 && decision == DequeueDecision::Serve {
+            flow.balance_us += QUANTUM_US;
             self.turns.rotate_left(1);
         }
         let delay_us = entry.get_delay_us(now_us, self.resume_us);
@@ -276,26 +300,38 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         }
         (entry.item, decision)
     }
+
+    fn choose_decision(&self, now_us: u64, entry: &Entry<T>) -> DequeueDecision {
+        let is_late = entry.get_delay_us(now_us, self.resume_us) > TARGET_DELAY_US;
+        if now_us >= entry.limits.deadline_us {
+            DequeueDecision::Expire
+        } else if entry.limits.is_refusable
+            && is_late
+            && self.detector.is_overloaded(now_us)
+            && !self.is_light_holder(entry.limits.holder)
+        {
+            DequeueDecision::Refuse
+        } else {
+            DequeueDecision::Serve
+        }
+    }
+
+    /// Returns the cost for the item's flow. That of a light holder is divided by the mean number of flows per holder.
+    fn compute_cost_us(&self, limits: &ItemLimits) -> i64 {
+        let weight =
+            if self.is_light_holder(limits.holder) { self.turns.len() / self.holders.len() } else { 1 };
+        i64::from(limits.cost_us) / weight.max(1) as i64
+    }
+
+    /// Returns whether `holder` has less than half of the mean number of items. All such holders together have less than half
+    /// of the queue, so the refusals of the others still bound it.
+    fn is_light_holder(&self, holder: Option<u64>) -> bool {
+        2 * self.holders[&holder].item_count * self.holders.len() < self.item_count
+    }
 }
 
 impl<T> Entry<T> {
     fn get_delay_us(&self, now_us: u64, resume_us: u64) -> u64 {
         now_us.saturating_sub(self.arrival_us.max(resume_us))
-    }
-}
-
-fn choose_decision<T>(
-    detector: &OverloadDetector,
-    now_us: u64,
-    resume_us: u64,
-    entry: &Entry<T>,
-) -> DequeueDecision {
-    let is_late = entry.get_delay_us(now_us, resume_us) > TARGET_DELAY_US;
-    if now_us >= entry.limits.deadline_us {
-        DequeueDecision::Expire
-    } else if entry.limits.is_refusable && is_late && detector.is_overloaded(now_us) {
-        DequeueDecision::Refuse
-    } else {
-        DequeueDecision::Serve
     }
 }

@@ -11,7 +11,7 @@ const HIGH_LOAD_KEY: u32 = 0;
 const LOW_LOAD_KEY: u32 = 1;
 const CAPACITY_PER_MS: u64 = 20;
 const ITEM_LIMITS: ItemLimits =
-    ItemLimits { cost_us: 50, size_bytes: 100, deadline_us: u64::MAX, is_refusable: true };
+    ItemLimits { cost_us: 50, size_bytes: 100, deadline_us: u64::MAX, is_refusable: true, holder: None };
 
 struct Completion {
     key: u32,
@@ -174,10 +174,10 @@ fn full_flow_leaves_memory_to_others_and_counts_as_growing() {
     const MAX_BYTES: usize = 300 * CAPACITY_PER_MS as usize * ITEM_LIMITS.size_bytes;
     let mut server = Server::default();
     for _ in 0..600 {
-        while server.queue.check_capacity(HIGH_LOAD_KEY, MAX_BYTES) {
+        while server.queue.check_capacity(HIGH_LOAD_KEY, None, MAX_BYTES) {
             server.submit_requests(HIGH_LOAD_KEY, 1, ITEM_LIMITS);
         }
-        assert!(server.queue.check_capacity(LOW_LOAD_KEY, MAX_BYTES));
+        assert!(server.queue.check_capacity(LOW_LOAD_KEY, None, MAX_BYTES));
         server.run_load(1, 0);
     }
     assert!(server.count_decisions(&(0..600), DequeueDecision::Refuse) > 0);

@@ -11,6 +11,7 @@ use super::message::{PeerMessage, PeerReply, PeerRequest, PeerStatus, SnapshotPa
 use super::source::SILENCE_TIMEOUT;
 use crate::Catalog;
 use crate::catalog_client::LOOKUP_TIMEOUT;
+use crate::coalesced_reader::Requester;
 use crate::record::{CatalogUpdate, RecordChange, Table};
 
 /// A page takes about 1 ms to decode.
@@ -100,7 +101,7 @@ impl Catalog {
             PeerRequest::Lookup(keys) => {
                 let is_token = keys.first().is_some_and(|key| Table::Token.get_range().contains_key(key));
                 let reader = if is_token { &self.token_reader } else { &self.database_reader };
-                Ok(PeerReply::Lookup(reader.read_records(keys).await?))
+                Ok(PeerReply::Lookup(reader.read_records(Requester::Peer(sender), keys).await?))
             }
             PeerRequest::FinishChange { name, revision } => {
                 Ok(PeerReply::FinishChange(self.finish_change(name, revision).await?))

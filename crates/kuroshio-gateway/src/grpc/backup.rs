@@ -86,7 +86,7 @@ async fn select_named_groups(
 ) -> Result<[Vec<Records>; 2], RequestError> {
     let resolve_record = async {
         service.resolve_database(session, name, Access::Read).await?;
-        let record = service.catalog.resolve_database(name).await?;
+        let record = service.catalog.resolve_database_as(&session.grant, name).await?;
         session.grant.authorize_incarnation(name, record.get_incarnation())?;
         Ok(vec![record])
     };

@@ -136,14 +136,14 @@ impl Service {
                 format!("the request body is incomplete after {BODY_TIMEOUT:?}"),
             )
         })??;
-        self.decoding_limiter.wait_for_permits(reservation.get_share_index(), content.len()).await;
+        self.decoding_limiter.wait_for_permits(reservation.get_holder(), content.len()).await;
         self.verify_session(session)?;
         Ok((content, reservation))
     }
 }
 
 pub(super) fn identify_partition(route: FencedRoute) -> u64 {
-    route.route.database.get_counter()
+    route.route.database.0
 }
 
 /// Returns the next data of `body`. An incomplete body is `Unknown`, because a complete copy of the request may be valid.

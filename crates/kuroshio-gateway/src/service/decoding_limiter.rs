@@ -3,9 +3,9 @@
 //! An event loop runs its ready tasks in turn, so a token's share of it would otherwise grow with its concurrent requests.
 
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use kuroshio_budget::SHARE_COUNT;
+use dashmap::DashMap;
 use kuroshio_proto::Unknown;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -17,36 +17,40 @@ const MAX_UNLIMITED_BODY_BYTES: usize = 1 << 10;
 /// The permits of one token for each event loop. A larger body holds this many for several polls.
 const PERMIT_BYTES_PER_LOOP: usize = 64 << 10;
 
-/// One semaphore for each share index, and a last one for the admin token.
-pub(super) struct DecodingLimiter(Box<[OnceLock<Arc<Semaphore>>]>);
+type Semaphores = DashMap<Option<u64>, Arc<Semaphore>>;
+
+/// One semaphore for each token that holds or awaits permits.
+pub(super) struct DecodingLimiter(Arc<Semaphores>);
 
 impl DecodingLimiter {
     pub fn new() -> Self {
-        Self((0..=SHARE_COUNT).map(|_| OnceLock::new()).collect())
+        Self(Arc::default())
     }
 
-    /// Returns once the token with `share_index` may decode `body_bytes`. Within the limit it does not yield.
-    pub async fn wait_for_permits(&self, share_index: Option<usize>, body_bytes: usize) {
+    /// Returns once the token `holder` may decode `body_bytes`. Within the limit it does not yield.
+    pub async fn wait_for_permits(&self, holder: Option<u64>, body_bytes: usize) {
         // A larger body is decoded outside the event loops.
         if body_bytes <= MAX_UNLIMITED_BODY_BYTES || body_bytes > MAX_INLINE_RESULT_BYTES {
             return;
         }
-        let semaphore = self.0[share_index.unwrap_or(SHARE_COUNT)].get_or_init(|| {
-            Arc::new(Semaphore::new(PERMIT_BYTES_PER_LOOP * Handle::current().metrics().num_workers()))
-        });
+        let create_semaphore =
+            || Arc::new(Semaphore::new(PERMIT_BYTES_PER_LOOP * Handle::current().metrics().num_workers()));
+        let semaphore = self.0.entry(holder).or_insert_with(create_semaphore).clone();
         let permit_count = body_bytes.min(PERMIT_BYTES_PER_LOOP) as u32;
         let poll_count = body_bytes.div_ceil(PERMIT_BYTES_PER_LOOP);
+        let semaphores = self.0.clone();
         if let Ok(permits) = semaphore.clone().try_acquire_many_owned(permit_count) {
-            tokio::spawn(release_after_polls(permits, poll_count));
+            drop(semaphore);
+            tokio::spawn(release_after_polls(semaphores, holder, permits, poll_count));
             return;
         }
         // A task takes the permits, because the caller may not be polled while its client does not read.
-        let (semaphore, (sender, receiver)) = (semaphore.clone(), oneshot::channel());
+        let (sender, receiver) = oneshot::channel();
         tokio::spawn(async move {
-            let permits = semaphore.acquire_many_owned(permit_count).await;
-            if sender.send(()).is_ok() {
-                release_after_polls(permits.expect("the semaphore is never closed"), poll_count).await;
-            }
+            let permits =
+                semaphore.acquire_many_owned(permit_count).await.expect("the semaphore is never closed");
+            let poll_count = if sender.send(()).is_ok() { poll_count } else { 0 };
+            release_after_polls(semaphores, holder, permits, poll_count).await;
         });
         receiver.await.ok();
     }
@@ -78,7 +82,7 @@ impl StreamLimiter {
         }
         let size_bytes = std::mem::take(&mut self.uncounted_bytes).min(MAX_INLINE_RESULT_BYTES);
         let mut permits =
-            pin!(self.service.decoding_limiter.wait_for_permits(self.share.get_share_index(), size_bytes));
+            pin!(self.service.decoding_limiter.wait_for_permits(self.share.get_holder(), size_bytes));
         if futures::poll!(&mut permits).is_pending() {
             let mut reservation = self.share.create_sibling();
             reservation.resize_by_size_class(unreserved_bytes)?;
@@ -89,24 +93,45 @@ impl StreamLimiter {
 }
 
 /// The runtime polls its sockets before it resumes a task that has yielded.
-async fn release_after_polls(_permits: OwnedSemaphorePermit, poll_count: usize) {
+async fn release_after_polls(
+    semaphores: Arc<Semaphores>,
+    holder: Option<u64>,
+    permits: OwnedSemaphorePermit,
+    poll_count: usize,
+) {
     for _ in 0..poll_count {
         tokio::task::yield_now().await;
     }
+    drop(permits);
+    semaphores.remove_if(&holder, |_, semaphore| Arc::strong_count(semaphore) == 1);
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
 
+    use futures::FutureExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn tokens_share_no_permits_and_leave_no_semaphore() {
+        let limiter = DecodingLimiter::new();
+        for holder in 0..10_000 {
+            assert!(limiter.wait_for_permits(Some(holder), PERMIT_BYTES_PER_LOOP).now_or_never().is_some());
+        }
+        while Handle::current().metrics().num_alive_tasks() > 0 {
+            tokio::task::yield_now().await;
+        }
+        assert!(limiter.0.is_empty());
+    }
 
     #[tokio::test]
     async fn token_with_large_bodies_decodes_no_more_than_another() {
         let (limiter, decoded_bytes) = (DecodingLimiter::new(), [Cell::new(0), Cell::new(0)]);
         let decode_bodies = async |index: usize, body_bytes: usize| {
             for _ in 0..100 {
-                limiter.wait_for_permits(Some(index), body_bytes).await;
+                limiter.wait_for_permits(Some(index as u64), body_bytes).await;
                 decoded_bytes[index].set(decoded_bytes[index].get() + body_bytes);
             }
         };

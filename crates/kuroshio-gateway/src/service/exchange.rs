@@ -163,9 +163,9 @@ impl Dispatch {
 
     fn identify_database(&self, hasher: &impl BuildHasher) -> u64 {
         match self {
-            Self::Routed(request) | Self::LimitedRead(request) => request.route.database.get_counter(),
+            Self::Routed(request) | Self::LimitedRead(request) => request.route.database.0,
             Self::Read(request) => hasher.hash_one(&request.0),
-            Self::KvCommit(request) => request.0.route.database.get_counter(),
+            Self::KvCommit(request) => request.0.route.database.0,
             Self::Unresolved(request) => hasher.hash_one(&request.database),
             Self::Incarnation(name) => hasher.hash_one(name),
             Self::Feed(request) => hasher.hash_one(&request.0),
@@ -656,7 +656,6 @@ mod tests {
     use std::collections::HashSet;
     use std::hash::RandomState;
 
-    use kuroshio_budget::compute_share_index;
     use kuroshio_proto::{DatabaseId, Route, ShardId};
 
     use super::*;
@@ -668,7 +667,7 @@ mod tests {
             let database = DatabaseId(time_bits + DatabaseId::FIRST_TENANT.0 + number);
             let request =
                 ShardRequest::new(Route { shard: ShardId::CATALOG, database }, &Operation::Describe);
-            compute_share_index(Dispatch::Routed(request).identify_database(&RandomState::new()))
+            Dispatch::Routed(request).identify_database(&RandomState::new())
         });
         assert_eq!(indexes.collect::<HashSet<_>>().len(), 1000);
     }

@@ -127,7 +127,7 @@ impl Service {
         access: Access,
     ) -> Result<AuthorizedDatabase, RequestError> {
         session.authorize_access(name, access)?;
-        let record = self.catalog.resolve_database(name).await?;
+        let record = self.catalog.resolve_database_as(&session.grant, name).await?;
         let result = self.authorize_database(session, &record);
         self.catalog.confirm_refusal(&session.grant, result.map_err(RequestError::from)).await
     }

@@ -149,7 +149,7 @@ impl Service {
             // Feed requests wait by design, and have a budget of their own.
             Operation::Changes(_) => CallerMemory::UNLIMITED,
             _ => self.measure_share_memory(
-                reservation.get_share_index(),
+                reservation.get_holder(),
                 REQUEST_OVERHEAD_BYTES,
                 attempts.exceeds_connection_share,
             ),

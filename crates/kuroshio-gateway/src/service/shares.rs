@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use axum::http::HeaderMap;
-use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation, compute_share_index};
+use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_catalog::Grant;
 use kuroshio_routing::CallerMemory;
 
@@ -53,11 +53,11 @@ impl Service {
         }
     }
 
-    /// Returns the memory that the token with `share_index` has for requests to silent shards, which hold `overhead_bytes`
+    /// Returns the memory that the token `holder` has for requests to silent shards, which hold `overhead_bytes`
     /// besides their operation.
     pub(super) fn measure_share_memory(
         &self,
-        share_index: Option<usize>,
+        holder: Option<u64>,
         overhead_bytes: usize,
         exceeds_connection_share: bool,
     ) -> CallerMemory {
@@ -66,7 +66,7 @@ impl Service {
         }
         let get_free_bytes = |budget: &ByteBudget| {
             let headroom_bytes = budget.get_max_bytes() / BULK_HEADROOM_DIVISOR;
-            budget.get_free_bytes_within(share_index, MemoryPriority::Bulk).saturating_sub(headroom_bytes)
+            budget.get_free_bytes_within(holder, MemoryPriority::Bulk).saturating_sub(headroom_bytes)
         };
         CallerMemory {
             overhead_bytes,
@@ -78,7 +78,6 @@ impl Service {
 
     /// Like [`Self::measure_share_memory`], for the token of `session`.
     pub(super) fn measure_session_memory(&self, session: &Session, overhead_bytes: usize) -> CallerMemory {
-        let share_index = session.holder.map(compute_share_index);
-        self.measure_share_memory(share_index, overhead_bytes, session.exceeds_connection_share)
+        self.measure_share_memory(session.holder, overhead_bytes, session.exceeds_connection_share)
     }
 }

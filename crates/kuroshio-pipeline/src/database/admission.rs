@@ -177,12 +177,14 @@ impl Database {
         cost_bytes: usize,
         context: &mut Context,
     ) -> Option<Waiter> {
-        if context.budget.can_admit(self.in_flight_bytes + cost_bytes) {
+        let authentication = context.gate.get_authentication(&waiter);
+        if let Some(charge) = context.budget.admit_request(authentication, self.in_flight_bytes, cost_bytes) {
+            context.gate.attach_charge(&waiter, charge);
             self.charge_memory(cost_bytes, context);
             return Some(waiter);
         }
         let message = format!(
-            "the database has {} bytes in flight, and its share of the node has no room for {cost_bytes} more",
+            "the database has {} bytes in flight, and its or its token's share of the node has no room for {cost_bytes} more",
             self.in_flight_bytes
         );
         context.metrics.refused_count += 1;

@@ -5,10 +5,10 @@
 //! reserves once, and the apply of its batch releases that, so no holder waits for another.
 
 use kuroshio_budget::{MemoryClaim, MemoryPriority, Reservation};
+use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 
 use super::Database;
-use crate::UNRESERVED_RESULT_BYTES;
 use crate::context::Context;
 
 /// The expansion that needs no reservation unless memory is short. It covers any pop, and 10,000 short keys.
@@ -77,7 +77,7 @@ impl Database {
         if state.awaited_bytes == 0 {
             return true;
         }
-        let create_reservation = || context.expansion_budget.create_reservation(Some(self.id.get_counter()));
+        let create_reservation = || context.expansion_budget.create_reservation(Some(self.id.0));
         let reservation = state.reservation.get_or_insert_with(create_reservation);
         let claim_bytes =
             || reservation.claim_bytes(state.awaited_bytes, MemoryPriority::Overcommit, 0).into();

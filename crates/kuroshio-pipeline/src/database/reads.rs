@@ -95,8 +95,13 @@ impl Database {
             return Some(query);
         }
         let deadline_us = context.gate.get_deadline_us(&query.waiter);
-        let limits =
-            ItemLimits { cost_us: 0, size_bytes: 0, deadline_us, is_refusable: !self.id.is_system() };
+        let limits = ItemLimits {
+            cost_us: 0,
+            size_bytes: 0,
+            deadline_us,
+            is_refusable: !self.id.is_system(),
+            holder: None,
+        };
         self.waiting_reads.queued.get_or_insert_default().push_item(
             context.now.monotonic_us,
             (),

@@ -11,6 +11,7 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
+use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::transfer::{ExportedOutcome, RequestStatus};
 use kuroshio_proto::{BundleHash, RequestId, codec};
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
@@ -19,7 +20,6 @@ use super::erasure::ErasureFilter;
 use super::layout::{Section, StoreView, split_suffix};
 use super::recorded_reply::{RecordedReply, find_result, is_erased_reply};
 use super::{Reader, append_slice, measure_slice};
-use crate::UNRESERVED_RESULT_BYTES;
 
 /// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
 pub(crate) const BUCKET_MS: u64 = 8;

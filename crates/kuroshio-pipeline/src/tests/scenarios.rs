@@ -131,6 +131,28 @@ fn overloaded_database_leaves_room_for_another() {
 }
 
 #[test]
+fn overloaded_token_leaves_room_for_another() {
+    for database_count in [1, 10_000] {
+        let mut host = start_default_host();
+        let mut count_refusals = |secret, indexes: std::ops::Range<u64>, database_count| {
+            for index in indexes.clone() {
+                let database = DatabaseId(DATABASE.0 + 10_000 * secret + index % database_count);
+                let authentication = Some(Authentication { secret: SecretId(secret), sequence: 1 });
+                let route = FencedRoute { authentication, ..Route { shard: SHARD, database }.into() };
+                let commit = build_commit(host.generate_id(), vec![build_add()]);
+                let address = ReplyAddress { node: NodeId(1), token: index };
+                host.pipeline.handle_fenced_request(host.now, address, route, u32::MAX, commit);
+            }
+            host.replies.clear();
+            host.collect_replies();
+            host.count_replies(UnknownReason::Overloaded)
+        };
+        assert!(count_refusals(0, 0..200_000, database_count) > 0);
+        assert_eq!(count_refusals(1, 200_000..201_000, 1), 0, "{database_count} databases");
+    }
+}
+
+#[test]
 fn small_cached_batch_needs_no_job_no_id_lookup_and_four_store_keys() {
     let mut host = start_default_host();
     let job_count = host.pipeline.get_metrics().job_count;

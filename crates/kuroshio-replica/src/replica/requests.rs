@@ -151,10 +151,12 @@ impl Replica {
 
     fn hold_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
         let (flow, max_bytes) = (request.get_flow(), self.context.config.max_request_queue_bytes);
-        if !self.requests.held.check_capacity(flow, max_bytes) {
+        if !self.requests.held.check_capacity(flow, request.get_holder(), max_bytes) {
             let reason =
                 if self.is_serving() { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
-            let message = format!("the database's queued requests fill its share of {max_bytes} bytes");
+            let message = format!(
+                "the queued requests of the database or the token fill its share of {max_bytes} bytes"
+            );
             let refusal = Unknown::new(reason, message).mark_shortage(Shortage::Queue);
             return self
                 .context
@@ -167,6 +169,7 @@ impl Replica {
             size_bytes: measure_request_bytes(&request) + request.measure_decoded_bytes(),
             deadline_us: self.context.clock.time_us + u64::from(request.timeout_ms) * 1000,
             is_refusable: flow.class != RequestClass::Control,
+            holder: request.get_holder(),
         };
         self.requests.held.push_item(self.context.clock.time_us, flow, (address, request), limits);
     }

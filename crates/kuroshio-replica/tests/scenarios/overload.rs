@@ -1,7 +1,8 @@
 //! A backlog of requests on the leader, and a full disk on a follower.
 
 use kuroshio_proto::{
-    Consistency, DatabaseId, ReplyAddress, RequestError, Route, ShardRequest, UnknownReason,
+    Authentication, Consistency, DatabaseId, ReplyAddress, RequestError, Route, SecretId, ShardRequest,
+    UnknownReason,
 };
 use kuroshio_replica::Role;
 
@@ -71,6 +72,50 @@ fn growing_backlog_is_refused_and_the_leader_stays_at_its_capacity() {
     }
     assert_eq!(cluster.get_metrics(0).shed_request_count, refusal_count);
     assert_eq!(cluster.get_status(0).role, Role::Leader);
+}
+
+/// The backlog exceeds the queue's delay or, with the smaller limit, its memory.
+#[test]
+fn backlog_of_one_token_refuses_no_other_token() {
+    for (database_count, has_small_queue) in [(1, false), (10_000, false), (1, true), (10_000, true)] {
+        let mut cluster = match has_small_queue {
+            true => Cluster::start(1, |config| config.max_request_queue_bytes = 1 << 20),
+            false => Cluster::start(1, |_| {}),
+        };
+        cluster.commit_once();
+        let mut refusal_counts = [0, 0];
+        for turn_number in 0..100 {
+            cluster.replies.clear();
+            cluster.time_us += 10 * MS;
+            cluster.call_replica(0, move |replica, now| {
+                for index in 0..=1500 {
+                    let (secret, number) = (index / 1500, turn_number * 1500 + index);
+                    let database =
+                        DatabaseId(DatabaseId::FIRST_TENANT.0 + 10_000 * secret + number % database_count);
+                    let request = ShardRequest {
+                        authentication: Some(Authentication { secret: SecretId(secret), sequence: 1 }),
+                        ..ShardRequest::new(
+                            Route { shard: SHARD, database },
+                            &build_read(Consistency::Strong),
+                        )
+                    };
+                    let address =
+                        ReplyAddress { node: get_node_id(0), token: FIRST_TOKEN + 2 * number + secret };
+                    replica.handle_request(now, address, request);
+                }
+            });
+            for (token, reply) in &cluster.replies {
+                if let Some(Err(RequestError::Unknown(cause))) = decode_result(reply) {
+                    refusal_counts[*token as usize % 2] +=
+                        usize::from(cause.reason == UnknownReason::Overloaded);
+                }
+            }
+        }
+        assert!(
+            refusal_counts[0] > 0 && refusal_counts[1] == 0,
+            "refusal_counts {refusal_counts:?} with {database_count} databases and has_small_queue {has_small_queue}"
+        );
+    }
 }
 
 #[test]

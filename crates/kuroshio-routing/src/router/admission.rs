@@ -104,14 +104,7 @@ impl<C> Router<C> {
                 let state = self.shards.entry(request.route.shard).or_default();
                 let has_hop = self.paths.choose_hop(now_us, state, &path_request).is_some();
                 let refusal = self.encode_memory_refusal(&request, has_hop, share);
-                return self.deliver_result(
-                    now_us,
-                    origin,
-                    request.route.shard,
-                    RelayReport::default(),
-                    refusal,
-                    None,
-                );
+                return self.deliver_result(now_us, origin, &request, RelayReport::default(), refusal, None);
             }
         };
         let is_scheduled = is_scheduled(&origin, &request);
@@ -121,7 +114,7 @@ impl<C> Router<C> {
             return self.deliver_result(
                 now_us,
                 origin,
-                request.route.shard,
+                &request,
                 RelayReport::default(),
                 REFUSAL.clone(),
                 Some(0),
@@ -169,10 +162,16 @@ impl<C> Router<C> {
         let database_bytes = self.memory.get_database_bytes(request);
         let (node, node_bytes, max_bytes) =
             (self.node, self.memory.get_node_bytes(), self.config.max_pending_bytes);
+        // A gateway must not take the backlog of a failover for an overload of the database.
+        let backlog_reason = if has_hop { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
         let (reason, shortage, cause) = match share {
+            FullShare::Token => (
+                backlog_reason,
+                Shortage::Queue,
+                format!("the token's databases have their whole share of max_pending_bytes {max_bytes}"),
+            ),
             FullShare::Database => (
-                // A gateway must not take the backlog of a failover for an overload of the database.
-                if has_hop { UnknownReason::Overloaded } else { UnknownReason::Unavailable },
+                backlog_reason,
                 Shortage::Queue,
                 format!(
                     "the database's {database_bytes} are its whole share of max_pending_bytes {max_bytes}"
@@ -227,13 +226,6 @@ impl<C> Router<C> {
             is_read_replica,
             hold_us: now_us.saturating_sub(pending.arrival_us),
         };
-        self.deliver_result(
-            now_us,
-            pending.origin,
-            pending.request.route.shard,
-            report,
-            result,
-            credit_count,
-        );
+        self.deliver_result(now_us, pending.origin, &pending.request, report, result, credit_count);
     }
 }

@@ -1,15 +1,15 @@
 //! Divides the memory of the pending requests.
 //!
-//! A database holds at most twice the free memory. That leaves nothing if thousands fail together, so the same rule also
-//! applies to all requests for the silent shards of one region. Those also leave a part of their callers' memory free, because
-//! a request can cost a gateway ten times what it costs here.
+//! A database holds at most twice the free memory, and a token eight times. That leaves nothing if thousands of both fail
+//! together, so a database's rule also applies to all requests for the silent shards of one region. Those also leave a part
+//! of their callers' memory free, because a request can cost a gateway ten times what it costs here.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kuroshio_budget::{SHARE_COUNT, compute_free_bytes, compute_share_index};
-use kuroshio_proto::{RegionId, ShardRequest};
+use kuroshio_budget::{ShareTable, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
+use kuroshio_proto::{DatabaseId, RegionId, ShardRequest};
 
 use super::silence::SilenceTable;
 use crate::{CallerMemory, DeterministicMap};
@@ -27,15 +27,10 @@ const OUTAGE_FREE_DIVISOR: usize = 2;
 /// A system database may always hold 1/64 of the limit.
 const SYSTEM_SHARE_DIVISOR: usize = 64;
 
-/// System databases have their own counters, because a tenant's requests may wait for theirs.
-fn get_share_index(request: &ShardRequest) -> usize {
-    let database = request.route.database;
-    compute_share_index(database.get_counter()) + usize::from(database.is_system()) * SHARE_COUNT
-}
-
 /// The share that a request would exceed.
 pub(super) enum FullShare {
     Database,
+    Token,
     SilentShards,
     SilentShardsOfCaller,
 }
@@ -46,6 +41,7 @@ pub(super) struct MemoryCharge {
     size_bytes: usize,
     caller_bytes: usize,
     silent_region: Option<RegionId>,
+    _token_charge: TokenCharge,
 }
 
 /// The pending requests to one region that arrived while their shards were silent.
@@ -69,8 +65,9 @@ pub(super) struct PendingMemory {
     pub total_bytes: usize,
     /// The `total_bytes` of the node's other routers.
     pub other_router_bytes: usize,
-    /// The bytes of the databases that map to each index.
-    database_bytes: Box<[usize]>,
+    database_bytes: ShareTable<DatabaseId>,
+    /// Includes the requests of the node's other routers.
+    pub token_shares: TokenShares,
     silent_requests: DeterministicMap<RegionId, SilentRequests>,
     pub silent_totals: Arc<SilentTotals>,
     pub silences: SilenceTable,
@@ -82,7 +79,8 @@ impl PendingMemory {
             max_bytes,
             total_bytes: 0,
             other_router_bytes: 0,
-            database_bytes: vec![0; 2 * SHARE_COUNT].into(),
+            database_bytes: ShareTable::default(),
+            token_shares: TokenShares::default(),
             silent_requests: DeterministicMap::default(),
             silent_totals: Arc::default(),
             silences: SilenceTable::default(),
@@ -90,7 +88,7 @@ impl PendingMemory {
     }
 
     pub fn get_database_bytes(&self, request: &ShardRequest) -> usize {
-        self.database_bytes[get_share_index(request)]
+        self.database_bytes.get_bytes(request.route.database)
     }
 
     pub fn get_node_bytes(&self) -> usize {
@@ -125,6 +123,7 @@ impl PendingMemory {
             return Ok(MemoryCharge::default());
         }
         let (shard, database_bytes) = (request.route.shard, self.get_database_bytes(request));
+        let (authentication, node_bytes) = (request.authentication, self.get_node_bytes());
         let silence_us = self.silences.measure_silence_us(now_us, request);
         let silent_region = (silence_us > SILENCE_TIMEOUT_US).then_some(shard.get_region());
         if !request.route.database.is_system() || database_bytes >= self.max_bytes / SYSTEM_SHARE_DIVISOR {
@@ -141,12 +140,16 @@ impl PendingMemory {
                     return Err(FullShare::SilentShards);
                 }
             }
+            let token_bytes = self.token_shares.get_token_bytes(authentication, self.max_bytes, node_bytes);
+            if self.is_share_full(compute_holder_bytes(database_bytes, token_bytes)) {
+                return Err(FullShare::Token);
+            }
         }
         let size_bytes = request.get_memory_bytes();
         let is_limited = caller != CallerMemory::UNLIMITED;
         let caller_bytes = if is_limited { caller.overhead_bytes + request.operation.len() } else { 0 };
         self.total_bytes += size_bytes;
-        self.database_bytes[get_share_index(request)] += size_bytes;
+        self.database_bytes.add_bytes(request.route.database, size_bytes);
         if let Some(region) = silent_region {
             let requests = self.silent_requests.entry(region).or_default();
             requests.size_bytes += size_bytes;
@@ -155,12 +158,14 @@ impl PendingMemory {
             self.silent_totals.caller_bytes.fetch_add(caller_bytes, Relaxed);
             self.silent_totals.request_count.fetch_add(usize::from(caller_bytes > 0), Relaxed);
         }
-        Ok(MemoryCharge { size_bytes, caller_bytes, silent_region })
+        let _token_charge =
+            self.token_shares.charge_token(authentication, self.max_bytes, node_bytes, size_bytes);
+        Ok(MemoryCharge { size_bytes, caller_bytes, silent_region, _token_charge })
     }
 
     pub fn release_charge(&mut self, request: &ShardRequest, charge: &MemoryCharge) {
         self.total_bytes -= charge.size_bytes;
-        self.database_bytes[get_share_index(request)] -= charge.size_bytes;
+        self.database_bytes.release_bytes(request.route.database, charge.size_bytes);
         if let Some(region) = charge.silent_region {
             let requests = self.silent_requests.entry(region).or_default();
             requests.size_bytes -= charge.size_bytes;

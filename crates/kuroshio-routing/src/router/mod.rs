@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use kuroshio_budget::{ByteBudget, TokenShares};
 use kuroshio_proto::{
     NodeId, Now, OperationResult, RegionId, ReplyAddress, Route, ShardId, ShardRequest, Unknown,
     UnknownReason, codec,
@@ -206,6 +207,7 @@ pub struct Router<C> {
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     unacknowledged_requests: UnacknowledgedRequests,
     outgoing_results: OutgoingResults,
+    result_budget: Option<Arc<ByteBudget>>,
     is_caller_cancelled: fn(&C) -> bool,
     timers: TimerQueue,
     retry_budget: RetryBudget,
@@ -249,6 +251,7 @@ impl<C> Router<C> {
             relayed_addresses: HashSet::default(),
             unacknowledged_requests: UnacknowledgedRequests::default(),
             outgoing_results: OutgoingResults::default(),
+            result_budget: None,
             is_caller_cancelled: |_| false,
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),
@@ -387,6 +390,16 @@ impl<C> Router<C> {
     /// Shares `totals` with the node's other routers. It must precede the first request.
     pub fn set_silent_totals(&mut self, totals: Arc<SilentTotals>) {
         self.memory.silent_totals = totals;
+    }
+
+    /// Shares `token_shares` with the node's other routers. It must precede the first request.
+    pub fn set_token_shares(&mut self, token_shares: TokenShares) {
+        self.memory.token_shares = token_shares;
+    }
+
+    /// Makes the router refuse the relayed reads whose results exceed their gateway's share of `budget`.
+    pub fn set_result_budget(&mut self, budget: Arc<ByteBudget>) {
+        self.result_budget = Some(budget);
     }
 
     /// Returns the memory of the pending requests.

@@ -1,9 +1,10 @@
 //! Handles the replies to pending requests, and returns results to their origin.
 
 use bytes::Bytes;
+use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
-    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestError, ShardId, ShardReply, Unknown,
-    codec,
+    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestError, ShardReply, ShardRequest,
+    Unknown, codec,
 };
 
 use super::scheduling::classify_result;
@@ -194,7 +195,7 @@ impl<C> Router<C> {
         &mut self,
         now_us: u64,
         origin: Origin<C>,
-        shard: ShardId,
+        request: &ShardRequest,
         report: RelayReport,
         result: Bytes,
         credit_count: Option<u8>,
@@ -203,9 +204,37 @@ impl<C> Router<C> {
             Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result, credit_count)),
             Origin::Gateway(address) => {
                 self.relayed_addresses.remove(&address);
-                let content = Header::Done { token: address.token, report: Some(report) }.prepend_to(result);
-                self.send_result(now_us, address, OutgoingMessage::from_result(shard, content));
+                let header = Header::Done { token: address.token, report: Some(report) };
+                let message = self.build_relayed_result(address.node, request, &header, result);
+                self.send_result(now_us, address, message);
             }
+        }
+    }
+
+    /// Returns the message with `result`, or with a refusal if that of a read exceeds the share of `gateway`. The replica's
+    /// reservation ended on arrival here, so it does not bound the results that wait for a slow link.
+    fn build_relayed_result(
+        &self,
+        gateway: NodeId,
+        request: &ShardRequest,
+        header: &Header,
+        result: Bytes,
+    ) -> OutgoingMessage {
+        let build_message =
+            |result| OutgoingMessage::from_result(request.route.shard, header.prepend_to(result));
+        let is_refusable = result.len() > UNRESERVED_RESULT_BYTES
+            && !request.class.can_have_effect()
+            && !request.route.database.is_system();
+        let message = build_message(result);
+        let Some(budget) = self.result_budget.as_ref().filter(|_| is_refusable) else { return message };
+        let mut reservation = budget.create_reservation(Some(gateway.0.into()));
+        match reservation.resize_by_size_class(message.content.len()) {
+            Ok(()) => OutgoingMessage {
+                is_result: false,
+                content: reservation.attach_to(message.content),
+                ..message
+            },
+            Err(refusal) => build_message(codec::encode::<OperationResult>(&Err(refusal.into()))),
         }
     }
 }

@@ -285,7 +285,13 @@ impl<C> Router<C> {
             || pending.permits.flow.is_some()
             || stage.queue.count_flow_items(pending.request.get_flow()) >= HIGH_LOAD_REQUEST_COUNT
             || stage.queue.iter_keys().take(MANY_FLOWS_COUNT).count() == MANY_FLOWS_COUNT;
-        let limits = ItemLimits { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable };
+        let limits = ItemLimits {
+            cost_us,
+            size_bytes: 0,
+            deadline_us: pending.deadline_us,
+            is_refusable,
+            holder: pending.request.get_holder(),
+        };
         stage.queue.push_item(now_us, pending.request.get_flow(), token, limits);
         let sweep_us = stage.queue.get_sweep_deadline_us();
         self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);

@@ -1,10 +1,10 @@
 //! The tree of peers through which nodes copy the catalog and look records up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future;
-use kuroshio_catalog::{Access, DatabaseDefinition, DatabaseScope, IssuedToken, TokenDefinition};
+use kuroshio_catalog::{Access, DatabaseDefinition, DatabaseScope, Grant, IssuedToken, TokenDefinition};
 use kuroshio_proto::{NodeId, RegionId, RequestError, UnknownReason};
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig};
 
@@ -209,4 +209,28 @@ fn node_of_any_rank_copies_a_peer_while_the_catalog_is_down() {
                 .is_some())
         );
     }
+}
+
+#[test]
+fn missing_names_of_one_token_refuse_no_lookup_of_another() {
+    let (mut simulation, nodes) = start_cluster(6);
+    let [heavy_grant, light_grant] = [(); 2].map(|()| Grant::Scoped(create_token(&mut simulation).record));
+    let mut lookups = Vec::new();
+    for (grant, prefix, name_count) in [(heavy_grant, "heavy", 10_000), (light_grant, "light", 100)] {
+        let catalogs: Vec<_> = nodes.iter().map(|&node| simulation.get_catalog(node).unwrap()).collect();
+        let node_lookups = (0..name_count * nodes.len()).map(|index| {
+            let (catalog, grant) = (catalogs[index % catalogs.len()].clone(), grant.clone());
+            async move {
+                match catalog.resolve_database_as(&grant, &format!("{prefix}-{index}")).await {
+                    Err(RequestError::Unknown(error)) => {
+                        (prefix, error.reason == UnknownReason::DatabaseNotFound)
+                    }
+                    result => panic!("expected an unknown result, got {result:?}"),
+                }
+            }
+        });
+        lookups.extend(node_lookups);
+    }
+    let results = BTreeSet::from_iter(simulation.block_on(future::join_all(lookups)));
+    assert_eq!(results, BTreeSet::from([("heavy", false), ("heavy", true), ("light", true)]));
 }
