@@ -48,6 +48,8 @@ pub(crate) struct Context {
     /// The fetched rows of all databases, and the most that their unfinished prefetches can add.
     pub fetched_bytes: usize,
     pub expansion_budget: Arc<ByteBudget>,
+    /// Whether a commit needs a replica in another region.
+    pub spans_regions: bool,
     /// The state of the fullest disk of the shard at the last call of `advance_stages`.
     pub disk: DiskShare,
     pub gate: Gate,

@@ -93,6 +93,7 @@ impl Pipeline {
             store,
             snapshot: None,
             expansion_budget: budget.get_expansion_budget(false).clone(),
+            spans_regions: false,
             budget: BudgetShare::new(budget),
             fetched_bytes: 0,
             disk: DiskShare::new(&Arc::default()),
@@ -136,6 +137,7 @@ impl Pipeline {
 
     /// States whether the shard's entries are replicated to other regions.
     pub fn with_remote_replicas(mut self, spans_regions: bool) -> Self {
+        self.context.spans_regions = spans_regions;
         self.context.expansion_budget = self.context.budget.node.get_expansion_budget(spans_regions).clone();
         self
     }

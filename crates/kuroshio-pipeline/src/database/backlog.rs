@@ -17,6 +17,12 @@ const MAX_FETCH_DELAY_US: u64 = PERIOD_US;
 const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
 /// The time without a commit after which the log is stalled, not saturated. Evaluation then continues speculatively.
 const LOG_STALL_US: u64 = 200_000;
+/// A link between regions may need seconds for that size, so there a database may have only what it has committed in the
+/// last one to two of these periods, and at least the minimum.
+const REMOTE_PERIOD_US: u64 = 500_000;
+const MIN_REMOTE_UNCOMMITTED_BYTES: usize = 1 << 20;
+/// A shorter time without a commit may be the transfer of one entry.
+const REMOTE_LOG_STALL_US: u64 = 4 * REMOTE_PERIOD_US;
 
 /// Numbers the periods of a pipeline. A longer time between two turns counts as one period, because a database evaluates
 /// nothing while its event loop runs other tasks or waits for a core.
@@ -37,39 +43,69 @@ impl ProgressClock {
     }
 }
 
+/// The sums of a quantity in two consecutive periods.
+#[derive(Default)]
+struct RecentSum {
+    /// The period of the latest addition.
+    period_number: u64,
+    /// The sums of that period and of the one before.
+    sums: [u64; 2],
+}
+
+impl RecentSum {
+    fn add_amount(&mut self, period_number: u64, amount: u64) {
+        (self.sums, self.period_number) = (self.get_sums(period_number), period_number);
+        self.sums[0] += amount;
+    }
+
+    fn get_sums(&self, period_number: u64) -> [u64; 2] {
+        match period_number.saturating_sub(self.period_number) {
+            0 => self.sums,
+            1 => [0, self.sums[0]],
+            _ => [0, 0],
+        }
+    }
+
+    fn get_total(&self, period_number: u64) -> u64 {
+        self.get_sums(period_number).iter().sum()
+    }
+}
+
 /// The recent progress of a database's bundles.
 #[derive(Default)]
 pub(super) struct ProgressMeter {
-    /// The period of the latest evaluation.
-    period_number: u64,
-    /// The bundles that were evaluated in that period and in the one before.
-    bundle_counts: [u64; 2],
+    evaluated_bundles: RecentSum,
+    committed_bytes: RecentSum,
     uncommitted_bytes: usize,
-    /// The time from which the log counts as stalled.
-    log_stall_us: u64,
+    /// The time of the latest commit, or of a later evaluation that found no uncommitted batch.
+    log_progress_us: u64,
     /// The bundles whose request id is being looked up in the store.
     pub lookup_count: usize,
 }
 
 impl ProgressMeter {
-    pub fn record_evaluation(&mut self, clock: &ProgressClock, bundle_count: u64, size_bytes: usize) {
-        self.bundle_counts = self.get_bundle_counts(clock);
-        self.period_number = clock.get_period_number();
-        self.bundle_counts[0] += bundle_count;
+    pub fn record_evaluation(&mut self, context: &Context, bundle_count: u64, size_bytes: usize) {
+        self.evaluated_bundles.add_amount(context.progress_clock.get_period_number(), bundle_count);
+        if self.uncommitted_bytes == 0 {
+            self.log_progress_us = context.now.monotonic_us;
+        }
         self.uncommitted_bytes += size_bytes;
     }
 
     pub fn record_commit(&mut self, now_us: u64, size_bytes: usize) {
         self.uncommitted_bytes -= size_bytes;
-        self.log_stall_us = now_us + LOG_STALL_US;
+        self.committed_bytes.add_amount(now_us / REMOTE_PERIOD_US, size_bytes as u64);
+        self.log_progress_us = now_us;
     }
 
-    fn get_bundle_counts(&self, clock: &ProgressClock) -> [u64; 2] {
-        match clock.get_period_number() - self.period_number {
-            0 => self.bundle_counts,
-            1 => [0, self.bundle_counts[0]],
-            _ => [0, 0],
-        }
+    fn has_log_capacity(&self, now_us: u64, spans_regions: bool) -> bool {
+        let (max_bytes, stall_us) = if spans_regions {
+            let committed_bytes = self.committed_bytes.get_total(now_us / REMOTE_PERIOD_US) as usize;
+            (committed_bytes.clamp(MIN_REMOTE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES), REMOTE_LOG_STALL_US)
+        } else {
+            (MAX_UNCOMMITTED_BYTES, LOG_STALL_US)
+        };
+        self.uncommitted_bytes < max_bytes || now_us >= self.log_progress_us + stall_us
     }
 }
 
@@ -87,8 +123,9 @@ impl Database {
         let unevaluated_count = unstamped_count as u64
             + self.get_stamped_sequence().saturating_sub(self.evaluated.header.sequence);
         unevaluated_count
-            < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(&context.progress_clock).iter().sum::<u64>()
+            < SPARE_BUNDLE_COUNT
+                + progress.evaluated_bundles.get_total(context.progress_clock.get_period_number())
             && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
-            && (progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= progress.log_stall_us)
+            && progress.has_log_capacity(now_us, context.spans_regions)
     }
 }

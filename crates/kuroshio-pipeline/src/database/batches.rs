@@ -662,7 +662,7 @@ impl Database {
         let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind, resolved);
         self.unapplied_bytes += size_bytes;
         context.disk.add_unproposed_bytes(size_bytes as u64);
-        self.progress.record_evaluation(&context.progress_clock, bundle_count, size_bytes);
+        self.progress.record_evaluation(context, bundle_count, size_bytes);
         self.charge_memory(size_bytes, context);
         context.metrics.batch_count += 1;
         context.metrics.speculated_bundle_count += bundle_count;

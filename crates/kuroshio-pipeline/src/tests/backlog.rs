@@ -115,6 +115,33 @@ fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
 }
 
 #[test]
+fn remote_log_takes_what_it_has_recently_committed() {
+    let mut host = start_default_host();
+    host.pipeline = host.pipeline.with_remote_replicas(true);
+    let fill_log = |host: &mut Host| {
+        let mut bundle_count = 0;
+        while host.pipeline.has_bundle_capacity(DATABASE) {
+            host.send_mutations(DATABASE, vec![build_set(key!["save"], 200_000)]);
+            host.run_evaluation();
+            bundle_count += 1;
+        }
+        bundle_count
+    };
+    let bundle_counts = [0, 0, 0, 0, 0, 1000].map(|idle_ms| {
+        host.run_until_idle();
+        host.advance_time(idle_ms);
+        host.advance_pipeline();
+        fill_log(&mut host)
+    });
+    assert_eq!(bundle_counts, [6, 7, 14, 28, 42, 6]);
+    for (duration_ms, expected) in [(1999, false), (1, true)] {
+        host.advance_time(duration_ms);
+        host.advance_pipeline();
+        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE), expected);
+    }
+}
+
+#[test]
 fn reads_beyond_the_capacity_of_the_jobs_are_refused_and_the_others_wait_briefly() {
     let mut host = start_default_host();
     let job_count = PipelineConfig::default().max_database_job_count;
