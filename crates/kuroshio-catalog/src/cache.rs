@@ -573,4 +573,22 @@ mod tests {
         assert!(changes.try_recv().is_ok());
         assert_eq!(cache.get_topology().regions.len(), 3);
     }
+
+    #[test]
+    fn watch_of_a_route_ends_only_when_its_own_record_is_replaced() {
+        let cache = CatalogCache::new(Topology::default());
+        apply_changes(&cache, 1, vec![build_database_change(1, Active)]);
+        let (route, replacement) = cache.watch_route("game").unwrap();
+        let moved_route = Route { shard: ShardId::new(RegionId(1), 3), ..route };
+        for (sequence, name, database, is_replaced) in
+            [(2, "other", DatabaseId(route.database.0 + 1), false), (3, "game", route.database, true)]
+        {
+            let route = Route { database, ..moved_route };
+            let record =
+                DatabaseRecord { name: name.into(), route, move_count: 1, ..build_record(1, Active) };
+            apply_changes(&cache, sequence, vec![RecordChange::Put(Record::Database(Arc::new(record)))]);
+            assert_eq!(replacement.clone().now_or_never().is_some(), is_replaced, "name is {name}");
+        }
+        assert_eq!(cache.watch_route("game").unwrap().0, moved_route);
+    }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kuroshio_proto::{NodeId, RegionId};
-use kuroshio_replica::Role;
 use kuroshio_sim::SimulationConfig;
 
 use crate::scenario::*;
@@ -52,17 +51,23 @@ fn silence_node(scenario: &mut Scenario, node: NodeId, rtt_ms: u32, duration: Du
 
 #[test]
 fn saturation_at_most_doubles_the_failover_time_across_regions() {
-    let has_new_leader = |pauses_ms: &[u32], timeout_ms: u32| {
+    let has_new_commit = |pauses_ms: &[u32], timeout_ms: u32| {
         let mut scenario = start_after_pauses(70, pauses_ms);
         let leader = scenario.simulation.find_leader(scenario.shard).unwrap();
+        let voters = Vec::from_iter([A].into_iter().chain(FOLLOWERS).filter(|&voter| voter != leader));
+        let count_bundles = |scenario: &Scenario| -> u64 {
+            voters
+                .iter()
+                .map(|&voter| scenario.get_metrics(voter).sum_pipeline_metrics().durable_bundle_count)
+                .sum()
+        };
+        let bundle_count = count_bundles(&scenario);
         silence_node(&mut scenario, leader, 70, timeout_ms * MILLISECOND);
-        [A].into_iter()
-            .chain(FOLLOWERS)
-            .any(|voter| voter != leader && scenario.get_status(voter).role == Role::Leader)
+        count_bundles(&scenario) > bundle_count
     };
-    let normal_ms = (400..).step_by(50).find(|&timeout_ms| has_new_leader(&[], timeout_ms)).unwrap();
+    let normal_ms = (400..).step_by(50).find(|&timeout_ms| has_new_commit(&[], timeout_ms)).unwrap();
     assert!(
-        has_new_leader(&[900; 5], 2 * normal_ms),
+        has_new_commit(&[900; 5], 2 * normal_ms),
         "the saturation more than doubled the failover of {normal_ms} ms"
     );
 }
