@@ -389,6 +389,10 @@ impl Catalog {
                 let (name, definition) = (names[position], &definitions[indexes[position]]);
                 let incarnation = self.lifecycle.select_incarnation(current);
                 grant.authorize_incarnation(name, incarnation)?;
+                if current.is_some_and(|record| definition.presumes_deletion(record)) {
+                    // The comparison with the shard decides.
+                    return Ok(PlannedChange::Keep);
+                }
                 let change = definition.plan_change(home_regions[indexes[position]], current)?;
                 definition.get_binding(&change, incarnation).require_match(grant, name, incarnation)?;
                 if let Some(record) = current {
@@ -417,12 +421,20 @@ impl Catalog {
                 }
             }
             let corrected_flags = self.lifecycle.correct_kept_records(&kept_records).await?;
-            indexes.extend(
-                kept_indexes
-                    .into_iter()
-                    .zip(corrected_flags)
-                    .filter_map(|(index, is_corrected)| is_corrected.then_some(index)),
-            );
+            for ((index, record), is_corrected) in
+                kept_indexes.into_iter().zip(kept_records).zip(corrected_flags)
+            {
+                let (definition, incarnation) = (&definitions[index], record.get_incarnation());
+                if is_corrected {
+                    indexes.push(index);
+                } else if definition.presumes_deletion(record) {
+                    definition.get_creation_binding(incarnation).require_match(
+                        grant,
+                        &definition.name,
+                        incarnation,
+                    )?;
+                }
+            }
             if indexes.is_empty() {
                 return Ok(created_flags);
             }

@@ -311,6 +311,14 @@ impl DatabaseDefinition {
         }
     }
 
+    /// Returns whether this creates the successor of the active `record`. A description names that successor if the shard
+    /// lacks the database, as after a loss of commits.
+    pub(crate) fn presumes_deletion(&self, record: &DatabaseRecord) -> bool {
+        record.state == DatabaseState::Active
+            && (self.revision, self.incarnation)
+                == (Some(0), Some(record.get_incarnation().get_successor().0))
+    }
+
     pub(crate) fn get_creation_binding(&self, current: Incarnation) -> Binding {
         let bound = self.incarnation.map(|number| Incarnation(number).skip_losses(current.get_loss_count()));
         bound.map_or(Binding::Any, Binding::Explicit)

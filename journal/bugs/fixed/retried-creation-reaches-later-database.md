@@ -9,3 +9,5 @@ Found by a model-run test of the clients.
 - **Cost.** One more round trip for a new name. A longer list with a recreated name gets `conflict` if it needed a retry; repeating the call is safe.
 - **Tests.** `retry_of_a_creation_does_not_undo_a_deletion` in the gateway, and "the retry of a creation spares a later database of the name" in `api.test.ts`. Both fail without the fix.
   The tester's script withholds the reply to the first request with the name, which is now the description, so its set-up no longer applies.
+- **A regression of the fix.** After a loss of commits, a description names the next incarnation of a database that the catalog lists and its shard lacks, and a creation under that number got `conflict` for ever.
+  Two tests of `resumption.rs` showed it. The catalog now compares such a record with its shard first. Before, the guess of incarnation 0 had hidden this for names that were never recreated.
