@@ -5,36 +5,30 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 ## Open
 
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
-- [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](open/create-token-fails-during-rolling-restart.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
-- [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](open/deno-client-stays-on-cut-off-node.md)
 - [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
+- [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
-- [In workerd, a client stops using a gateway for good after its restart](open/edge-client-never-returns-to-gateway.md)
-- [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](open/edge-watch-retains-cancelled-requests.md)
 - [Range and feed pages on `Exchange` exceed gRPC's default receive limit](open/exchange-pages-exceed-receive-limit.md)
-- [A feed filter within the documented limits is refused over HTTP, with an empty reply](open/feed-filter-exceeds-request-head.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [A half-closed HTTP/1.1 client gets no reply, although its commit takes effect](open/half-closed-client-gets-no-reply.md)
-- [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](open/http2-reply-lacks-date.md)
-- [One invalid filter ends the other feed iterators that share its poll](open/invalid-filter-ends-other-iterators.md)
+- [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
 - [An isolated node on an old image gives a retired admin token its status and metrics](open/isolated-image-serves-status-to-retired-token.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
-- [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](open/large-feed-filter-never-delivers.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
+- [A node without a quorum refuses its metrics to a monitor token, so the alerts for a lost quorum cannot fire](open/lost-quorum-hides-metrics.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
 - [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
 - [An overloaded database makes a gateway refuse the idle databases that hash to its memory counter](open/overload-refuses-unrelated-databases.md)
+- [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
-- [An outage of one region makes a TypeScript client's range reads fail in healthy databases](open/region-outage-blocks-local-range-reads.md)
-- [An outage of one region makes a TypeScript client refuse small commits to healthy databases](open/region-outage-fills-pending-calls.md)
 - [Results that an ingress only relays fill its read budget, and local reads of other databases are refused](open/relayed-results-refuse-local-reads.md)
 - [The overload of one region-survivable database gets the shard's other databases refused](open/replication-backlog-refuses-other-databases.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
@@ -47,16 +41,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
 - [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
-- [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](open/stream-stays-on-cut-off-node.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A token that fills its share gets unrelated tokens refused](open/tokens-collide-in-budget-shares.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
-- [The TypeScript SDK fails a read for good when its node dies behind nginx](open/truncated-reply-is-not-retried.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
-- [The TypeScript SDK retries an unbatched call for 30 s in an overload](open/unbatched-call-ignores-overload-timeout.md)
-- [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](open/unbatched-call-waits-on-silent-gateway.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
-- [`kuroshio watch` never delivers a backlog on a slow link, and prints no error](open/watch-command-stalls-on-slow-link.md)
 
 ## Fixed
 
@@ -120,6 +109,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A control shard grew and shrank through four voters, so the loss of one zone ended it](fixed/control-shard-resizes-through-four-voters.md)
 - [Commits were refused after wrong clocks were corrected](fixed/corrected-clocks-refuse-commits.md)
 - [One batch of counting reads delays the commits of the shard's other databases by seconds](fixed/counting-reads-delay-other-databases.md)
+- [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](fixed/create-token-fails-during-rolling-restart.md)
 - [On Deno, one `createToken` call issued two tokens](fixed/create-token-resent-on-deno.md)
 - [Starting the current disk beside two old ones ended every shard](fixed/current-disk-ends-old-voters.md)
 - [A cut link between two regions made healthy nodes fail `/readyz`](fixed/cut-link-fails-readiness.md)
@@ -147,6 +137,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Deleting a small database below the disk reserve stopped every node](fixed/deletion-fills-low-disk.md)
 - [On a nearly full disk, deleting a quarter of the data returned no space](fixed/deletion-frees-nothing-on-low-disk.md)
 - [A deletion did not ask a former replica](fixed/deletion-omits-former-replica.md)
+- [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](fixed/deno-client-stays-on-cut-off-node.md)
 - [Sequential calls from Deno over HTTP/2 took 45 ms](fixed/deno-delayed-acknowledgment.md)
 - [No Deno KV URL of a recreated name worked on both programs of an upgrade](fixed/deno-has-no-url-for-rolling-upgrade.md)
 - [Deno's `sum` took a further round trip between regions](fixed/deno-sum-crosses-regions-twice.md)
@@ -165,7 +156,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a disk replacement, a region-survivable shard's commits took a third round trip](fixed/early-replica-gets-local-timeouts.md)
 - [A node that restarted while another still drained voided that node's stop record](fixed/early-restart-voids-stop-record.md)
 - [In workerd, calls beyond 10,000 in one request never ended](fixed/edge-calls-exceed-timer-limit.md)
+- [In workerd, a client stops using a gateway for good after its restart](fixed/edge-client-never-returns-to-gateway.md)
 - [In workerd, 6,000 independent `transact` calls of one request never ended](fixed/edge-transact-heartbeats-exceed-timer-limit.md)
+- [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](fixed/edge-watch-retains-cancelled-requests.md)
 - [An outage with empty 404 replies could end a restore early](fixed/empty-404-ends-restore-early.md)
 - [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
 - [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
@@ -193,6 +186,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A fast clock on the backup machine made `restore --time` omit commits](fixed/fast-backup-clock-omits-commits.md)
 - [After a deletion through a node with a fast clock, a restarting gateway refuses later retries](fixed/fast-deletion-time-refuses-later-calls.md)
 - [The simulator destroyed two of a new shard's three disks](fixed/fault-model-damages-future-founders.md)
+- [A feed filter within the documented limits is refused over HTTP, with an empty reply](fixed/feed-filter-exceeds-request-head.md)
 - [Two readers of one feed event took a gateway to 935 MiB of 512](fixed/feed-json-exceeds-memory.md)
 - [After a loss of commits, a feed position skipped the events that replace the lost ones](fixed/feed-position-survives-lost-commits.md)
 - [A long poll waited for its whole `wait_ms` if a move's former home stopped](fixed/feed-stalls-at-former-home.md)
@@ -224,6 +218,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
 - [Of two histories that exchanged memberships, one was retired](fixed/histories-that-meet-retire-one-side.md)
 - [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
+- [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](fixed/http2-reply-lacks-date.md)
 - [One node's hung disk made the logs of the two healthy nodes grow until they answered `disk_full`](fixed/hung-disk-pins-other-logs.md)
 - [An idle `Exchange` stream kept the memory of its last burst](fixed/idle-exchanges-retain-memory.md)
 - [An idle follower reported a time that it had not stored](fixed/idle-follower-reports-unstored-time.md)
@@ -246,6 +241,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The databases of an interrupted bulk creation keep appearing for minutes, not after 3 s](fixed/interrupted-bulk-creation-is-slow.md)
 - [Three commands failed when they were repeated after an interruption](fixed/interrupted-command-cannot-be-repeated.md)
 - [A restore that was interrupted twice was refused, and the backup reported a lost database](fixed/interrupted-restore-counts-as-lost-database.md)
+- [One invalid filter ends the other feed iterators that share its poll](fixed/invalid-filter-ends-other-iterators.md)
 - [One token's concurrent requests delayed another token on the event loops](fixed/json-flood-delays-other-token.md)
 - [Two voters with an empty and an old disk lost commits silently](fixed/kb1-two-voters-empty-and-old-disk.md)
 - [A delayed `PUT` changed the next database, and a delayed rotation replaced the next secret](fixed/kb10-delayed-administration.md)
@@ -308,6 +304,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One commit ended the nodes that had its watches](fixed/kv-watch-ends-node.md)
 - [Deno KV watches did not leave a failed node or a full connection](fixed/kv-watch-stays-on-failed-connection.md)
 - [The native retry of a KV Connect write got `request_id_conflict`](fixed/kv-write-native-retry-conflict.md)
+- [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](fixed/large-feed-filter-never-delivers.md)
 - [One `delete_range` over long keys can cause an election on a busy machine](fixed/large-range-deletion-causes-election.md)
 - [Reads of 64 MB took a small node beyond `memory_mib`](fixed/large-reads-exceed-memory.md)
 - [After one large `delete_range`, a snapshot over a slow link started again and again](fixed/large-record-restarts-snapshot.md)
@@ -426,7 +423,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A gRPC reflection stream kept answering after its token was revoked](fixed/reflection-stream-outlives-token.md)
 - [A region whose time was an hour behind the catalog's could not write to it](fixed/region-behind-catalog-cannot-write.md)
 - [`init` founded a region of one node with only a notice](fixed/region-of-one-node-needs-no-declaration.md)
+- [An outage of one region makes a TypeScript client's range reads fail in healthy databases](fixed/region-outage-blocks-local-range-reads.md)
 - [Calls to a dead region cost healthy databases their connections](fixed/region-outage-fills-connections.md)
+- [An outage of one region makes a TypeScript client refuse small commits to healthy databases](fixed/region-outage-fills-pending-calls.md)
 - [During one region's outage, a gateway refused half of the same token's commits to healthy databases](fixed/region-outage-fills-token-share.md)
 - [During one region's outage, gateways of another refused their own healthy databases](fixed/region-outage-refuses-local.md)
 - [Rejected deletes used up the disk reserve](fixed/rejected-deletes-fill-reserve.md)
@@ -571,6 +570,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`status` was healthy while a listed database was missing from its shard](fixed/status-omits-missing-database.md)
 - [A node that had just accepted an invitation became a voter during its graceful stop](fixed/stop-during-promotion.md)
 - [A node became a voter during its graceful stop, and its restart then needed the operator](fixed/stopping-node-becomes-voter.md)
+- [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](fixed/stream-stays-on-cut-off-node.md)
 - [A database with many string ids never gets a read replica, however small its rows are](fixed/string-ids-prevent-read-replicas.md)
 - [A superseded load retried silently](fixed/superseded-restore-hangs.md)
 - [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
@@ -596,11 +596,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore or first backup that ran across a loss of commits reported success with wrong data](fixed/transfer-spans-accepted-loss.md)
 - [A backup reported a trimmed feed as lost commits](fixed/trimmed-feed-reported-as-loss.md)
 - [`@deno/kv`'s `list` ended early without an error](fixed/truncated-kv-list-succeeds.md)
+- [The TypeScript SDK fails a read for good when its node dies behind nginx](fixed/truncated-reply-is-not-retried.md)
 - [A truncation of the log hid a loss on machine images](fixed/truncation-hides-late-watermark.md)
 - [A TTL counts from 1 ms before its request](fixed/ttl-starts-one-millisecond-early.md)
 - [A slow node that started before its peers accepted an expired token](fixed/unanswered-start-accepts-expired-token.md)
 - [One database whose home region was down kept all others of `restore --all` incomplete](fixed/unavailable-home-blocks-restore-all.md)
 - [A region that failed during the first pass of `backup --all` stopped the scans of all others](fixed/unavailable-scans-block-other-databases.md)
+- [The TypeScript SDK retries an unbatched call for 30 s in an overload](fixed/unbatched-call-ignores-overload-timeout.md)
+- [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](fixed/unbatched-call-waits-on-silent-gateway.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
 - [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](fixed/unfinished-purges-exceed-memory.md)
@@ -624,6 +627,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A voter's snapshot fills its disk](fixed/voter-snapshot-fills-disk.md)
 - [One waiting call retained its whole `Exchange` message](fixed/waiting-call-retains-message.md)
 - [A change of settings ends a caught-up long poll with `feed_trimmed`](fixed/waiting-filtered-poll-gets-trimmed.md)
+- [`kuroshio watch` never delivers a backlog on a slow link, and prints no error](fixed/watch-command-stalls-on-slow-link.md)
 - [`watchChanges` never caught up over a limited link](fixed/watch-slow-link-livelock.md)
 - [A gateway's window stayed nearly empty for 30 s after a stall](fixed/window-collapses-after-stall.md)
 - [A node with a subscriber served trimmed events for 10 s](fixed/window-serves-trimmed-events.md)
