@@ -299,6 +299,11 @@ impl CatalogCache {
         }
     }
 
+    /// See [`Record::build_upgrade_marker`].
+    pub(crate) fn has_upgrade_marker(&self) -> bool {
+        self.state.read().records.contains_key(&Record::build_upgrade_marker().build_key())
+    }
+
     pub(crate) fn is_secret_fenced(&self, secret: SecretId) -> bool {
         self.inspect_fences(|fences| fences.contains_subject(FenceSubject::InvalidSecret(secret)))
     }

@@ -68,14 +68,14 @@ impl Catalog {
         Err(build_contention_error().into())
     }
 
-    /// Refuses while the copy may lack a revocation that no shard would enforce. A floor from a lease rules that out, so a
-    /// restart needs the catalog only until the control shard has its floor.
+    /// Refuses while the copy may lack a revocation that no shard would enforce. A floor from a lease rules that out, and so
+    /// does the upgrade marker in a cluster without a floor. So only the first start after the upgrade needs the catalog.
     pub(crate) fn require_legacy_revocations(&self) -> Result<(), Unknown> {
         if self.has_legacy_revocations.load(Ordering::Acquire) {
             return Ok(());
         }
         let floor = self.cache.inspect_fences(|fences| fences.get_floor());
-        if floor > 0 && self.cache.get_sequence() >= Some(floor) {
+        if floor > 0 && self.cache.get_sequence() >= Some(floor) || self.cache.has_upgrade_marker() {
             self.has_legacy_revocations.store(true, Ordering::Release);
             return Ok(());
         }
@@ -83,18 +83,30 @@ impl Catalog {
         Err(Unknown::new(UnknownReason::Unavailable, message))
     }
 
-    /// Returns once [`Self::require_legacy_revocations`] succeeds, also in a cluster without a floor.
+    /// Returns once [`Self::require_legacy_revocations`] succeeds, and will also after a restart without the catalog.
     pub(crate) async fn fetch_legacy_revocations(&self) {
+        if self.require_legacy_revocations().is_ok() {
+            return;
+        }
         for attempt_index in 0.. {
-            if self.require_legacy_revocations().is_ok() {
-                return;
-            }
-            match self.client.read_fences().await {
-                Ok(recorded) if self.wait_for_copy(recorded.sequence).await.is_ok() => {
-                    self.has_legacy_revocations.store(true, Ordering::Release)
-                }
-                _ => self.client.sleep_backoff(attempt_index).await,
+            match self.record_upgrade().await {
+                Ok(()) => return,
+                Err(_) => self.client.sleep_backoff(attempt_index).await,
             }
         }
+    }
+
+    /// Brings the copy up to date, and writes the upgrade marker if the cluster has no floor.
+    async fn record_upgrade(&self) -> Result<(), Unknown> {
+        let recorded = self.client.read_fences().await?;
+        self.wait_for_copy(recorded.sequence).await?;
+        self.has_legacy_revocations.store(true, Ordering::Release);
+        // The bootstrap resets the start of a log that was read before it.
+        if !self.cache.has_upgrade_marker() && !self.client.read_fences().await?.is_incomplete {
+            let marker = Record::build_upgrade_marker();
+            let checks = vec![Check::Versionstamp { key: marker.build_key(), expected: None }];
+            self.client.commit_bundle(Bundle { checks, mutations: vec![marker.build_mutation()] }).await?;
+        }
+        Ok(())
     }
 }

@@ -104,7 +104,7 @@ pub enum Record {
     /// the other counters, it does not repeat its values after the catalog has resumed from old disks.
     MaxTime(u64),
     /// Release `08ba9a9b` stored the time of the latest deletion of each name. Those records are ignored, but see
-    /// [`Self::from_legacy_admin_secrets`].
+    /// [`Self::from_legacy_admin_secrets`] and [`Self::build_upgrade_marker`].
     Deletion(DatabaseId, Incarnation, u64),
     /// A counter to which each bundle adds the database names that it inserts. It omits those of earlier releases.
     InsertedNameCount(u64),
@@ -123,6 +123,12 @@ impl Record {
     /// id of no tenant database in a variant that every release copies and ignores, so it needs no cluster version.
     pub(crate) fn from_legacy_admin_secrets([active, standby]: [SecretId; 2]) -> Self {
         Self::Deletion(DatabaseId::TOKEN_FENCES, Incarnation(active.0), standby.0)
+    }
+
+    /// Returns the record whose presence shows that a copy is later than every commit of a release up to `08ba9a9b`. Its form
+    /// is like that of [`Self::from_legacy_admin_secrets`].
+    pub(crate) fn build_upgrade_marker() -> Self {
+        Self::Deletion(DatabaseId::CATALOG, Incarnation(0), 0)
     }
 
     pub(crate) fn build_legacy_admin_key() -> Key {

@@ -253,6 +253,18 @@ async fn old_disk_of_an_earlier_release_accepts_no_token_before_the_floor() {
 }
 
 #[tokio::test]
+async fn specification_of_an_earlier_release_needs_no_catalog_after_a_restart_without_a_floor() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "read").await;
+    let spec = Arc::new(ClusterSpec { retired_admin_token_hashes: None, ..(*gateway.spec).clone() });
+    let storage = Arc::<MemoryControlStorage>::default();
+    let open_node = || Catalog::new(NODE, spec.clone(), gateway.cluster.clone(), storage.clone());
+    // A node that runs no replication has only its stored copy.
+    let is_accepted = async || open_node().authenticate_token(&token).is_ok();
+    run_with_replication(&open_node(), wait_until("a restarted node accepts the token", is_accepted)).await;
+}
+
+#[tokio::test]
 async fn fence_invalidates_a_secret_whose_revocation_the_catalog_has_lost() {
     let gateway = TestGateway::start().await;
     let (token, other_token) =
