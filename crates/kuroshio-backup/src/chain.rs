@@ -9,6 +9,7 @@ use kuroshio_proto::{FeedEvent, FeedPosition, HistoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::RestorePoint;
+use crate::binding_history::Pass;
 use crate::record::ChainStart;
 use crate::restore::{MAX_CLOCK_WAIT_MS, compute_event_horizon_ms};
 use crate::settings::{SettingsChange, SourceSettings};
@@ -119,6 +120,9 @@ pub struct Chain {
     /// The first `min_next_time_ms`, or 0. The source had the chain's history just before it.
     #[serde(default)]
     pub(crate) first_bound_ms: u64,
+    /// The last pass that has brought the chain up to date, in a backup with tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) last_pass: Option<Pass>,
     /// The events whose commit times are before an earlier `min_next_time_ms`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) backdated_events: Vec<BackdatedEvent>,
@@ -179,6 +183,7 @@ impl Chain {
             last_epoch_id: position.history_id.epoch_id,
             min_next_time_ms: 0,
             first_bound_ms: 0,
+            last_pass: None,
             backdated_events: Vec::new(),
             is_interrupted: false,
             leading_time_ms,

@@ -7,6 +7,7 @@
 //! until they have finished.
 
 mod backup;
+mod binding_history;
 mod bundle_sender;
 mod chain;
 mod connection;

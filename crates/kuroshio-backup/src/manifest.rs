@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::binding_history::BindingHistory;
 use crate::chain::{ChainId, ChainState};
 use crate::deletion::{Deletion, Evidence};
 use crate::feed_object::FeedObject;
@@ -83,6 +84,8 @@ pub struct Manifest {
     pub(crate) progress: Progress,
     pub(crate) chains: BTreeMap<ChainId, Chain>,
     pub(crate) tokens: BTreeMap<String, StoredToken>,
+    #[serde(default)]
+    pub(crate) binding_history: BindingHistory,
     /// By name, from the earliest to the latest.
     #[serde(default)]
     pub(crate) deletions: BTreeMap<String, Vec<Deletion>>,
@@ -159,6 +162,7 @@ impl Manifest {
             progress: Progress::default(),
             chains: BTreeMap::new(),
             tokens: BTreeMap::new(),
+            binding_history: BindingHistory::default(),
             deletions: BTreeMap::new(),
             has_all_deletions: false,
             damage: None,
@@ -199,6 +203,13 @@ impl Manifest {
             "the backup is damaged: {location}/{ORIGIN_NAME} is missing"
         );
         let mut manifest = origin.filter(|origin| origin.backup_id != self.backup_id).unwrap_or(self);
+        if !manifest.binding_history.has_passes() {
+            manifest
+                .tokens
+                .iter()
+                .for_each(|(id, token)| manifest.binding_history.record_token(id, token, None));
+            manifest.record_pass();
+        }
         if manifest.has_objects() || location.has_subdirectory(&manifest.backup_id).await? {
             let directory = manifest.open_objects(location);
             let find_end = async {
@@ -314,6 +325,7 @@ impl Manifest {
             Record::Progress(progress) => self.apply_progress(progress),
             Record::Token(id, token) => {
                 if self.tokens.get(&id).is_none_or(|stored| token.is_successor_of(stored)) {
+                    self.binding_history.record_token(&id, &token, self.tokens.get(&id));
                     self.tokens.insert(id, token);
                 }
             }
@@ -351,6 +363,20 @@ impl Manifest {
             }
         }
         self.progress = progress;
+        self.record_pass();
+    }
+
+    /// Records the pass of `progress` in the chains that it has brought up to date.
+    fn record_pass(&mut self) {
+        if !matches!(self.scope, Scope::All { has_tokens: true, .. }) {
+            return;
+        }
+        let pass = self.binding_history.end_pass(self.progress.catalog_time_ms);
+        for chain in self.chains.values_mut().filter(|chain| chain.state == ChainState::Open) {
+            if self.progress.lagging_names.binary_search(&chain.database).is_err() {
+                chain.last_pass = Some(pass);
+            }
+        }
     }
 
     fn get_id_range(&self, name: &str) -> RangeInclusive<ChainId> {

@@ -12,6 +12,7 @@ use kuroshio_proto::RequestError;
 use kuroshio_proto::transfer::MAX_TOKEN_PAGE_LENGTH;
 use serde::{Deserialize, Serialize};
 
+use crate::binding_history::{BindingHistory, Pass};
 use crate::chain::ChainState;
 use crate::connection::is_retryable;
 use crate::deletion::Evidence;
@@ -29,6 +30,18 @@ pub(crate) struct StoredToken {
 impl StoredToken {
     pub fn is_revoked(&self) -> bool {
         self.record.is_none()
+    }
+
+    /// Returns whether the source's catalog has lost `record`. It is also true of a token without a scope of one name.
+    pub fn is_lost(&self) -> bool {
+        self.database_names.is_empty()
+    }
+
+    /// Returns the incarnation of each of `database_names`. A malformed record has none, and fails `--keep-tokens`.
+    pub fn list_bindings(&self, id: &str) -> Vec<(String, Incarnation)> {
+        let record = self.record.as_ref().and_then(|text| TokenRecord::from_export(id, text).ok());
+        let find_binding = |name: &String| Some((name.clone(), record.as_ref()?.find_binding(name)?));
+        self.database_names.iter().filter_map(find_binding).collect()
     }
 
     /// A revocation or a rotation stays known, also if the source's catalog loses it.
@@ -104,6 +117,7 @@ pub struct KeptTokens {
     creation_times_ms: HashMap<(String, u64), u64>,
     /// By name and incarnation, the sources of all chains.
     sources: HashMap<(String, u64), Vec<Source>>,
+    binding_history: BindingHistory,
 }
 
 /// What one chain, or all that overlap it, show about their database.
@@ -112,6 +126,8 @@ struct Source {
     times_ms: RangeInclusive<u64>,
     /// Whether the backup's last listing had the database, and so saw it in the history of its tokens.
     is_listed: bool,
+    /// See [`Chain::last_pass`].
+    last_pass: Option<Pass>,
 }
 
 impl Source {
@@ -127,6 +143,7 @@ impl Source {
         Self {
             times_ms: start_ms..=deletion.map_or(0, |deletion| deletion.deleted_at_ms).max(end_ms),
             is_listed: chain.state == ChainState::Open && !is_lagging,
+            last_pass: chain.last_pass,
         }
     }
 }
@@ -254,14 +271,15 @@ impl KeptTokens {
             named_tokens,
             creation_times_ms,
             sources,
+            binding_history: manifest.binding_history.clone(),
         })
     }
 
     /// Returns the source of `chain`, which has `incarnation`, and whether the backup has another database with that number.
     fn merge_sources(&self, chain: &Chain, incarnation: u64) -> (Source, bool) {
-        let mut source = Source { times_ms: get_source_times_ms(chain), is_listed: false };
+        let mut source = Source { times_ms: get_source_times_ms(chain), is_listed: false, last_pass: None };
         let (own_times_ms, mut is_number_repeated) = (source.times_ms.clone(), false);
-        for Source { times_ms, is_listed } in
+        for Source { times_ms, is_listed, last_pass } in
             self.sources.get(&(chain.database.clone(), incarnation)).into_iter().flatten()
         {
             if times_ms.end() < own_times_ms.start() || own_times_ms.end() < times_ms.start() {
@@ -269,6 +287,7 @@ impl KeptTokens {
             } else {
                 source.times_ms = *own_times_ms.start()..=*times_ms.end().max(source.times_ms.end());
                 source.is_listed |= is_listed;
+                source.last_pass = source.last_pass.max(*last_pass);
             }
         }
         (source, is_number_repeated)
@@ -283,7 +302,8 @@ impl KeptTokens {
         {
             return false;
         }
-        let (Source { times_ms, is_listed }, is_number_repeated) = self.merge_sources(chain, incarnation);
+        let (source, is_number_repeated) = self.merge_sources(chain, incarnation);
+        let times_ms = &source.times_ms;
         if token.is_live
             && let Some(time_ms) = self.creation_times_ms.get(&(name.clone(), incarnation))
         {
@@ -291,13 +311,57 @@ impl KeptTokens {
         }
         let binding_time_ms = record.find_binding_time_ms(name, Incarnation(incarnation));
         let time_ms = binding_time_ms.unwrap_or(record.issued_at_ms);
+        let is_bound = record.find_binding(name) == Some(Incarnation(incarnation));
+        let is_listed = self.is_listed_with_source(token, name, incarnation, &source);
+        // A pass had the source without this binding of an earlier token. So an import or a restore has made it later.
+        let is_bound_later = is_bound
+            && !is_listed
+            && binding_time_ms.is_none()
+            && source.last_pass.is_some_and(|pass| time_ms < pass.catalog_time_ms);
         if !token.is_live && (token.is_lost || is_number_repeated) {
-            return times_ms.contains(&time_ms);
+            return times_ms.contains(&time_ms) && !is_bound_later;
+        }
+        if !token.is_live && (source.is_listed || is_listed)
+            || is_bound
+                && !is_number_repeated
+                && self.has_creation_of_source(token.is_live, name, incarnation, &source)
+        {
+            return true;
         }
         // A token from before the creation may have got its binding at any later time, by a recreation or a restore.
         let is_bound_by_then =
             binding_time_ms.is_some() || Incarnation(incarnation).is_first() || time_ms >= *times_ms.start();
-        is_bound_by_then && time_ms <= *times_ms.end() || !token.is_live && is_listed
+        is_bound_by_then && time_ms <= *times_ms.end() && !is_bound_later
+    }
+
+    fn is_listed_with_source(
+        &self,
+        token: &ValidToken,
+        name: &str,
+        incarnation: u64,
+        source: &Source,
+    ) -> bool {
+        let id = &token.record.id;
+        source
+            .last_pass
+            .is_some_and(|pass| self.binding_history.is_listed_by(id, name, Incarnation(incarnation), pass))
+    }
+
+    /// Returns whether the history of the cluster's tokens if `is_live`, or else of the backup's last ones, includes the
+    /// creation of `source`. It does if it includes a later creation of a token that a pass has listed with `source`. An
+    /// import can bring a rotation into another history, and so that does not count.
+    fn has_creation_of_source(&self, is_live: bool, name: &str, incarnation: u64, source: &Source) -> bool {
+        let creation_time_ms = *source.times_ms.start();
+        // It is 1 if it is unknown.
+        creation_time_ms > 1
+            && self.named_tokens.get(name).into_iter().flatten().any(|token| {
+                token.is_live == is_live
+                    && !token.is_lost
+                    && !token.record.is_rotated
+                    && token.record.issued_at_ms >= creation_time_ms
+                    && token.record.find_binding(name) == Some(Incarnation(incarnation))
+                    && self.is_listed_with_source(token, name, incarnation, source)
+            })
     }
 
     /// Returns whether the cluster has the tombstone of the source of `chain`. The creation of the copy replaces that evidence.

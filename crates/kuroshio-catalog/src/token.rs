@@ -177,7 +177,7 @@ pub struct TokenRecord {
     /// The Unix time of the creation or the latest rotation.
     pub issued_at_ms: u64,
     /// Whether the token has had another secret. Releases up to `08ba9a9b` did not record that.
-    pub(crate) is_rotated: bool,
+    pub is_rotated: bool,
     pub(crate) hash: TokenHash,
     /// From the earliest to the latest.
     pub(crate) former_bindings: Vec<FormerBinding>,

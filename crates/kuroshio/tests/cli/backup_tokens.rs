@@ -1,14 +1,16 @@
 //! `restore NAME --keep-tokens`.
 
 use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::{OptionFuture, join_all};
 use kuroshio_client::{Access, IssuedToken};
+use kuroshio_node::files::{read_json_file, write_json_file};
 use serde_json::json;
 
 use crate::backup_all::{can_read, issue_token};
 use crate::backup_locations::{convert_to_format_version_1, push_value};
-use crate::common::{TestCluster, assert_failure};
+use crate::common::{TestCluster, assert_failure, wait_until};
 use crate::program::*;
 
 /// Returns the standard error of a restore that must succeed.
@@ -90,13 +92,8 @@ async fn token_issued_after_the_backup_follows_each_restore() {
     }
 }
 
-#[tokio::test]
-async fn token_of_a_repeated_incarnation_does_not_reach_the_copy() {
-    let mut cluster = start_cluster().await;
-    let location = build_path(&cluster, "backup");
-    cluster.create_database("game", REGION).await;
-    let first_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
-    run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+/// Kills all nodes, and deletes their data.
+async fn erase_disks(cluster: &TestCluster) {
     join_all(cluster.file.nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
     for node in &cluster.file.nodes {
         // With only its first identity, a node founds the shards again.
@@ -107,6 +104,16 @@ async fn token_of_a_repeated_incarnation_does_not_reach_the_copy() {
         std::fs::create_dir(data_directory).unwrap();
         std::fs::write(data_directory.join("identity.json"), identity).unwrap();
     }
+}
+
+#[tokio::test]
+async fn token_of_a_repeated_incarnation_does_not_reach_the_copy() {
+    let mut cluster = start_cluster().await;
+    let location = build_path(&cluster, "backup");
+    cluster.create_database("game", REGION).await;
+    let first_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+    run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    erase_disks(&cluster).await;
     cluster.reopen_cluster().await;
 
     let client = cluster.connect_client(REGION).await;
@@ -218,6 +225,134 @@ async fn token_follows_the_backup_of_a_deleted_copy_into_another_cluster() {
     for issued in [&issued, &later] {
         assert!(can_read(&standby, issued, "game").await && !stderr.contains(&issued.record.id), "{stderr}");
     }
+}
+
+/// Returns a cluster whose upgrade is not finalized.
+async fn start_cluster_at_version_7() -> TestCluster {
+    let mut cluster = start_cluster().await;
+    erase_disks(&cluster).await;
+    for node in &cluster.file.nodes {
+        let path = cluster.get_data_directory(&node.name).with_file_name("spec.json");
+        let mut spec: serde_json::Value = read_json_file(&path).unwrap();
+        spec["cluster_version"] = json!(7);
+        write_json_file(&path, &spec).unwrap();
+    }
+    cluster.reopen_cluster().await;
+    let status = run_command(&cluster, "status --json --wait-s=60").await.stdout;
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&status).unwrap()["cluster_version"], 7);
+    cluster
+}
+
+#[tokio::test]
+async fn tokens_of_the_source_follow_each_restore_before_finalization() {
+    let (cluster, standby) = tokio::join!(start_cluster_at_version_7(), start_cluster());
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let backup = format!("backup --all --to {location}");
+    let names = ["game", "chat"];
+    for name in names {
+        push_value(&cluster.create_database(name, REGION).await).await;
+    }
+    let mut tokens = vec![issue_token(&client, &names, Access::Read).await];
+    for generation in 0..2 {
+        run_json_command(&cluster, &backup).await;
+        if generation == 0 {
+            tokens.push(issue_token(&client, &names, Access::Read).await);
+        }
+        for name in names {
+            client.delete_database(name).await.unwrap();
+        }
+        for name in names {
+            // The extension before the second name has the tokens with their new binding of the first.
+            run_json_command(&cluster, &backup).await;
+            let restore = format!("restore {name} --keep-tokens --from {location}");
+            let targets = if generation == 0 { vec![&cluster] } else { vec![&standby, &cluster] };
+            for target in targets {
+                expect_exit_code(&run_command(target, &restore).await, 0);
+                for (index, issued) in tokens.iter().enumerate() {
+                    assert!(
+                        can_read(target, issued, name).await,
+                        "token {index}, {name}, generation {generation}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn token_of_a_repeated_incarnation_does_not_reach_the_copy_before_finalization() {
+    for is_extended in [false, true] {
+        let mut cluster = start_cluster_at_version_7().await;
+        let location = build_path(&cluster, "backup");
+        let backup = format!("backup --all --to {location}");
+        // Both histories have this token, which belongs to the next database of its name.
+        issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+        restart_on_images(&mut cluster).await;
+        push_value(&cluster.create_database("game", REGION).await).await;
+        let own_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+        wait_for_later_extension(&cluster, &backup).await;
+        restart_on_images(&mut cluster).await;
+
+        let client = cluster.connect_client(REGION).await;
+        cluster.create_database("game", REGION).await;
+        let other_token = issue_token(&client, &["game"], Access::Read).await;
+        client.delete_database("game").await.unwrap();
+        if is_extended {
+            run_json_command(&cluster, &backup).await;
+        }
+        assert_token_is_listed(&cluster, &location, &other_token).await;
+        assert!(can_read(&cluster, &own_token, "game").await);
+    }
+}
+
+/// Runs `backup`, which is of all databases, until its end is later than the call.
+async fn wait_for_later_extension(cluster: &TestCluster, backup: &str) {
+    let start_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    wait_until("the backup ends after the call", async || {
+        run_json_command(cluster, backup).await["last_time_ms"].as_u64() > Some(start_ms)
+    })
+    .await;
+}
+
+/// Backs up `source`, which is a name or `--all`. After a loss of the catalog, a restore gives the repeated incarnation to a
+/// token that another cluster has issued during the life of the source.
+async fn verify_imported_token(source: &str, is_extended: bool) {
+    let (mut cluster, other_cluster) = tokio::join!(start_cluster_at_version_7(), start_cluster());
+    let [location, other_location] = ["own", "other"].map(|name| build_path(&cluster, name));
+    let backup = format!("backup {source} --to {location}");
+    restart_on_images(&mut cluster).await;
+    let database = cluster.create_database("game", REGION).await;
+    other_cluster.create_database("game", REGION).await;
+    let issued = issue_token(&other_cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+    run_json_command(&other_cluster, &format!("backup --all --to {other_location}")).await;
+    push_value(&database).await;
+    match source {
+        "--all" => wait_for_later_extension(&cluster, &backup).await,
+        // The backup of one database ends after its last commit.
+        _ => drop(run_json_command(&cluster, &backup).await),
+    }
+    restart_on_images(&mut cluster).await;
+
+    restore_game(&cluster, &other_location).await;
+    assert!(can_read(&cluster, &issued, "game").await);
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    if is_extended {
+        run_json_command(&cluster, &backup).await;
+    }
+    assert_token_is_listed(&cluster, &location, &issued).await;
+}
+
+#[tokio::test]
+async fn token_imported_before_finalization_does_not_reach_the_copy_of_a_lost_database() {
+    for is_extended in [false, true] {
+        verify_imported_token("--all", is_extended).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token reaches the database of another tenant")]
+async fn token_imported_before_finalization_does_not_reach_the_copy_from_a_backup_without_tokens() {
+    verify_imported_token("game", false).await;
 }
 
 #[tokio::test]
