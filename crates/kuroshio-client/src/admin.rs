@@ -139,6 +139,12 @@ pub(crate) fn require_confirmation(unconfirmed_nodes: &[String], risk: &str) -> 
     Err(Unknown::new(UnknownReason::Unavailable, message).into())
 }
 
+/// Returns whether the request of `status` got no connection, so that no gateway has received it.
+fn is_connect_failure(status: &tonic::Status) -> bool {
+    let mut causes = std::iter::successors(std::error::Error::source(status), |error| error.source());
+    causes.any(|cause| cause.is::<tonic::ConnectError>())
+}
+
 impl Client {
     /// Creates a database, or updates the given settings of an existing one. Returns false if it existed, which
     /// includes its creation by an earlier attempt of this call. No attempt changes a later database of the name: a retry
@@ -162,7 +168,7 @@ impl Client {
 
     /// Binds every attempt to a version of each name, so none can create or change a later database.
     async fn create_chunk(&self, definitions: &[DatabaseDefinition]) -> Result<Vec<bool>, RequestError> {
-        let attempt_count = AtomicU32::new(0);
+        let attempt_count = &AtomicU32::new(0);
         let send_request = async |versions: &[NameVersion]| {
             let databases =
                 definitions.iter().zip(versions).map(|(definition, version)| v1::DatabaseDefinition {
@@ -172,7 +178,12 @@ impl Client {
                 });
             let send = |mut stub: GatewayStub, request| {
                 attempt_count.fetch_add(1, Ordering::Relaxed);
-                async move { stub.create_databases(request).await }
+                async move {
+                    let result = stub.create_databases(request).await;
+                    attempt_count
+                        .fetch_sub(result.as_ref().is_err_and(is_connect_failure).into(), Ordering::Relaxed);
+                    result
+                }
             };
             Ok(self
                 .call_unary(v1::CreateDatabasesRequest { databases: databases.collect() }, send)

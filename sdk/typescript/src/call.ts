@@ -48,6 +48,8 @@ export interface CallOptions {
   startMs?: number;
   /** Is called before each attempt. */
   recordAttempt?: () => void;
+  /** Is called for each attempt that got no connection, so that no gateway has received it. */
+  recordConnectFailure?: () => void;
   signal?: AbortSignal;
 }
 
@@ -135,6 +137,10 @@ export class Call {
   /** Returns whether a gateway may take longer than the attempt timeout by design. */
   hasExtendedTimeout(): boolean {
     return !!this.options.waitMs;
+  }
+
+  recordConnectFailure(): void {
+    this.options.recordConnectFailure?.();
   }
 
   startAttempt(carrier: Carrier): void {

@@ -4,6 +4,7 @@ import type { Call, Carrier } from "./call.js";
 import { CopyAllowance } from "./copy-allowance.js";
 import { redactToken, RequestError } from "./errors.js";
 import type { Gateway, GatewayPool } from "./gateways.js";
+import { isConnectFailure } from "./http.js";
 import type { Exchange, HttpRequest, HttpResponse, StartExchange } from "./http.js";
 import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
@@ -249,6 +250,7 @@ export class HttpCarrier implements Carrier {
     const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
     const message = `the request to ${this.gateway.url} failed: ${redactToken(String(cause), this.#context.token)}`;
     const failure = new RequestError("unavailable", message, { retryable: true });
+    if (isConnectFailure(cause)) for (const call of this.#calls) call?.recordConnectFailure();
     this.#calls.forEach((_, index) => this.#deliverResult(index, failure, false));
   }
 

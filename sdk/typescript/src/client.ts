@@ -132,7 +132,11 @@ export class Client {
     const sendBatch = (versions: NameVersion[]) => {
       const databases = definitions.map((definition, index) => ({ ...definition, ...versions[index] }));
       const request = { method: "POST", path: "/v1/databases", body: JSON.stringify({ databases }) } as const;
-      const options = { waitMs: ADMIN_WAIT_MS, recordAttempt: () => attemptCount++ };
+      const options = {
+        waitMs: ADMIN_WAIT_MS,
+        recordAttempt: () => attemptCount++,
+        recordConnectFailure: () => attemptCount--,
+      };
       return this.#dispatcher.sendRequest(request, (reply: { created: boolean[] }) => [...reply.created], options);
     };
     // The descriptions of a long list would take many round trips, so its names are presumed to be new.

@@ -78,6 +78,12 @@ const LINES_MEDIA_TYPE = "application/x-ndjson";
 /** Shorter than the idle timeout of a node and of common load balancers. */
 const IDLE_SOCKET_TIMEOUT_MS = 50_000;
 
+/** Returns whether the runtime's `error` shows that an exchange got no connection. Browsers do not tell. */
+export function isConnectFailure(error: unknown): boolean {
+  if (error instanceof AggregateError) return error.errors.length > 0 && error.errors.every(isConnectFailure);
+  return error instanceof Error && "syscall" in error && ["connect", "getaddrinfo"].includes(String(error.syscall));
+}
+
 /** Returns a response whose `text` is still empty. */
 function parseHead(
   statusCode: number,

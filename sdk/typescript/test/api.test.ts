@@ -1,6 +1,8 @@
 /** The data and administration calls on a real cluster. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect } from "node:net";
 import { test } from "node:test";
 
 import { BundleBuilder, compareKeys, generateRequestId, requireCommitted } from "@kuroshio/client";
@@ -340,6 +342,24 @@ test("the retry of a creation spares a later database of the name", async () => 
     assert.equal((await client.describeDatabase(name)).maxCommitsPerS, 30);
     assert.deepEqual(await client.createDatabases(definitions), Array<boolean>(nameCount).fill(false));
   }
+});
+
+test("a refused connection causes no conflict in a long list with a deleted name", async () => {
+  const definitions = createRange(65).map((index) => ({ name: `refused-${index}`, homeRegion }));
+  await cluster.connectClient().createDatabase({ name: "refused-0", homeRegion });
+  await cluster.connectClient().deleteDatabase("refused-0");
+  let isRefused = false;
+  const client = cluster.connectClient({
+    fetch: async (url, init) => {
+      if (init.method !== "POST" || isRefused) return await fetch(url, init);
+      isRefused = true;
+      // The port of an open client socket has no listener, and no other process can get it.
+      const socket = connect(Number(new URL(url).port), "127.0.0.1");
+      await once(socket, "connect");
+      return await fetch(`http://127.0.0.1:${socket.localPort}`, init).finally(() => socket.destroy());
+    },
+  });
+  assert.deepEqual(await client.createDatabases(definitions), Array<boolean>(65).fill(true));
 });
 
 test("databases are created, configured, listed and deleted", async () => {

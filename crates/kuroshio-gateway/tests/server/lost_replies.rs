@@ -1,13 +1,16 @@
-//! Calls of the Rust SDK whose first attempt takes effect, and loses its reply.
+//! Calls of the Rust SDK whose first attempt gets no reply.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kuroshio_client::{Client, ClientConfig, DatabaseDefinition};
 use kuroshio_proto::{RequestError, UnknownReason};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Mutex, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::harness::*;
 
@@ -79,5 +82,47 @@ async fn retry_of_a_creation_does_not_undo_a_deletion() {
         );
         // The name is still deleted, and a new call creates it.
         assert!(client.create_databases(definitions).await.unwrap()[0]);
+    }
+}
+
+/// Forwards the connections of `socket` to `target`. Its cancellation closes them all.
+async fn forward_connections(socket: TcpSocket, target: SocketAddr) -> ! {
+    let (listener, mut connections) = (socket.listen(16).unwrap(), JoinSet::new());
+    loop {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        connections.spawn(async move {
+            tokio::io::copy_bidirectional(&mut socket, &mut TcpStream::connect(target).await?).await
+        });
+    }
+}
+
+#[tokio::test]
+async fn refused_connection_causes_no_conflict_in_a_long_list_with_a_deleted_name() {
+    let gateway = TestGateway::start().await;
+    let bind_socket = |address| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseport(true).and_then(|()| socket.bind(address)).unwrap();
+        socket
+    };
+    let first_socket = bind_socket("127.0.0.1:0".parse().unwrap());
+    let address = first_socket.local_addr().unwrap();
+    // It keeps the port, and refuses connections until it listens.
+    let second_socket = bind_socket(address);
+    let client = tokio::select! {
+        biased;
+        _ = forward_connections(first_socket, gateway.address) => unreachable!(),
+        client = connect_client(address) => client,
+    };
+    connect_client(gateway.address).await.delete_database("game").await.unwrap();
+    // This call meets the closed connection.
+    timeout(Duration::from_millis(200), client.describe_database("game")).await.unwrap_err();
+
+    let names = (0..64).map(|index| format!("shop-{index}")).chain(["game".into()]);
+    let definitions = names.map(|name| DatabaseDefinition::new(name, "home")).collect();
+    let mut creation = Box::pin(client.create_databases(definitions));
+    timeout(Duration::from_millis(200), &mut creation).await.unwrap_err();
+    tokio::select! {
+        _ = forward_connections(second_socket, gateway.address) => unreachable!(),
+        result = creation => assert_eq!(result.unwrap(), [true; 65]),
     }
 }
