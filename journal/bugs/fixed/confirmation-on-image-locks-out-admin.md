@@ -6,4 +6,4 @@
 - **Fix.** Only `POST /v1/cluster/confirm` writes a first list, and only if every node reports the same secrets; it names the others. The list is replaced whenever all nodes agree on other tokens.
 - **Rejected.** Hashes from the command line. Whoever has the retired token can send those too, and earlier command lines send none.
 - **Cost.** A `cluster confirm` that changes the list takes 6 s longer. `token confirm` alone no longer protects against such an image.
-- **Test.** `confirmation_retires_the_admin_tokens_of_an_earlier_release`.
+- **Tests.** `confirmation_retires_the_admin_tokens_of_an_earlier_release`, and on real processes `list_of_admin_tokens_needs_the_agreement_of_all_nodes`.

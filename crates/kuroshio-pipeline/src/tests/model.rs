@@ -21,7 +21,6 @@ use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
 use super::oracle::{State, compute_size_bytes, defer_deadlines, execute_within_quota};
 use super::scenarios::get_unknown_reason;
-use crate::context::derive_epoch_id;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
@@ -88,6 +87,8 @@ struct Simulation {
     unapplied: Option<(Arc<dyn StoreSnapshot>, UnappliedIndex)>,
     generator: Generator,
     models: BTreeMap<DatabaseId, Model>,
+    /// By term and database, the epoch id of its first commit.
+    epoch_ids: BTreeMap<(u64, DatabaseId), u16>,
     pending: BTreeMap<u64, Pending>,
     step: u64,
     barrier_steps: BTreeMap<u64, u64>,
@@ -135,6 +136,7 @@ impl Simulation {
             unapplied: None,
             generator,
             models: ids.map(|id| (id, Model::default())).collect(),
+            epoch_ids: BTreeMap::new(),
             pending: BTreeMap::new(),
             step: 0,
             barrier_steps: BTreeMap::new(),
@@ -366,7 +368,16 @@ impl Simulation {
         for batch in decode_entry(entry).unwrap().1 {
             let batch = batch.unwrap();
             let model = self.models.get_mut(&batch.database).unwrap();
-            model.replay_batch(&batch, self.host.term, self.step, self.host.now.wall_ms);
+            let (term, database) = (self.host.term, batch.database);
+            let verify_epoch_id = |epoch_id: u16| {
+                assert_ne!(epoch_id, 0);
+                assert_eq!(*self.epoch_ids.entry((term, database)).or_insert(epoch_id), epoch_id);
+                // Only another database in another epoch may have the same one.
+                for (other, _) in self.epoch_ids.iter().filter(|&(_, &other_id)| other_id == epoch_id) {
+                    assert_eq!(other.0 == term, other.1 == database, "{other:?} has epoch_id {epoch_id} too");
+                }
+            };
+            model.replay_batch(&batch, verify_epoch_id, self.step, self.host.now.wall_ms);
         }
     }
 
@@ -424,7 +435,13 @@ impl Simulation {
 }
 
 impl Model {
-    fn replay_batch(&mut self, batch: &BatchRecord<'_>, term: u64, step: u64, wall_ms: u64) {
+    fn replay_batch(
+        &mut self,
+        batch: &BatchRecord<'_>,
+        mut verify_epoch_id: impl FnMut(u16),
+        step: u64,
+        wall_ms: u64,
+    ) {
         let descriptor = Descriptor::decode_record(batch.descriptor).unwrap();
         let (old, new) = (self.descriptor.header.clone(), &descriptor.header);
         assert!(
@@ -477,8 +494,9 @@ impl Model {
         while let Some(reader) = reader.as_mut().filter(|reader| reader.peek_versionstamp().is_some()) {
             assert!(old.is_active());
             sequence += 1;
-            let versionstamp = Versionstamp { sequence, term: derive_epoch_id(term as u16, batch.database) };
-            assert_eq!(reader.peek_versionstamp(), Some(versionstamp));
+            let versionstamp = reader.peek_versionstamp().unwrap();
+            assert_eq!(versionstamp.sequence, sequence);
+            verify_epoch_id(versionstamp.term);
             let (mut keys, mut deadlines_ms) = (Vec::new(), Vec::new());
             let collect_key = |key: &[u8], row: Option<&[u8]>| {
                 deadlines_ms.extend(row.and_then(Row::decode_deadline_ms));

@@ -11,6 +11,7 @@ mod failure_domains;
 mod foreign_data;
 mod formats;
 mod full_disk;
+mod legacy_admin_tokens;
 mod load;
 mod local_links;
 mod log_output;
