@@ -9,7 +9,7 @@ Where the system falls short of the stronger statement, the page stays and the v
 | W24 | No image serves a revoked token; after old disks, nodes may use lost tokens | **[New bug](open/images-revive-revoked-token.md)**, run. It needs images on all voters of a shard |
 | W25 | Bursts and a fixed concurrency are no overload, but are refused | Known bugs: [a gradual start](open/gradual-start-refused.md), [sudden reads](open/sudden-reads-are-refused.md) and [bursts](open/multiplexed-burst-is-refused.md) |
 | W26 | New leaders within 1 s; raised timeouts and probes delay an election | **[New bug](open/pauses-delay-failover.md)** between regions, run. Within a region, commits resumed 0.2 and 0.6 s after a leader fell silent. A node that answers a probe is not down |
-| W28 | A rolling restart gives no client an error; a direct client is refused | Known bugs: [a direct client](open/restart-refuses-direct-client.md) and [`createToken`](open/create-token-fails-during-rolling-restart.md) |
+| W28 | A rolling restart gives no client an error; a direct client is refused | Known bugs: [a direct client](open/restart-refuses-direct-client.md) and [`createToken`](fixed/create-token-fails-during-rolling-restart.md) |
 | W30 | Order never depends on clocks; restores and ids after a loss do | No contradiction. The promise is the order within a database, and a name's numbers need no clock. Copies under other names or in other clusters are other databases, and a catalog that has lost commits is outside the fault model |
 | W54 | A full disk accepts deletions; at last it refuses all bundles | Known bug, in the known issues under "Memory and disks". It has no expected failure of its own |
 | W55 | Databases and tokens work without the catalog after a restart; a sole voter and a starting node wait | [Known bug](open/sole-voter-waits-for-catalog.md) for a sole voter. Otherwise the promise holds, run: the control shard is in the node's own region |

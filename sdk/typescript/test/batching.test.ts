@@ -45,12 +45,16 @@ function answerRequest({ gatewayIndex, path, lines, response }: ReceivedRequest,
   }
 }
 
+/** Commits only the calls of the database `other`, which can share a batch with refused ones. */
 function refuseBatch({ lines, response }: ReceivedRequest): void {
   const [refusal, fields] = [
     { ...REFUSAL, reason: "overloaded" },
     { status_code: 429, credit_count: 0 },
   ];
-  response.writeHead(200, LINES_HEADERS).end(lines.map((_, index) => formatReply(index, refusal, fields)).join(""));
+  const replies = lines.map((line, index) =>
+    line.includes('"other"') ? formatReply(index, buildOutcome(line)) : formatReply(index, refusal, fields),
+  );
+  response.writeHead(200, LINES_HEADERS).end(replies.join(""));
 }
 
 for (const [senderName, sender] of [
