@@ -24,7 +24,7 @@ pub enum Paging {
     Standard,
     /// For KV Connect clients, which take a short result for the end of a range.
     Disabled,
-    /// With its last entry and its encoding, a page fits gRPC's default receive limit of 4 MiB.
+    /// Also for `Exchange`. With its last entry and its encoding, a page fits gRPC's default receive limit of 4 MiB.
     UnaryGrpc,
 }
 

@@ -16,6 +16,7 @@ use tonic::Status;
 use super::page_message::{PageMessage, encode_with_pages};
 use super::reply_body::{encode_message, encode_message_parts, take_large_read};
 use super::request_batches::{RequestBody, RequestMessage};
+use super::set_paging;
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
     MAX_INLINE_RESULT_BYTES, MIN_REPLY_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
@@ -96,8 +97,11 @@ pub fn open_exchange(
 /// Decodes a copy, because the keys of a waiting call would otherwise retain its whole message.
 fn decode_request(encoded_request: &[u8]) -> Result<Call, Status> {
     let encoded_bytes = encoded_request.len();
-    let (client_tag, request) =
+    let (client_tag, mut request) =
         decode_stream_request(Bytes::copy_from_slice(encoded_request)).map_err(convert_to_status)?;
+    if let Ok(request) = &mut request {
+        set_paging(&mut request.operation);
+    }
     Ok(Call { client_tag, encoded_bytes, request })
 }
 
@@ -203,7 +207,7 @@ fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
 /// Returns a [`v1::ReplyBatch`] that has only `reply`. The reservation of a page exceeds its encoding.
 fn encode_page_reply(reply: &Reply) -> PageMessage<'_> {
     let Ok(Response::Changes(page)) = &reply.result else { unreachable!("only a feed page has events") };
-    PageMessage::new(&reply.events, page.position)
+    PageMessage::take_events(&mut &reply.events[..], page.position)
         .wrap_in(&build_reply_header(reply), CHANGES_FIELD_NUMBER)
         .wrap_in(&v1::ReplyBatch::default(), REPLIES_FIELD_NUMBER)
 }

@@ -101,6 +101,15 @@ fn split_request<M>(request: Request<M>) -> (Session, M) {
     (extensions.remove().expect("admit_call precedes every call"), message)
 }
 
+/// Makes the pages of the ranges that `operation` reads fit gRPC's default receive limit.
+fn set_paging(operation: &mut Operation) {
+    match operation {
+        Operation::Read(read) => read.paging = Paging::UnaryGrpc,
+        Operation::Commit { read: Some(read), .. } => read.paging = Paging::UnaryGrpc,
+        _ => {}
+    }
+}
+
 fn convert_outcome(outcome: OutcomeReply) -> (v1::Outcome, usize) {
     let message = v1::Outcome::from(outcome);
     let message_bytes = prost::Message::encoded_len(&message);
@@ -135,9 +144,7 @@ impl GrpcApi {
         let response = self.handle_call(request, |session, message| async move {
             let body_bytes = message.encoded_len();
             let DatabaseOperation { database, incarnation, mut operation } = parse_message(message)?;
-            if let Operation::Commit { read: Some(read), .. } = &mut operation {
-                read.paging = Paging::UnaryGrpc;
-            }
+            set_paging(&mut operation);
             let (access, binding) =
                 (get_required_access(&operation), Binding::for_operation(&operation, incarnation));
             let route = self.0.resolve_bound_database(&session, &database, access, binding).await?.route;

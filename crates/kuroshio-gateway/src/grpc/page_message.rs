@@ -28,15 +28,28 @@ fn encode_event(shared: &SharedEvent) -> Cow<'_, [u8]> {
 }
 
 impl<'a> PageMessage<'a> {
-    /// Returns a [`v1::ChangesResponse`].
-    pub fn new(events: &'a [Arc<SharedEvent>], position: FeedPosition) -> Self {
-        Self::from_encoded_events(events.iter().map(|shared| encode_event(shared)), position)
-    }
-
-    fn from_encoded_events(events: impl IntoIterator<Item = Cow<'a, [u8]>>, position: FeedPosition) -> Self {
-        let end = v1::ChangesResponse::from(ChangesResponse::new(position, Vec::new())).encode_to_vec();
+    /// Returns a [`v1::ChangesResponse`] of the first `events` that fit in one message, and removes them from `events`.
+    /// `position` follows all `events`.
+    pub fn take_events(events: &mut &'a [Arc<SharedEvent>], mut position: FeedPosition) -> Self {
         // The first part is for the fields of enclosing messages.
-        Self([Cow::default()].into_iter().chain(events).chain([end.into()]).collect())
+        let (mut parts, mut size_bytes) = (vec![Cow::default()], 0);
+        for shared in *events {
+            let part = encode_event(shared);
+            if size_bytes > 0 && size_bytes + part.len() > MAX_EVENT_BYTES {
+                break;
+            }
+            size_bytes += part.len();
+            parts.push(part);
+        }
+        let (taken_events, remaining_events) = events.split_at(parts.len() - 1);
+        if let ([.., last], [_, ..]) = (taken_events, remaining_events) {
+            position = last.event.get_position();
+        }
+        *events = remaining_events;
+        parts.push(
+            v1::ChangesResponse::from(ChangesResponse::new(position, Vec::new())).encode_to_vec().into(),
+        );
+        Self(parts)
     }
 
     /// Returns `parent`, with this message in its field `field_number`.
@@ -77,22 +90,10 @@ async fn encode_messages(
     max_message_count: usize,
 ) -> Bytes {
     convert_result(reservation.get_size_bytes(), move || {
-        let mut remaining_events = events.iter().map(|shared| (shared, encode_event(shared))).peekable();
-        let mut messages = Vec::with_capacity(1);
-        while messages.len() < max_message_count {
-            let (mut parts, mut size_bytes, mut end) = (Vec::new(), 0, position);
-            while let Some((shared, part)) = remaining_events
-                .next_if(|(_, part)| size_bytes == 0 || size_bytes + part.len() <= MAX_EVENT_BYTES)
-            {
-                size_bytes += part.len();
-                end = shared.event.get_position();
-                parts.push(part);
-            }
-            let is_last = remaining_events.peek().is_none();
-            messages.push(PageMessage::from_encoded_events(parts, if is_last { position } else { end }));
-            if is_last {
-                break;
-            }
+        let mut remaining_events = &events[..];
+        let mut messages = vec![PageMessage::take_events(&mut remaining_events, position)];
+        while messages.len() < max_message_count && !remaining_events.is_empty() {
+            messages.push(PageMessage::take_events(&mut remaining_events, position));
         }
         let buffer_bytes =
             messages.iter().map(|message| MESSAGE_PREFIX_BYTES + message.get_size_bytes()).sum();

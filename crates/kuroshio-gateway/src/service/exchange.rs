@@ -36,8 +36,8 @@ use super::query::{
     QueryAttempts, bind_read, build_read_operation, can_be_large, is_leaderless_read, is_probably_large,
 };
 use super::reply_queue::{
-    Deliveries, MIN_REPLY_BYTES, PendingRequest, Repetition, RepetitionKind, ReplyQueue, RetainedRequest,
-    TASK_OVERHEAD_BYTES,
+    Deliveries, MAX_BATCH_BYTES, MIN_REPLY_BYTES, PendingRequest, Repetition, RepetitionKind, ReplyQueue,
+    RetainedRequest, TASK_OVERHEAD_BYTES,
 };
 use super::shortage::{describe_discarded_result, wait_for_memory};
 use super::task_set::TaskSet;
@@ -326,8 +326,24 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     fn reserve_refusals(&mut self, refusals: &[Reply]) -> Result<(), C::Error> {
-        let sizes = refusals.iter().map(|refusal| MIN_REPLY_BYTES + codec::measure_encoding(&refusal.result));
-        self.refusal_reservation.resize_to(sizes.sum()).map_err(C::convert_refusal)
+        self.refusal_reservation
+            .resize_to(refusals.iter().map(measure_refusal).sum())
+            .map_err(C::convert_refusal)
+    }
+
+    /// Takes the refusals for one batch.
+    fn take_refusals(&mut self) -> (Vec<Reply>, Reservation) {
+        let mut batch_bytes = 0;
+        for (index, size_bytes) in self.refusals.iter().map(measure_refusal).enumerate() {
+            if index > 0 && batch_bytes + size_bytes > MAX_BATCH_BYTES {
+                return (
+                    self.refusals.drain(..index).collect(),
+                    self.refusal_reservation.split_off(batch_bytes),
+                );
+            }
+            batch_bytes += size_bytes;
+        }
+        (std::mem::take(&mut self.refusals), self.refusal_reservation.take_all())
     }
 
     /// `previous_database` is that of the batch's previous call. Every thread would otherwise contend for a hot database's.
@@ -585,6 +601,10 @@ impl<C: EncodedCall> Exchange<C> {
     }
 }
 
+fn measure_refusal(refusal: &Reply) -> usize {
+    MIN_REPLY_BYTES + codec::measure_encoding(&refusal.result)
+}
+
 /// Waiting for a renewal would delay the stream's other replies. [`bind_read`] sends the client's retry to the leader.
 fn build_expired_lease_error() -> Unknown {
     let message = "this node cannot rule out that the token was revoked during the read";
@@ -618,7 +638,7 @@ impl<C: EncodedCall> Stream for Exchange<C> {
             }
             this.service.refresh_session(&mut this.session).map_err(C::convert_refusal)?;
             if !this.refusals.is_empty() {
-                break (std::mem::take(&mut this.refusals), this.refusal_reservation.take_all());
+                break this.take_refusals();
             }
             let has_read_batch = this.read_batch(context);
             let (replies, reservation) = this.take_replies(context);

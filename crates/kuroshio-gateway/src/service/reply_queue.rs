@@ -37,7 +37,7 @@ const MAX_SHARED_RESULT_BYTES: usize = 1024;
 /// The memory of a queued result besides its encoding.
 const RESULT_OVERHEAD_BYTES: usize = size_of::<(PendingRequest, QueuedResult)>();
 /// A batch holds one result of any size, or several within this size.
-const MAX_BATCH_BYTES: usize = 128 << 10;
+pub const MAX_BATCH_BYTES: usize = 128 << 10;
 
 /// A request that has no result yet.
 #[derive(Default)]

@@ -26,6 +26,7 @@ mod lost_changes;
 mod lost_replies;
 mod memory;
 mod open_requests;
+mod receive_limit;
 mod reconnection;
 mod refusals;
 mod revocation;
