@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
 use super::admission::{Protocol, is_feed_route};
+use super::half_close::{HalfCloseState, HalfCloseStream, ResponseState};
 use super::incomplete_head::{HeadReader, HeadState, IncompleteHead};
 use super::stall_monitor::monitor_stream;
 use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
@@ -40,10 +41,13 @@ pub async fn serve_http1(
         latest_request: handler.service.identify_sender(&HeaderMap::new(), false),
         body_guard: Arc::default(),
     }));
-    let stream = tokio::io::join(HeadReader::new(reader, state.clone()), writer);
+    let half_close = Arc::<HalfCloseState>::default();
+    let stream = HalfCloseStream::new(HeadReader::new(reader, state.clone()), writer, half_close.clone());
     let stall = Mutex::new(None);
     let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
         slot.attach_to_request(request.extensions_mut());
+        half_close.set_response_state(ResponseState::Pending);
+        request.extensions_mut().insert(half_close.clone());
         let open_call = (request.extensions().get::<Arc<ConnectionSlot>>())
             .filter(|_| !is_feed_route(request.uri().path()))
             .and_then(ConnectionSlot::track_call);
@@ -56,7 +60,7 @@ pub async fn serve_http1(
             }
             Err(refusal) => Err((handler.build_refusal)(Protocol::from_head(&head), refusal)),
         };
-        let (shutdown, state, stall) = (&shutdown, &state, &stall);
+        let (shutdown, state, stall, half_close) = (&shutdown, &state, &stall, &half_close);
         async move {
             let is_admitted = admission.is_ok();
             let mut response = match admission {
@@ -68,6 +72,12 @@ pub async fn serve_http1(
             };
             drop(open_call);
             *stall.lock() = monitor_stream(&mut response);
+            let is_endless = stall.lock().is_some();
+            half_close.set_response_state(if is_endless {
+                ResponseState::Endless
+            } else {
+                ResponseState::Started
+            });
             if shutdown.is_cancelled() || !is_admitted {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -76,6 +86,7 @@ pub async fn serve_http1(
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
+    builder.half_close(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;

@@ -16,8 +16,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 const MAX_UNRESERVED_HEAD_BYTES: usize = 8 << 10;
 /// The decoded form of an HTTP/2 header list with the most fields.
 const MAX_DECODED_FIELD_BYTES: usize = 256 << 10;
-/// `hyper` doubles its buffer, which an idle connection keeps, after each read of its size. This stops it at 16 KiB.
-const MAX_READ_BYTES: u64 = (16 << 10) - 1;
+/// `hyper` doubles its buffer, which an idle connection keeps, after each read of its size. This stops it at 16 KiB,
+/// also with the byte that [`super::half_close::HalfCloseStream`] reads ahead.
+const MAX_READ_BYTES: u64 = (16 << 10) - 2;
 
 /// The progress of the head that is arriving.
 #[derive(Default)]

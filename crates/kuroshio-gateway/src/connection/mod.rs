@@ -9,6 +9,7 @@ mod frame_limiter;
 mod frame_scanner;
 #[cfg(test)]
 mod fuzz_tests;
+mod half_close;
 mod head_rewriter;
 mod header_receipt;
 mod http1;
@@ -43,6 +44,7 @@ pub use self::admission::{
     MAX_UNRESERVED_REPLY_BYTES, Protocol, RequestHandler, ReservedReply, is_feed_route,
 };
 pub use self::client_settings::ClientSettings;
+pub use self::half_close::HalfCloseState;
 pub use self::header_receipt::HeaderReceipt;
 pub use self::padding::StreamFormat;
 pub use self::send_window::SendWindow;

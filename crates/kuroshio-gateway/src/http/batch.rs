@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::future::{Ready, ready};
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::Version;
@@ -28,7 +29,7 @@ use super::data::{IncarnationReply, OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
-use crate::connection::{StreamFormat, UNBUFFERED_HEADER};
+use crate::connection::{HalfCloseState, StreamFormat, UNBUFFERED_HEADER};
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
     MIN_REPLY_BYTES, ParsedBody, ReplyQueue, Reservation, Service, Session, check_escape_bytes,
@@ -39,6 +40,7 @@ const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const EXPECTED_LINE_BYTES: usize = 256;
+const HEARTBEAT: Bytes = Bytes::from_static(b"\n");
 /// All but the first two name an operation.
 const LINE_FIELDS: &[&str] =
     &["database", "incarnation", "commit", "cancel", "lookup", "read", "get_incarnation"];
@@ -54,6 +56,7 @@ pub async fn run_batch(
     State(service): State<Arc<Service>>,
     mut session: Session,
     version: Version,
+    half_close: Option<Extension<Arc<HalfCloseState>>>,
     body: Body,
 ) -> HttpResult {
     session.can_pause_upload = false;
@@ -81,16 +84,21 @@ pub async fn run_batch(
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
     let local_gateway = first_batch.local_gateway;
     let (first_chunks, writer) = match first_batch.replies.is_empty() {
-        true => (wrap_chunk(Bytes::from_static(b"\n")), writer),
+        true => (wrap_chunk(HEARTBEAT), writer),
         false => writer.format_batch(first_batch).await,
     };
     // Later heartbeats are omitted: a client can have thousands of batches that wait for an unreachable shard.
-    let later_chunks = stream::unfold(Some((exchange, writer, reservation)), async |state| {
-        let (mut exchange, mut writer, reservation) = state?;
+    let later_chunks = stream::unfold(Some((exchange, writer, reservation, half_close)), async |state| {
+        let (mut exchange, mut writer, reservation, half_close) = state?;
         Some(match exchange.next().await? {
             Ok(batch) => {
-                let (chunk, writer) = writer.format_batch(batch).await;
-                (chunk, Some((exchange, writer, reservation)))
+                let (chunk, writer) = match &half_close {
+                    Some(state) if batch.replies.is_empty() && state.has_input_ended() => {
+                        (wrap_chunk(HEARTBEAT), writer)
+                    }
+                    _ => writer.format_batch(batch).await,
+                };
+                (chunk, Some((exchange, writer, reservation, half_close)))
             }
             Err(refusal) => {
                 (writer.format_replies(writer.refuse_unanswered(&refusal), reservation, None), None)

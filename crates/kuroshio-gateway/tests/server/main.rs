@@ -14,6 +14,7 @@ mod feed_text;
 mod finality;
 mod finalization;
 mod grpc;
+mod half_close;
 mod harness;
 mod incarnations;
 mod incomplete_heads;
