@@ -507,7 +507,7 @@ paths:
       operationId: rankDatabases
       summary: Ranks the databases by their recent use. It requires monitor access to every database.
       parameters:
-        - {name: search, in: query, schema: {type: string, maxLength: 128}, description: A part of the name. A whole name is listed first.}
+        - {name: search, in: query, schema: {type: string, maxLength: 128}, description: A case-sensitive part of the name. A whole name is listed first.}
         - {name: sort, in: query, schema: {type: string, enum: [cpu, size, traffic, commits, reads, rejections, refusals], default: cpu}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
       responses:
@@ -754,10 +754,12 @@ components:
         refusals_per_s, commit_latency, read_latency, read_replicas]
       properties:
         name: {type: string}
+        home_region: {type: string}
         leader: {type: [string, "null"]}
         used_cores: {type: number}
         size_bytes: {type: integer, format: int64}
         feed_bytes: {type: integer, format: int64}
+        is_size_unknown: {type: boolean, description: Whether both sizes are 0 only because no leader has reported them.}
         traffic_bytes_per_s: {type: number}
         commits_per_s: {type: number}
         reads_per_s: {type: number}

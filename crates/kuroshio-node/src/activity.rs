@@ -65,6 +65,8 @@ struct History {
 /// The use of the databases between two samples of the placement reporter.
 #[derive(Default)]
 pub(crate) struct DatabaseLoads {
+    /// The shards whose databases are empty and idle unless they are in `samples`.
+    pub sampled_shards: Vec<ShardId>,
     pub duration: Duration,
     /// The tenants of the shards that the node leads.
     pub samples: Vec<DatabaseSample>,
@@ -140,8 +142,10 @@ impl Activity {
     /// Takes the samples of all shards that the node leads, and adds the CPU time of each database's own jobs to them.
     pub fn record_database_samples<'a>(&self, shards: impl Iterator<Item = &'a mut ShardSample>) {
         let mut cpu_times = std::mem::take(&mut *self.database_cpu_times.lock());
-        let (mut samples, mut largest_samples) = (Vec::new(), BTreeMap::new());
+        let (mut samples, mut largest_samples, mut sampled_shards) =
+            (Vec::new(), BTreeMap::new(), Vec::new());
         for shard in shards {
+            sampled_shards.push(shard.shard);
             for sample in &mut shard.databases {
                 sample.cpu_us += cpu_times.remove(&sample.database).unwrap_or_default().as_micros() as u64;
             }
@@ -153,9 +157,13 @@ impl Activity {
         let (now, mut loads) = (Instant::now(), self.database_loads.lock());
         let sizes = DatabaseLoads { largest_samples, end_time: Some(now), ..Default::default() };
         *loads = Arc::new(match loads.end_time {
-            Some(start_time) => {
-                DatabaseLoads { duration: now - start_time, samples, other_cpu_times: cpu_times, ..sizes }
-            }
+            Some(start_time) => DatabaseLoads {
+                duration: now - start_time,
+                samples,
+                sampled_shards,
+                other_cpu_times: cpu_times,
+                ..sizes
+            },
             // The first samples cover an unknown duration.
             None => sizes,
         });

@@ -102,6 +102,8 @@ pub struct DatabaseRanking {
 pub struct RankedDatabase {
     /// Its name.
     pub name: String,
+    /// The name of its home region.
+    pub home_region: String,
     /// The name of the node that leads its shard.
     pub leader: Option<String>,
     /// The CPU time per second of its leader, its read replicas and its reads on followers.
@@ -110,6 +112,8 @@ pub struct RankedDatabase {
     pub size_bytes: u64,
     /// The size of its retained feed.
     pub feed_bytes: u64,
+    /// Whether both sizes are 0 only because no leader has reported them.
+    pub is_size_unknown: bool,
     /// The size of its commits, reads and their results per second.
     pub traffic_bytes_per_s: f64,
     /// The rate of `committed` outcomes.
@@ -138,7 +142,7 @@ pub struct LatencyPercentiles {
 }
 
 impl RankedDatabase {
-    fn new(name: &str, usage: DatabaseUsage) -> Self {
+    fn new(name: &str, home_region: String, usage: DatabaseUsage) -> Self {
         let find_percentiles = |counts: &LatencyCounts| {
             Some(LatencyPercentiles {
                 p50_ms: counts.find_quantile_ms(0.5)?,
@@ -147,6 +151,8 @@ impl RankedDatabase {
         };
         Self {
             name: name.to_owned(),
+            home_region,
+            is_size_unknown: usage.is_size_unknown(),
             leader: usage.leader,
             used_cores: usage.used_cores,
             size_bytes: usage.size_bytes,
@@ -184,20 +190,20 @@ impl Node {
         let answers = self.ask_nodes(nodes, SurveyQuery::Usages(routes)).await;
         let missing_nodes = topology.nodes.keys().filter(|node| !answers.contains_key(node));
         let unreachable_nodes = missing_nodes.map(|&node| topology.get_node_name(node)).collect();
-        let mut rows =
-            Vec::from_iter(records.iter().map(|record| (&record.name[..], DatabaseUsage::default())));
+        let mut rows = Vec::from_iter(records.iter().map(|record| (record, DatabaseUsage::default())));
         for answer in answers.into_values() {
             let SurveyAnswer::Usages(usages) = answer else { continue };
             rows.iter_mut().zip(usages).for_each(|((_, total), usage)| total.add_usage(usage));
         }
         rows.sort_by(|first, second| {
             query.compare_rows(
-                (first.0, query.sort.get_value(&first.1)),
-                (second.0, query.sort.get_value(&second.1)),
+                (&first.0.name, query.sort.get_value(&first.1)),
+                (&second.0.name, query.sort.get_value(&second.1)),
             )
         });
-        let databases =
-            rows.into_iter().take(query.limit).map(|(name, usage)| RankedDatabase::new(name, usage));
+        let databases = rows.into_iter().take(query.limit).map(|(record, usage)| {
+            RankedDatabase::new(&record.name, topology.get_region_name(record.home_region), usage)
+        });
         DatabaseRanking { databases: databases.collect(), match_count, unreachable_nodes }
     }
 
@@ -243,12 +249,15 @@ impl Node {
     /// Returns this node's share of each of `routes`.
     pub(crate) fn list_usages(&self, routes: &[Route]) -> Vec<DatabaseUsage> {
         let ids = HashSet::from_iter(routes.iter().map(|route| route.database));
+        // Fetched first, so that `usages` has the samples of these shards.
+        let loads = self.activity.get_database_loads();
         let mut usages = self.activity.sum_usages(|database| ids.contains(&database), true);
         let topology = self.get_catalog().get_topology();
         let build_usage = |&route: &Route| {
             let read_replicas =
                 self.update_core(|core, now, outputs| core.list_read_replicas(now, route, outputs));
             DatabaseUsage {
+                is_sample_missing: !loads.sampled_shards.contains(&route.shard),
                 leader: read_replicas.is_some().then(|| self.config.name.clone()),
                 read_replicas: read_replicas
                     .into_iter()

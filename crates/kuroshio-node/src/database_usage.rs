@@ -61,6 +61,8 @@ pub(crate) struct DatabaseUsage {
     pub feed_bytes: u64,
     pub leader: Option<String>,
     pub read_replicas: Vec<String>,
+    /// Whether `leader` has not sampled its shard yet.
+    pub is_sample_missing: bool,
 }
 
 impl DatabaseUsage {
@@ -78,7 +80,13 @@ impl DatabaseUsage {
         self.feed_bytes = self.feed_bytes.max(other.feed_bytes);
         if other.leader.is_some() {
             (self.leader, self.read_replicas) = (other.leader, other.read_replicas);
+            self.is_sample_missing = other.is_sample_missing;
         }
+    }
+
+    /// Returns whether the sizes are 0 only because no node has reported them.
+    pub fn is_size_unknown(&self) -> bool {
+        self.size_bytes + self.feed_bytes == 0 && (self.leader.is_none() || self.is_sample_missing)
     }
 }
 

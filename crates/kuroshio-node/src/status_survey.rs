@@ -1,8 +1,8 @@
 //! Collects the status of every node, and the use of the databases, over the links between nodes.
 //!
 //! A survey sends one query to each node and waits for the answers. It involves no shard, so it also works when no
-//! quorum exists. One survey of each kind runs at a time and its result is reused briefly, so the cost does not grow with
-//! the number of viewers, and is zero without any.
+//! quorum exists. Equal requests share one survey and its result is reused briefly, so the cost grows only with
+//! the number of different searches, and is zero without any.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use kuroshio_proto::{DatabaseId, NodeId, Route};
 use kuroshio_routing::ServiceId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 use crate::database_ranking::{DatabaseRanking, RankingQuery};
@@ -23,6 +23,8 @@ use crate::status::{ClusterStatus, NodeAnswer, NodeStatus};
 /// Covers a handshake and a round trip to the most distant region.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
+/// The concurrent surveys of one kind. A ranking makes every node pass over all databases.
+const MAX_SURVEY_COUNT: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum SurveyQuery {
@@ -45,25 +47,47 @@ enum SurveyMessage {
     Answer(u64, SurveyAnswer),
 }
 
-/// The last result, with its parameters and its expiry. The lock is held during a survey.
-struct ResultCache<P, T>(tokio::sync::Mutex<Option<(P, Arc<T>, Instant)>>);
+/// A result with its expiry. The lock is held during its survey.
+type CacheEntry<T> = Arc<tokio::sync::Mutex<Option<(Arc<T>, Instant)>>>;
+
+/// The recent results and the running surveys, by their parameters.
+struct ResultCache<P, T> {
+    entries: Mutex<Vec<(P, CacheEntry<T>)>>,
+    survey_permits: Semaphore,
+}
 
 impl<P, T> Default for ResultCache<P, T> {
     fn default() -> Self {
-        Self(Default::default())
+        Self { entries: Mutex::default(), survey_permits: Semaphore::new(MAX_SURVEY_COUNT) }
     }
 }
 
+fn get_current_result<T>(entry: &Option<(Arc<T>, Instant)>) -> Option<Arc<T>> {
+    entry.as_ref().filter(|(_, expiry)| Instant::now() < *expiry).map(|(result, _)| result.clone())
+}
+
 impl<P: PartialEq, T> ResultCache<P, T> {
+    /// Returns the entry of `parameters`, and removes those that have neither a caller nor a current result.
+    fn get_entry(&self, parameters: P) -> CacheEntry<T> {
+        let mut entries = self.entries.lock();
+        entries.retain_mut(|(_, entry)| {
+            Arc::get_mut(entry).is_none_or(|entry| get_current_result(entry.get_mut()).is_some())
+        });
+        let index = entries.iter().position(|entry| entry.0 == parameters).unwrap_or_else(|| {
+            entries.push((parameters, CacheEntry::default()));
+            entries.len() - 1
+        });
+        entries[index].1.clone()
+    }
+
     async fn fetch_result(&self, parameters: P, survey: impl Future<Output = T>) -> Arc<T> {
-        let mut entry = self.0.lock().await;
-        if let Some((_, result, _)) =
-            entry.as_ref().filter(|entry| entry.0 == parameters && Instant::now() < entry.2)
-        {
-            return result.clone();
+        let mut entry = self.get_entry(parameters).lock_owned().await;
+        if let Some(result) = get_current_result(&entry) {
+            return result;
         }
+        let _permit = self.survey_permits.acquire().await.expect("the semaphore is never closed");
         let result = Arc::new(survey.await);
-        *entry = Some((parameters, result.clone(), Instant::now() + RESULT_LIFETIME));
+        *entry = Some((result.clone(), Instant::now() + RESULT_LIFETIME));
         result
     }
 }
@@ -176,5 +200,31 @@ impl Node {
         }
         let payload = serde_json::to_vec(&message).expect("every map key is a string or an integer");
         self.send_service_message(peer, ServiceId::Status, &payload);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn different_surveys_run_concurrently_and_equal_ones_share_a_result() {
+        let (cache, start_time, survey_count) = (ResultCache::default(), Instant::now(), Mutex::new(0));
+        let fetch_result = |parameter: usize| {
+            let survey_count = &survey_count;
+            cache.fetch_result(parameter, async move {
+                *survey_count.lock() += 1;
+                tokio::time::sleep(ANSWER_TIMEOUT).await;
+                parameter
+            })
+        };
+        let results = join_all((0..12).map(|index| fetch_result(index % 6))).await;
+        assert!(results.iter().enumerate().all(|(index, result)| **result == index % 6));
+        assert_eq!((start_time.elapsed(), *survey_count.lock()), (ANSWER_TIMEOUT, 6));
+        tokio::time::sleep(RESULT_LIFETIME).await;
+        fetch_result(0).await;
+        assert_eq!((cache.entries.lock().len(), *survey_count.lock()), (1, 7));
     }
 }

@@ -76,6 +76,11 @@ struct StatusOutput {
     database_ranking: Option<DatabaseRanking>,
 }
 
+/// Does not round a low rate to 0.
+fn format_rate(rate: f64) -> String {
+    format!("{rate:.*}", usize::from(rate > 0.0 && rate < 10.0))
+}
+
 fn build_row(node: &NodeAnswer) -> Vec<String> {
     let mut row = vec![node.name.clone(), node.region.clone()];
     let Some(status) = &node.status else { return [row, vec!["unreachable".into()]].concat() };
@@ -88,7 +93,7 @@ fn build_row(node: &NodeAnswer) -> Vec<String> {
         state.into(),
         status.replicas.iter().filter(|replica| replica.role == "leader").count().to_string(),
         status.replicas.len().to_string(),
-        format!("{:.0}", status.latencies.iter().fold(0.0, |sum, latency| sum + latency.commits_per_s)),
+        format_rate(status.latencies.iter().fold(0.0, |sum, latency| sum + latency.commits_per_s)),
         format!("{:.2}", status.used_cores),
         (status.memory_bytes >> 20).to_string(),
         format!("{:.1}", status.disk.free_bytes as f64 / f64::from(1 << 30)),
@@ -106,11 +111,14 @@ fn build_database_row(database: &RankedDatabase) -> Vec<String> {
         database.name.clone(),
         database.leader.clone().unwrap_or("-".into()),
         format!("{:.3}", database.used_cores),
-        format!("{:.1}", database.size_bytes as f64 / f64::from(1 << 20)),
+        match database.is_size_unknown {
+            true => "unknown".into(),
+            false => format!("{:.1}", database.size_bytes as f64 / f64::from(1 << 20)),
+        },
         format!("{:.0}", database.traffic_bytes_per_s / 1024.0),
-        format!("{:.0}", database.commits_per_s),
+        format_rate(database.commits_per_s),
         format_p99(database.commit_latency),
-        format!("{:.0}", database.reads_per_s),
+        format_rate(database.reads_per_s),
         format_p99(database.read_latency),
         format!("{:.1}", database.rejections_per_s),
         format!("{:.1}", database.refusals_per_s),

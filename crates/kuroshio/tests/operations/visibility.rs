@@ -132,10 +132,15 @@ async fn status_page_shows_the_live_cluster_in_chromium() {
             ("NODE_URL", url),
             ("VIEWER_TOKEN", &viewer_token),
             ("TENANT_TOKEN", &tenant_token),
+            ("ADMIN_TOKEN", &cluster.file.admin_token),
             ("US_WEST_3_PID", &cluster.get_node("us-west-3").pid.unwrap().to_string()),
         ]);
     assert_success(&command.output().await.unwrap());
     load.verify_counter(&database).await;
+
+    let paused_names = ["us-east-2", "us-east-3", "us-west-1", "us-west-2"];
+    let paused_pids = paused_names.map(|name| cluster.get_node(name).pid.unwrap().to_string());
+    assert_success(&command.env("PAUSED_PIDS", paused_pids.join(" ")).output().await.unwrap());
 }
 
 #[tokio::test]

@@ -8,10 +8,13 @@ const SEARCH_DELAY_MS = 250;
 const TOKEN_KEY = "kuroshio-token";
 
 const main = document.querySelector("main");
+/** The time at which the shown status arrived. */
+let renderedAtMs = 0;
 const getElement = (id) => document.getElementById(id);
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 const findMaximum = (items, getValue) => Math.max(0, ...items.map(getValue));
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+const formatRate = (rate) => (rate > 0 && rate < 10 ? rate.toFixed(1) : formatCount(rate));
 const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 const formatMilliseconds = (ms) => `${ms.toFixed(1)} ms`;
 
@@ -25,6 +28,20 @@ function createElement(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
   element.append(...children);
   return element;
+}
+
+/** Replaces the children of `element`. Text that is selected in one of their text nodes stays selected. */
+function replaceContent(element, children) {
+  const selection = getSelection();
+  const selectedText = selection.toString().trim();
+  const startNode = selectedText && selection.getRangeAt(0).startContainer;
+  const nodeText = startNode && element.contains(startNode) && startNode.textContent;
+  element.replaceChildren(...children);
+  if (!nodeText || !nodeText.includes(selectedText)) return;
+  const [walker, offset] = [document.createTreeWalker(element, NodeFilter.SHOW_TEXT), nodeText.indexOf(selectedText)];
+  for (let node; (node = walker.nextNode()); ) {
+    if (node.data === nodeText) return selection.setBaseAndExtent(node, offset, node, offset + selectedText.length);
+  }
 }
 
 const createState = (isHealthy, text) => createElement("span", isHealthy ? "healthy" : "unhealthy", text);
@@ -45,7 +62,7 @@ function renderTable(id, rows, columns, emptyText) {
     createElement("tr", "", ...columns.map((column) => createElement(tag, column[1], getContent(column) ?? "–")));
   const head = createElement("thead", "", createRow("th", ([heading]) => heading));
   const body = createElement("tbody", "", ...rows.map((row) => createRow("td", ([, , getCell]) => getCell(row))));
-  getElement(id).replaceChildren(...(rows.length > 0 ? [head, body] : [createElement("caption", "muted", emptyText)]));
+  replaceContent(getElement(id), rows.length > 0 ? [head, body] : [createElement("caption", "muted", emptyText)]);
 }
 
 /** Returns the elements of `field` in the statuses of the nodes in `from` that concern the region `to`. */
@@ -74,9 +91,9 @@ function renderSummary({ regions, nodes }, routes) {
   const remoteRoutes = routes.filter((route) => route.from !== route.to);
   const excessMs = findMaximum(remoteRoutes, (route) => route.p99Ms - route.rttMs);
   const figures = {
-    "Commits per second": formatCount(sumCommitRates(nodes)),
+    "Commits per second": formatRate(sumCommitRates(nodes)),
     "Rejected / refused per second": ["rejections_per_s", "refusals_per_s"]
-      .map((field) => formatCount(sumValues(nodes, (node) => node.status?.[field] ?? 0)))
+      .map((field) => formatRate(sumValues(nodes, (node) => node.status?.[field] ?? 0)))
       .join(" / "),
     "Worst remote p99 minus RTT": remoteRoutes.length > 0 ? formatMilliseconds(excessMs) : "–",
     "Nodes ready": formatReadyCount(nodes),
@@ -95,7 +112,7 @@ function renderLatencies(routes) {
   renderTable("latencies", routes, [
     ["Client region", "", (route) => route.from],
     ["Home region", "", (route) => route.to],
-    ["Commits/s", "number", (route) => formatCount(route.rate)],
+    ["Commits/s", "number", (route) => formatRate(route.rate)],
     ["RTT", "number", (route) => (route.from === route.to ? null : formatMilliseconds(route.rttMs))],
     ["p50", "number", (route) => formatMilliseconds(route.p50Ms)],
     ["p99", "number", (route) => formatMilliseconds(route.p99Ms)],
@@ -110,7 +127,7 @@ function renderRegions({ regions, nodes }) {
     ["Region", "", (region) => region.name],
     ["Nodes ready", "", (region) => createState(region.nodes.every(isNodeReady), formatReadyCount(region.nodes))],
     ["Leaders", "number", (region) => formatCount(sumValues(region.nodes, countLeaders))],
-    ["Clients’ commits/s", "number", (region) => formatCount(sumCommitRates(region.nodes))],
+    ["Clients’ commits/s", "number", (region) => formatRate(sumCommitRates(region.nodes))],
   ]);
 }
 
@@ -127,7 +144,18 @@ function renderLinks({ regions, nodes }) {
   renderTable("links", regions, [["", "", (region) => region.name], ...columns]);
 }
 
-function renderDatabases({ databases, match_count, unreachable_nodes }) {
+function clearDatabases(message) {
+  for (const id of ["database-count", "database-note"]) getElement(id).replaceChildren();
+  renderTable("databases", [], [], message);
+}
+
+function renderDatabases({ databases, match_count, unreachable_nodes }, { search, sort }) {
+  const isNameMissing = search && databases[0]?.name !== search;
+  const canOmitSizes = unreachable_nodes.length > 0 || databases.some((database) => database.is_size_unknown);
+  getElement("database-note").textContent = [
+    isNameMissing ? `No database is named “${search}”. The search is case-sensitive.` : "",
+    sort === "size" && canOmitSizes ? "A database without a leader has an unknown size, and ranks last." : "",
+  ].join(" ").trim();
   const omission = unreachable_nodes.length > 0 ? `; nodes without an answer: ${unreachable_nodes.length}` : "";
   getElement("database-count").textContent = `${databases.length} of ${formatCount(match_count)}${omission}`;
   const maximumCores = findMaximum(databases, (database) => database.used_cores) || 1;
@@ -137,15 +165,16 @@ function renderDatabases({ databases, match_count, unreachable_nodes }) {
     ["Leader", "", (database) => database.leader],
     ["CPU cores", "number", (database) => database.used_cores.toFixed(3)],
     ["", "", (database) => createBars({ rate: database.used_cores }, maximumCores)],
-    ["Size", "number", (database) => formatBytes(database.size_bytes)],
+    ["Size", "number", (database) => (database.is_size_unknown ? "unknown" : formatBytes(database.size_bytes))],
     ["Traffic/s", "number", (database) => formatBytes(database.traffic_bytes_per_s)],
-    ["Commits/s", "number", (database) => formatCount(database.commits_per_s)],
+    ["Commits/s", "number", (database) => formatRate(database.commits_per_s)],
     ["p50 / p99", "number", (database) => formatLatency(database.commit_latency)],
-    ["Reads/s", "number", (database) => formatCount(database.reads_per_s)],
+    ["Reads/s", "number", (database) => formatRate(database.reads_per_s)],
     ["p50 / p99", "number", (database) => formatLatency(database.read_latency)],
     ["Rejected/s", "number", (database) => database.rejections_per_s.toFixed(1)],
     ["Refused/s", "number", (database) => database.refusals_per_s.toFixed(1)],
     ["Read replicas", "number", (database) => formatCount(database.read_replicas.length)],
+    ["Home region", "", (database) => database.home_region],
   ], "No database was found.");
 }
 
@@ -158,7 +187,7 @@ function renderNodes({ nodes }) {
     ["Zone", "", (node) => node.status?.zone],
     ["State", "", (node) => createState(isNodeReady(node), describeState(node))],
     ["Leaders / replicas", "number", formatStatus((status, node) => `${countLeaders(node)} / ${status.replicas.length}`)],
-    ["Clients’ commits/s", "number", formatStatus((_, node) => formatCount(sumCommitRates([node])))],
+    ["Clients’ commits/s", "number", formatStatus((_, node) => formatRate(sumCommitRates([node])))],
     ["CPU cores", "number", formatStatus((status) => status.used_cores.toFixed(2))],
     ["Memory", "number", formatStatus((status) => formatBytes(status.memory_bytes))],
     ["Disk free", "number", formatStatus((status) => formatBytes(status.disk.free_bytes))],
@@ -172,13 +201,28 @@ function renderCluster(cluster) {
   getElement("health").replaceChildren(createState(problems.length === 0, healthText));
   getElement("source").textContent = `${location.host} · ${new Date().toLocaleTimeString("en-GB")}`;
   for (const id of ["problems", "notices"]) {
-    getElement(id).replaceChildren(...cluster[id].map((message) => createElement("li", "", message)));
+    replaceContent(getElement(id), cluster[id].map((message) => createElement("li", "", message)));
   }
   const routes = listRoutes(cluster);
   renderSummary(cluster, routes);
   renderLatencies(routes);
   for (const render of [renderRegions, renderLinks, renderNodes]) render(cluster);
   main.hidden = false;
+  renderedAtMs = Date.now();
+}
+
+function renderAge() {
+  const ageS = Math.round((Date.now() - renderedAtMs) / 1000);
+  const textContent = `The figures and states below are outdated: they arrived ${formatCount(ageS)} s ago.`;
+  Object.assign(getElement("age"), { textContent, hidden: main.hidden || getElement("error").hidden });
+}
+
+/** Returns the message of a refusal, with readable times. */
+function describeRefusal({ status }, { message }) {
+  const formatExpiry = (_, timeMs) =>
+    `expired on ${new Date(Number(timeMs)).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`;
+  const advice = status === 503 ? ". Sign in with the admin token, which needs no quorum." : "";
+  return message.replace(/(?:has )?passed its expires_at_ms (\d+)/, formatExpiry) + advice;
 }
 
 /** Shows `message`, and marks the figures as outdated while there is one. */
@@ -186,6 +230,7 @@ function setError(message) {
   Object.assign(getElement("error"), { textContent: message, hidden: !message });
   main.classList.toggle("stale", Boolean(message));
   if (message) getElement("health").replaceChildren();
+  renderAge();
 }
 
 let polling = new AbortController();
@@ -201,31 +246,33 @@ async function pollDatabases(delayMs) {
   databasePolling.abort();
   databasePolling = new AbortController();
   const [{ signal }, token] = [databasePolling, sessionStorage.getItem(TOKEN_KEY)];
-  const query = new URLSearchParams({ search: getElement("search").value.trim(), sort: getElement("sort").value });
+  const query = { search: getElement("search").value.trim(), sort: getElement("sort").value };
+  clearDatabases("Ranking the databases…");
   for (await sleepFor(delayMs); token && !signal.aborted; await sleepFor(POLL_INTERVAL_MS)) {
     try {
-      const response = await sendRequest(`v1/cluster/databases/status?${query}`, token, signal);
+      const response = await sendRequest(`v1/cluster/databases/status?${new URLSearchParams(query)}`, token, signal);
       const body = await response.json();
-      if (!response.ok) throw new Error(body.message);
-      renderDatabases(body);
+      if (!response.ok) throw new Error(describeRefusal(response, body));
+      renderDatabases(body, query);
     } catch (error) {
       if (signal.aborted) return;
-      getElement("database-count").textContent = "";
-      renderTable("databases", [], [], `Cannot rank the databases: ${error.message}`);
+      clearDatabases(`Cannot rank the databases: ${error.message}`);
     }
   }
 }
 
 async function pollStatus(token, signal) {
   while (!signal.aborted) {
-    const markOverdue = () => signal.aborted || setError(`${location.host} has not answered within ${OVERDUE_REPLY_MS} ms.`);
+    // The error of the previous request is more specific.
+    const markOverdue = () =>
+      signal.aborted || !getElement("error").hidden || setError(`${location.host} has not answered within ${OVERDUE_REPLY_MS} ms.`);
     const overdueTimer = setTimeout(markOverdue, OVERDUE_REPLY_MS);
     try {
       const response = await sendRequest("v1/cluster/status", token, signal);
       const body = await response.json();
       if (response.ok) renderCluster(body);
       if (response.status === 401 || response.status === 403) setToken("");
-      setError(response.ok ? "" : body.message);
+      setError(response.ok ? "" : describeRefusal(response, body));
     } catch (error) {
       if (!signal.aborted) setError(`Cannot get the status from ${location.host}: ${error.message}`);
     }
@@ -258,4 +305,5 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("sign-out").addEventListener("click", () => setToken(""));
 for (const id of ["search", "sort"]) getElement(id).addEventListener("input", () => pollDatabases(SEARCH_DELAY_MS));
+setInterval(renderAge, 1000);
 setToken(sessionStorage.getItem(TOKEN_KEY) ?? "");
