@@ -73,7 +73,7 @@ impl Context {
 
     /// Returns whether a commit would be on one disk, although the shard is meant to have several.
     pub fn lacks_second_voter(&self) -> bool {
-        self.membership.voters.len() == 1 && (self.requires_second_voter || self.membership.target.len() > 1)
+        self.membership.lacks_second_voter(self.requires_second_voter)
     }
 
     pub fn list_member_nodes(&self) -> Vec<NodeId> {

@@ -4,8 +4,9 @@
 //! the predecessor and an entry of its own term. So committed memberships have increasing versions, and a log holds at
 //! most one uncommitted one. The only other author of a membership is the survivor of a lost quorum (`recovery::survivor`).
 //!
-//! The high half of a version is its *generation*. An override that leaves one voter skips a random number of generations, so
-//! a membership of another generation may be of another history (`recovery::live_quorum`).
+//! The high half of a version is its *generation*. The history of an override's sole voter begins one with the first membership
+//! that may acknowledge commits, so a membership of another generation may be of another history (`recovery::live_quorum`).
+//! From its highest bit, a generation consists of the number of its ancestors, the tag of its parent, and its own random tag.
 //!
 //! The quorums of consecutive memberships intersect: either they differ by at most one voter, or one of them is joint.
 //! A quorum of a joint membership is a majority of its predecessor's voters together with a majority of its target, and
@@ -14,7 +15,6 @@
 mod encoding;
 
 use kuroshio_proto::NodeId;
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// The largest number of nodes in a target membership.
@@ -23,8 +23,8 @@ pub(crate) const MAX_TARGET_COUNT: usize = 9;
 /// `recovery::survivor` does not apply to it.
 const MIN_JOINT_VOTER_COUNT: usize = 3;
 const VERSIONS_PER_GENERATION: u64 = 1 << 32;
-/// The most generations that one override skips.
-const MAX_SKIPPED_GENERATION_COUNT: u64 = 4096;
+const GENERATION_TAG_COUNT: u64 = 1 << 11;
+const MAX_GENERATION_DEPTH: u64 = 510;
 /// Marks the versions of a history that had a quorum when it learned of a later generation with several voters.
 const CONTESTED_FLAG: u64 = 1 << 31;
 
@@ -67,15 +67,37 @@ impl Membership {
         self.version & CONTESTED_FLAG != 0
     }
 
-    /// Returns the version of the membership with which an override leaves this history.
-    pub fn draw_override_version(&self, random: &mut impl Rng) -> u64 {
-        (self.get_generation() + random.random_range(2..=MAX_SKIPPED_GENERATION_COUNT))
-            * VERSIONS_PER_GENERATION
+    /// Returns the lowest of the `GENERATION_TAG_COUNT` children of this generation.
+    fn find_first_child_generation(&self) -> Option<u64> {
+        let generation = self.get_generation();
+        let (depth, tag) = (generation / GENERATION_TAG_COUNT.pow(2), generation % GENERATION_TAG_COUNT);
+        (depth < MAX_GENERATION_DEPTH)
+            .then(|| ((depth + 1) * GENERATION_TAG_COUNT + tag) * GENERATION_TAG_COUNT)
     }
 
-    /// Returns a version of this history that exceeds those of the generation of `other`.
-    pub fn compute_superseding_version(&self, other: &Self) -> u64 {
-        (other.get_generation() + 1) * VERSIONS_PER_GENERATION + (self.version & CONTESTED_FLAG)
+    /// Moves the version to the child generation that `random_number` selects.
+    pub fn begin_generation(&mut self, random_number: u64) {
+        if let Some(first_child) = self.find_first_child_generation() {
+            self.version = (first_child + random_number % GENERATION_TAG_COUNT) * VERSIONS_PER_GENERATION;
+        }
+    }
+
+    /// Returns whether the generation of `later`, which is higher, is known to descend from this one.
+    pub fn is_known_ancestor_of(&self, later: &Self) -> bool {
+        let first_sibling = later.get_generation() / GENERATION_TAG_COUNT * GENERATION_TAG_COUNT;
+        self.get_generation() == 0 || self.find_first_child_generation() == Some(first_sibling)
+    }
+
+    /// Returns whether a commit would be on one disk, although the target or `requires_second_voter` asks for several.
+    pub fn lacks_second_voter(&self, requires_second_voter: bool) -> bool {
+        self.voters.len() == 1 && (requires_second_voter || self.target.len() > 1)
+    }
+
+    /// Returns whether an override may separate this membership from `later`, whose history may then lack entries of this one.
+    fn may_diverge_from(&self, later: &Self) -> bool {
+        self.get_generation() != later.get_generation()
+            || (later.lacks_second_voter(false) && self.voters != later.voters)
+            || (self.lacks_second_voter(false) && !later.has_voter(self.voters[0].id))
     }
 
     pub fn compute_contested_version(&self) -> u64 {
@@ -229,7 +251,7 @@ pub(crate) struct MembershipHistory {
     pub committed: Membership,
     /// The log index and the content of a newer membership.
     pub pending: Option<(u64, Membership)>,
-    /// The last membership of the history of the log and the store, if `committed` is of a later generation whose leader
+    /// The last membership of the history of the log and the store, if `committed` may be of another history whose leader
     /// has not accepted them. The store records this one, so a start finds it again.
     pub overridden: Option<Membership>,
 }
@@ -264,7 +286,7 @@ impl MembershipHistory {
         if membership.version > self.committed.version {
             self.pending.take_if(|(_, pending)| pending.version <= membership.version);
             let previous = std::mem::replace(&mut self.committed, membership);
-            if previous.get_generation() != self.committed.get_generation() {
+            if previous.may_diverge_from(&self.committed) {
                 self.overridden.get_or_insert(previous);
             }
         }

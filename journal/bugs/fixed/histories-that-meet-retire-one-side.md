@@ -11,4 +11,5 @@ Found by reading the code, during the fix of [two histories that both served](re
 - **Rejected:** Comparing the terms of senders. A tombstone passes a membership on with term 0, and a recovery adopts the terms of others. A new field of the membership would protect nothing before `cluster finalize`.
 - **Costs:** An absent node that returns with a commit that the shard lacks stays unready until it is erased; before, a snapshot could replace its data. Below cluster version 8, so does one without such a commit whose replica has moved. The confirmation is a new message.
 - **Limits:** Nodes of `3fea47d4` still yield. An earlier history that has no leader at the first contact ends, although its data stays on the disks.
+- **Later:** The random skip caused [two regressions](generation-of-a-sole-voter-retires-commits.md). A generation now begins with the second voter.
 - **Tests:** The replica's `separate_histories.rs`.

@@ -87,10 +87,11 @@ impl Leader {
         }
     }
 
-    /// Removes the voters of the override's `membership`. If that `has_sole_voter`, this history supersedes it.
-    pub fn reject_override(&mut self, context: &Context, membership: &Membership, has_sole_voter: bool) {
-        let version = match has_sole_voter {
-            true => context.membership.compute_superseding_version(membership),
+    /// Removes the voters of the override's `membership`. In this generation it has acknowledged no commit, so this history
+    /// supersedes it.
+    pub fn reject_override(&mut self, context: &Context, membership: &Membership) {
+        let version = match membership.get_generation() == context.membership.get_generation() {
+            true => membership.version + 1,
             false => context.membership.compute_contested_version(),
         };
         if context.membership.version.max(self.reconfiguration.minimum_version) < version {
@@ -195,6 +196,14 @@ impl Leader {
         }
         if let Some(mut membership) = self.plan_change(context) {
             membership.version += 1;
+            // Every override leaves a term gap. The size of that gap and the id of a promoted learner are random.
+            if context.lacks_second_voter()
+                && !membership.lacks_second_voter(context.requires_second_voter)
+                && !context.store.term_gaps.is_empty()
+            {
+                let ids = membership.voters.iter().map(|voter| voter.id);
+                membership.begin_generation(ids.fold(context.raft.term, u64::wrapping_add));
+            }
             tracing::info!(shard = %context.config.shard, ?membership, "proposing a membership");
             context.metrics.membership_change_count += 1;
             context.propose_entry(Entry::from_membership(context.raft.term, &membership));

@@ -29,13 +29,15 @@ pub(super) struct Lifecycle {
     /// The nodes that the host named or that sent a message, oldest first.
     peers: Vec<NodeId>,
     query_us: u64,
+    /// The membership of the last invitation that matched the committed version.
+    invitation: Option<Membership>,
     /// Whether the log or the store holds anything of the shard, apart from a tombstone.
     pub has_stored_data: bool,
 }
 
 impl Lifecycle {
     pub fn new(peers: &[NodeId], has_stored_data: bool) -> Self {
-        Self { peers: peers.to_vec(), query_us: 0, has_stored_data }
+        Self { peers: peers.to_vec(), query_us: 0, invitation: None, has_stored_data }
     }
 
     pub fn record_peer(&mut self, node: NodeId) {
@@ -60,10 +62,16 @@ impl Replica {
             return self.context.send_membership_notice(sender.node, false);
         }
         let first_version = membership.version + 1;
-        self.adopt_membership(membership);
+        self.adopt_membership(membership.clone());
         self.drop_retired_identity();
         if is_invitation && first_version == self.context.history.committed.version + 1 {
-            if self.identity.first_version.is_none() && self.handover.is_none() {
+            // The sole voters of two overrides may have equal versions, and must not both add one id.
+            let has_other_invitation = self.identity.first_version == Some(first_version)
+                && self.lifecycle.invitation.as_ref().is_some_and(|previous| {
+                    previous.version == membership.version && *previous != membership
+                });
+            self.lifecycle.invitation = Some(membership);
+            if has_other_invitation || (self.identity.first_version.is_none() && self.handover.is_none()) {
                 self.context.metrics.admission_count += 1;
                 self.replace_identity(Some(first_version));
             }

@@ -13,6 +13,7 @@ mod overload;
 mod paused_snapshots;
 mod quiescence;
 mod random_faults;
+mod repeated_overrides;
 mod replication;
 mod restarts;
 mod saturation;

@@ -131,3 +131,18 @@ fn overridden_replica_is_deleted_once_the_leader_has_confirmed_its_log() {
     enable_history_queries(&mut cluster, 0);
     cluster.wait_until(|cluster| cluster.list_store_items(0).is_empty());
 }
+
+/// A replica without a leader adopts a higher version, as every replica of protocol version 7 does.
+#[test]
+fn sole_voter_has_no_higher_version_than_a_quorum_that_has_removed_it() {
+    let mut cluster = override_beside_a_live_quorum(3, 15 * SECOND, |_| {});
+    cluster.power_off(1);
+    cluster.run_for(10 * SECOND);
+    cluster.blocked_links.clear();
+    cluster.run_for(10 * SECOND);
+    assert!(!cluster.get_status(0).lacks_vote, "a voter with acknowledged commits was retired");
+    cluster.start_node(1);
+    cluster.wait_until_ready(&[0, 1]);
+    cluster.wait_until(|cluster| cluster.get_status(2).retains_overridden_data);
+    assert_eq!(cluster.commit_once().0.get_sequence(), 11);
+}

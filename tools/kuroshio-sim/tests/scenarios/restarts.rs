@@ -289,11 +289,10 @@ fn learner_that_lacks_its_promotion_commits_nothing() {
     scenario.finish();
 }
 
-#[test]
-fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
-    // From cluster version 8, B would relay the recovery of C.
+/// Returns a shard whose survivor B has 5 commits. The promoted learner C has 10, and has restarted without a link to A.
+fn restart_promoted_learner(cluster_version: ProtocolVersion) -> Scenario {
     let mut scenario =
-        remove_third_voter(Scenario::start(|setup| setup.set_cluster_version(ProtocolVersion::FIRST)));
+        remove_third_voter(Scenario::start(|setup| setup.set_cluster_version(cluster_version)));
     scenario.simulation.start_node(C);
     scenario.wait_for_status(B, |status| status.members.contains(&C));
     scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);
@@ -304,11 +303,29 @@ fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
     scenario.simulation.heal_network();
     scenario.simulation.disrupt_links(&[C], &[A], LinkFault::Drop);
     [A, C].into_iter().for_each(|node| scenario.simulation.start_node(node));
+    scenario
+}
+
+fn assert_survivor_yields(mut scenario: Scenario) {
     assert_unavailable(&mut scenario);
     scenario.simulation.heal_network();
     scenario.simulation.wait_until_settled();
     assert_eq!(scenario.read_gold(), 10);
     scenario.finish();
+}
+
+#[test]
+fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
+    assert_survivor_yields(restart_promoted_learner(ProtocolVersion::FIRST));
+}
+
+#[test]
+fn survivor_yields_to_a_promoted_learner_whose_relay_is_cut() {
+    let mut scenario = restart_promoted_learner(ProtocolVersion::V8);
+    // C answers B, which would relay its recovery after 1 s.
+    scenario.simulation.run_for(900 * MILLISECOND);
+    scenario.simulation.disrupt_links(&[C], &[B], LinkFault::Drop);
+    assert_survivor_yields(scenario);
 }
 
 #[test]

@@ -1,13 +1,17 @@
 //! Keeps two histories apart if the nodes that the operator declared absent have kept a quorum, as in a partition.
 //!
-//! The override has begun a later generation of memberships, which would retire that quorum's replicas. So a member that
-//! has a leader adopts no membership of another generation, and forwards it to that leader. The later history answers the
-//! earlier one's messages as a lost replica, so its higher term deposes no leader.
+//! The override's memberships would retire that quorum's replicas. So a member that has a leader adopts no membership of a
+//! sole voter or of another generation, and forwards it to that leader. The later history answers the earlier one's messages
+//! as a lost replica, so its higher term deposes no leader.
+//!
+//! A sole voter stays in the generation that it has left until it may acknowledge commits. So it never retires a history that
+//! another override has continued, or a quorum that has removed it, even if that runs a program which knows no generations.
+//! A member without a leader yields only to a descendant of its generation, because nothing orders separate overrides.
 //!
 //! | The other history has | Result |
 //! |---|---|
-//! | One voter, and so has acknowledged no tenant's commit | The leader moves to a yet later generation, which retires that voter |
-//! | Several voters | The earlier history marks its version as contested, so that a restart retires no replica either. The members of both exchange their memberships, and their hosts make both refuse the requests of tenants |
+//! | The same generation and one voter, and so has acknowledged no tenant's commit | The leader moves to a higher version, which retires that voter |
+//! | A higher generation | The earlier history marks its version as contested, so that a restart retires no replica either. The members of both exchange their memberships, and their hosts make both refuse the requests of tenants |
 
 use kuroshio_proto::NodeId;
 
@@ -61,15 +65,20 @@ impl Replica {
 
     /// Returns whether a peer's committed `membership` is of a history to which this replica must not yield.
     pub(in crate::replica) fn reject_foreign_membership(&mut self, membership: &Membership) -> bool {
-        let committed = &self.context.history.committed;
-        // Without an override, only a target of one node has a sole voter. An earlier program's override keeps the generation.
-        let is_imposed = membership.voters.len() == 1 && membership.target.len() > 1;
-        if membership.get_generation() == committed.get_generation() && !is_imposed {
+        let (committed, latest) = (&self.context.history.committed, self.context.history.get_latest());
+        let is_imposed = membership.lacks_second_voter(self.context.requires_second_voter);
+        // The membership that begins a generation may be committed without this replica's knowledge.
+        let is_same_generation = membership.get_generation() == latest.get_generation();
+        if is_same_generation && !is_imposed {
             return false;
         }
         if !self.has_live_quorum(membership) {
-            return membership.get_generation() > committed.get_generation()
-                && committed.is_contested()
+            let is_descendant =
+                membership.version > latest.version && latest.is_known_ancestor_of(membership);
+            let is_unordered = !is_descendant && latest.find_member(self.context.raft.id).is_some();
+            return !is_same_generation
+                && membership.version > committed.version
+                && (latest.is_contested() || is_unordered)
                 && membership.find_member(self.context.raft.id).is_none()
                 && self.recovery.latest_override.is_none();
         }
@@ -79,7 +88,7 @@ impl Replica {
             return true;
         }
         if let Some(leader) = self.role.as_leader_mut() {
-            leader.reject_override(&self.context, membership, is_imposed);
+            leader.reject_override(&self.context, membership);
         } else if let Some(leader) = self.get_leader() {
             let notice = Body::MembershipNotice { membership: membership.clone(), is_invitation: false };
             self.context.outbox.send_to_node(leader, self.context.raft.term, &notice);

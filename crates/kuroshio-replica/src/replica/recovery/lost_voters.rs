@@ -9,6 +9,9 @@ use super::Round;
 use crate::Replica;
 use crate::membership::{Address, Membership};
 
+/// More than the memberships of the lost history, one of which a former member may have stored.
+const SKIPPED_VERSION_COUNT: u64 = 1024;
+
 impl Replica {
     /// Makes this replica the sole voter, if the shard has none apart from the nodes in `absent`. It does not apply to the
     /// catalog, whose empty state would replace the nodes' copies.
@@ -69,7 +72,7 @@ impl Replica {
         }
         // The controller sends the record's target again, because its revision is higher unless the nodes are the founders.
         let membership = Membership {
-            version: self.context.history.get_latest().version,
+            version: self.context.history.get_latest().version + SKIPPED_VERSION_COUNT,
             voters: vec![Address { node: self.context.config.node, id: self.identity.id }],
             target: self.rollback_guard.placement.nodes.clone(),
             ..Membership::default()

@@ -1,6 +1,6 @@
-//! Keeps the data of a replica that a later generation has retired, because that history may lack its commits.
+//! Keeps the data of a replica that another history has retired after an override, because that history may lack its commits.
 //!
-//! Only a leader of the later generation ends that: it admits the replica, or confirms that it has the replica's whole log.
+//! Only a leader of that history ends that: it admits the replica, or confirms that it has the replica's whole log.
 //! Otherwise the data stays until the operator erases it.
 
 use kuroshio_proto::{NodeId, ProtocolVersion};

@@ -12,6 +12,8 @@
 //! the other voter's answer does the survivor become the sole voter. So does the newest of any minority, if the operator
 //! accepts the loss of commits.
 
+use rand::Rng;
+
 use super::Round;
 use crate::Replica;
 use crate::entry_log::{Entry, EntryPosition};
@@ -154,6 +156,7 @@ impl Replica {
             && !self.context.store.is_installing
             && last >= self.find_newest_position(round);
         is_chosen.then(|| Membership {
+            version: latest.version + 1,
             voters: vec![Address { node: self.context.config.node, id }],
             learners: Vec::new(),
             previous_voters: Vec::new(),
@@ -162,10 +165,11 @@ impl Replica {
     }
 
     /// Appends `membership` in a term of its own. With two voters no leader has that term, because it would need this vote.
-    /// With one voter it begins a generation, because the absent voters may have continued theirs.
+    /// A sole voter that will acknowledge commits begins a generation, because the absent voters may have continued theirs.
     pub(super) fn impose_membership(&mut self, mut membership: Membership) {
-        if membership.voters.len() == 1 {
-            membership.version = membership.draw_override_version(&mut self.random);
+        if membership.voters.len() == 1 && !membership.lacks_second_voter(self.context.requires_second_voter)
+        {
+            membership.begin_generation(self.random.random());
         }
         tracing::warn!(shard = %self.context.config.shard, ?membership, "continuing without the lost voters");
         self.context.metrics.imposed_membership_count += 1;
