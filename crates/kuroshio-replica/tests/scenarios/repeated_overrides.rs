@@ -117,7 +117,12 @@ fn sole_voters_with_equal_versions_do_not_share_a_learner() {
         [0, 1].into_iter().for_each(|index| override_other_nodes(&mut cluster, index));
         cluster.run_for(SECOND);
         cluster.erase_disk(2);
-        start_nodes(&mut cluster, &[2]);
+        cluster.start_node(2);
+        // Node 2 finds both invitations at once, and the leader with the lower term adds it first.
+        let slow_leader = cluster.find_leader().unwrap();
+        cluster.nodes[slow_leader].fsync_us = 300 * MS;
+        cluster.nodes[2].paused_until_us = cluster.time_us + SECOND;
+        cluster.run_for(10 * SECOND);
         let sides = Vec::from_iter([[0, 2], [1, 2]].into_iter().filter(|side| cluster.is_ready(side)));
         assert_eq!(sides.len(), 1, "seed {seed}");
         cluster.blocked_links.clear();

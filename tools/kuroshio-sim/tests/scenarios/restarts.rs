@@ -324,6 +324,7 @@ fn survivor_yields_to_a_promoted_learner_whose_relay_is_cut() {
     let mut scenario = restart_promoted_learner(ProtocolVersion::V8);
     // C answers B, which would relay its recovery after 1 s.
     scenario.simulation.run_for(900 * MILLISECOND);
+    assert!(scenario.get_status(B).voters.contains(&C));
     scenario.simulation.disrupt_links(&[C], &[B], LinkFault::Drop);
     assert_survivor_yields(scenario);
 }
