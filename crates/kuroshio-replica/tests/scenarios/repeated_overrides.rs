@@ -125,6 +125,8 @@ fn sole_voters_with_equal_versions_do_not_share_a_learner() {
         cluster.run_for(10 * SECOND);
         let sides = Vec::from_iter([[0, 2], [1, 2]].into_iter().filter(|side| cluster.is_ready(side)));
         assert_eq!(sides.len(), 1, "seed {seed}");
+        let other = cluster.get_status(1 - sides[0][0]);
+        assert!(other.role != Role::Leader || other.members.len() == 1, "seed {seed}: {other:?}");
         cluster.blocked_links.clear();
         cluster.run_for(5 * SECOND);
         assert_eq!(cluster.get_status(1 - sides[0][0]).role, Role::Joining);

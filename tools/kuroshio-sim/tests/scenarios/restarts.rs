@@ -322,9 +322,8 @@ fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
 #[test]
 fn survivor_yields_to_a_promoted_learner_whose_relay_is_cut() {
     let mut scenario = restart_promoted_learner(ProtocolVersion::V8);
-    // C answers B, which would relay its recovery after 1 s.
-    scenario.simulation.run_for(900 * MILLISECOND);
-    assert!(scenario.get_status(B).voters.contains(&C));
+    // B learns of the promotion from C, just before it would relay the recovery of C.
+    scenario.wait_for_status(B, |status| status.voters.contains(&C));
     scenario.simulation.disrupt_links(&[C], &[B], LinkFault::Drop);
     assert_survivor_yields(scenario);
 }
