@@ -147,6 +147,11 @@ impl Leader {
     fn request_transfer(&mut self, context: &Context, node: NodeId) -> ShardReply {
         match context.membership.voters.iter().copied().find(|voter| voter.node == node) {
             Some(voter) if voter.id == context.raft.id => {}
+            Some(_) if !self.has_election_space(context, 0) => {
+                let message =
+                    format!("no quorum of shard {} has disk space for an election", context.config.shard);
+                return build_unknown_reply(UnknownReason::Conflict, message);
+            }
             Some(voter)
                 if self.is_member_healthy(context, voter)
                     && !self.list_slow_nodes(context).contains(&node) =>

@@ -3,6 +3,7 @@
 //! A transfer holds new requests, lets the pipeline drain, waits until the target has the whole log, and tells
 //! it to campaign. A leader steps down if no quorum answers, or if its own work stalls. A delay that the
 //! followers share, or that the leader's other work shows too, is no stall: a new epoch would wait just as long.
+//! A leader does not transfer while full disks would prevent the election, because it can still serve reads.
 
 use super::Leader;
 use super::replication::Peer;
@@ -21,6 +22,8 @@ const JOB_STALL_FACTOR: u64 = 2;
 pub(super) struct Transfer {
     target: Address,
     started_us: u64,
+    /// The first heartbeat round after `started_us`. Earlier replies may report disk space that no longer exists.
+    first_round: u64,
     /// Whether the pipeline's entries are still proposed.
     pub is_draining: bool,
     /// Whether the leader steps down even if the target does not take over.
@@ -74,15 +77,24 @@ impl Leader {
                 order,
             )
         });
-        successor.map(|peer| peer.address)
+        successor.filter(|_| self.has_election_space(context, 0)).map(|peer| peer.address)
     }
 
     pub fn begin_transfer(&mut self, context: &Context, target: Address, is_forced: bool) {
         if self.transfer.is_none() {
             tracing::info!(shard = %context.config.shard, target = %target.node, is_forced, "transferring the leadership");
             let started_us = context.clock.time_us;
-            self.transfer =
-                Some(Transfer { target, started_us, is_draining: !is_forced, is_forced, timeout_now_us: 0 });
+            self.transfer = Some(Transfer {
+                target,
+                started_us,
+                first_round: self.round + 1,
+                is_draining: !is_forced,
+                is_forced,
+                timeout_now_us: 0,
+            });
+            if self.has_exhausted_voter(context) {
+                self.heartbeat_us = started_us;
+            }
         }
     }
 
@@ -164,6 +176,10 @@ impl Leader {
         let (timing, time_us, last_index) =
             (context.config.timing, context.clock.time_us, context.get_last_position().index);
         let is_idle = self.is_idle();
+        let is_space_confirmed = self.has_election_space(context, self.transfer.as_ref()?.first_round);
+        if !self.has_election_space(context, 0) {
+            self.transfer = None;
+        }
         let Some(transfer) = &mut self.transfer else { return None };
         let elapsed_us = time_us - transfer.started_us;
         transfer.is_draining &= !is_idle && elapsed_us < timing.election_timeout_us / 2;
@@ -176,7 +192,8 @@ impl Leader {
             if is_forced {
                 return Some(StepDownReason::EpochFailed);
             }
-        } else if !transfer.is_draining && has_log && time_us >= transfer.timeout_now_us {
+        } else if !transfer.is_draining && has_log && is_space_confirmed && time_us >= transfer.timeout_now_us
+        {
             transfer.timeout_now_us = time_us + timing.retransmit_timeout_us;
             context.outbox.send_message(transfer.target, self.term, &Body::TimeoutNow);
         }

@@ -1,6 +1,7 @@
 //! Leaders, creations and moves on disks at their reserve. The simulator also checks that no disk fills up.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kuroshio_catalog::{
     Access, Catalog, DatabaseDefinition, DatabaseScope, MembershipChange, RegionSpec, TokenDefinition,
@@ -57,6 +58,83 @@ fn leader_keeps_answering_reads_while_no_disk_has_space() {
     assert_eq!((scenario.read_gold(), scenario.get_status(A).term), (3, term));
     [A, B, C].into_iter().for_each(|node| scenario.simulation.remove_foreign_file(node));
     scenario.finish();
+}
+
+/// Fills the disks of `full_nodes` in that order, `interval` apart.
+fn check_leader_with_full_disks(full_nodes: &[NodeId], interval: Duration, free_bytes: u64) {
+    println!("full_nodes is {full_nodes:?}, interval is {interval:?}, free_bytes is {free_bytes}");
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(3);
+    // The shard becomes quiescent, so its leader has old reports of the followers' space.
+    scenario.simulation.run_for(10 * SECOND);
+    let (shard, term) = (scenario.shard, scenario.get_status(A).term);
+    for &node in full_nodes {
+        scenario.simulation.write_foreign_file(node, free_bytes);
+        if !interval.is_zero() {
+            scenario.simulation.run_for(interval);
+        }
+    }
+    scenario.simulation.run_for(20 * SECOND);
+    let has_handed_over = full_nodes[0] == A && (full_nodes.len() == 1 || !interval.is_zero());
+    let leader = scenario.simulation.find_leader(shard).expect("the shard has no leader");
+    let expected_term = term + u64::from(has_handed_over);
+    assert_eq!((leader != A, scenario.get_status(leader).term), (has_handed_over, expected_term));
+    assert_eq!(scenario.read_gold(), 3);
+    if full_nodes.len() > 1 {
+        for node in [A, B, C] {
+            scenario.simulation.transfer_leadership(shard, node);
+            scenario.simulation.run_for(5 * SECOND);
+            assert_eq!((scenario.read_gold(), scenario.get_status(leader).term), (3, expected_term));
+        }
+    }
+    full_nodes.iter().for_each(|&node| scenario.simulation.remove_foreign_file(node));
+    scenario.simulation.run_for(SECOND);
+    scenario.commit_increments(1);
+    scenario.finish();
+}
+
+#[test]
+fn shard_keeps_a_leader_and_answers_reads_with_every_subset_of_full_voters() {
+    let subsets: [&[NodeId]; 7] = [&[A], &[B], &[C], &[B, A], &[C, A], &[B, C], &[B, C, A]];
+    for subset in subsets {
+        let reversed: Vec<_> = subset.iter().copied().rev().collect();
+        for free_bytes in [4096, NO_ENTRY_BYTES] {
+            check_leader_with_full_disks(subset, 10 * SECOND, free_bytes);
+            check_leader_with_full_disks(&reversed, 10 * SECOND, free_bytes);
+            check_leader_with_full_disks(&reversed, Duration::ZERO, free_bytes);
+        }
+    }
+}
+
+#[test]
+fn full_leader_stays_while_the_quorum_needs_its_vote() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(3);
+    let term = scenario.get_status(A).term;
+    scenario.simulation.write_foreign_file(A, 4096);
+    scenario.simulation.kill_node(B);
+    scenario.simulation.run_for(20 * SECOND);
+    assert_eq!((scenario.read_gold(), scenario.get_status(A).term), (3, term));
+    scenario.simulation.remove_foreign_file(A);
+    scenario.finish();
+}
+
+#[test]
+fn withheld_entry_ends_no_epoch_while_both_followers_are_full() {
+    let mut scenario = Scenario::start(|_| {});
+    let (shard, term) = (scenario.shard, scenario.get_status(A).term);
+    let commit = scenario.build_commit(Vec::new(), build_sets(9));
+    scenario.simulation.set_writer_paused(shard, A, true);
+    scenario.send_operation(GATEWAY, &commit, 5 * SECOND);
+    scenario.simulation.run_for(100 * MILLISECOND);
+    for (node, free_bytes) in [(A, 2 << 20), (B, 4096), (C, 4096)] {
+        scenario.simulation.write_foreign_file(node, free_bytes);
+    }
+    scenario.simulation.run_for(100 * MILLISECOND);
+    scenario.simulation.set_writer_paused(shard, A, false);
+    scenario.simulation.run_for(20 * SECOND);
+    assert_eq!((scenario.simulation.find_leader(shard), scenario.get_status(A).term), (Some(A), term));
+    assert_eq!(scenario.read_gold(), 0);
 }
 
 #[test]
