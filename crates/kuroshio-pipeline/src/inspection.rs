@@ -23,6 +23,8 @@ use crate::job::convert_blocking_error;
 pub struct DatabaseDigest {
     /// A hash of all state that a move must preserve.
     pub checksum: u64,
+    /// A hash of the stored records, without the descriptor and the move log.
+    pub record_checksum: u64,
     /// The stored records, without the descriptor and the move log.
     pub record_count: u64,
     /// The batches in the move log.
@@ -131,21 +133,23 @@ pub fn compute_database_digest(
         header.last_deletion,
         Contents { move_log_bytes: 0, ..contents },
     )));
-    let mut digest = DatabaseDigest { checksum, record_count: 0, logged_batch_count: 0 };
+    let mut digest = DatabaseDigest { checksum, record_checksum: 0, record_count: 0, logged_batch_count: 0 };
     for section in Section::COPIED_BY_MOVE.into_iter().chain([Section::MoveLog]) {
         view.scan_section(section, &[], None, Direction::Forward, |suffix, value| {
             if section == Section::MoveLog {
                 digest.logged_batch_count += 1;
             } else {
                 digest.record_count += 1;
-                digest.checksum =
-                    xxh3_64_with_seed(value, xxh3_64_with_seed(suffix, digest.checksum ^ section as u64));
+                digest.record_checksum = xxh3_64_with_seed(
+                    value,
+                    xxh3_64_with_seed(suffix, digest.record_checksum ^ section as u64),
+                );
             }
             Ok(ControlFlow::Continue(()))
         })
         .map_err(convert_blocking_error)?;
     }
-    Ok(digest)
+    Ok(DatabaseDigest { checksum: checksum ^ digest.record_checksum, ..digest })
 }
 
 /// Returns the size of the databases of `shard` in `snapshot`, as `Pipeline::measure_database_bytes` counts it.

@@ -7,4 +7,4 @@
 - **Rejected:** An activation by the target's own driver. The source may have aborted that move, and a later one may have taken the database elsewhere. Only the catalog knows that, or a deletion.
 - **Costs:** A descriptor in each small chunk near the seal, and in the target's batch for it.
 - **What remains:** A target whose last chunk is a page of the snapshot, or an earlier part of the log, has no state of the database, and is discarded. So is every import before cluster version 8.
-- **Test:** `target_serves_without_its_source_once_it_has_caught_up`, which replaces a test that required the loss, and `target_of_a_lost_source_has_whole_commits_and_none_of_a_deleted_database`.
+- **Test:** `target_serves_without_its_source_once_it_has_caught_up`, which replaces a test that required the loss, and `target_of_a_lost_source_has_whole_commits_and_none_of_a_deleted_database`. The simulator's audit of moves requires that such a target has the records and the last event of one state that the source committed.

@@ -3,17 +3,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kuroshio_pipeline::compute_database_digest;
-use kuroshio_proto::{DatabaseId, MoveStatus, Residence, Route, ShardId};
+use kuroshio_pipeline::{DatabaseDigest, compute_database_digest};
+use kuroshio_proto::{DatabaseId, MoveCursor, MoveStatus, Residence, Route, ShardId};
 use kuroshio_storage::StoreSnapshot;
 
 use crate::RarePath;
 
 /// A committed batch of a database that has taken part in a move, with the state after its entry.
+#[derive(Clone)]
 pub(crate) struct MoveBatch {
     pub route: Route,
     pub status: MoveStatus,
     pub state: Arc<dyn StoreSnapshot>,
+}
+
+impl MoveBatch {
+    fn compute_digest(&self) -> DatabaseDigest {
+        compute_database_digest(self.route, &*self.state).expect("the reference store has no fault")
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +37,8 @@ pub(crate) struct MoveAudit {
     residences: BTreeMap<(DatabaseId, ShardId), (u64, Residence)>,
     /// By database and generation.
     phases: BTreeMap<(DatabaseId, u64), MovePhase>,
+    /// The batches of each unfinished export, and the latest one of each import, by database and shard.
+    copy_batches: BTreeMap<(DatabaseId, ShardId), Vec<MoveBatch>>,
     /// The committed steps, in order.
     pub steps: Vec<RarePath>,
     /// The shards on which each database was activated, in order.
@@ -39,16 +48,16 @@ pub(crate) struct MoveAudit {
 
 impl MoveAudit {
     /// Checks `batch`, and returns its step if it is one.
-    pub fn record_batch(&mut self, MoveBatch { route, status, state }: MoveBatch) -> Option<RarePath> {
-        let (generation, residence) = (status.move_generation, status.residence);
+    pub fn record_batch(&mut self, batch: MoveBatch) -> Option<RarePath> {
+        let (route, generation, residence) =
+            (batch.route, batch.status.move_generation, batch.status.residence.clone());
+        let previous_batch = self.store_copy_batch(&batch);
         let (previous_generation, previous) = (self.residences)
             .insert((route.database, route.shard), (generation, residence.clone()))
             .unwrap_or_default();
         if (previous_generation, &previous) == (generation, &residence) {
             return None;
         }
-        let compute_digest =
-            || compute_database_digest(route, &*state).expect("the reference store has no fault");
         let phase = self.phases.get(&(route.database, generation)).copied();
         let is_new = previous_generation < generation;
         let (step, next_phase) = match (&previous, &residence, phase) {
@@ -58,9 +67,10 @@ impl MoveAudit {
             (Residence::Exporting { .. }, Residence::Resident, Some(MovePhase::Exporting)) => {
                 (RarePath::MoveAborted, MovePhase::Aborted)
             }
-            (Residence::Exporting { .. }, &Residence::Sealed { target }, Some(MovePhase::Exporting)) => {
-                (RarePath::SourceSealed, MovePhase::Sealed { target, checksum: compute_digest().checksum })
-            }
+            (Residence::Exporting { .. }, &Residence::Sealed { target }, Some(MovePhase::Exporting)) => (
+                RarePath::SourceSealed,
+                MovePhase::Sealed { target, checksum: batch.compute_digest().checksum },
+            ),
             (Residence::Importing { .. }, Residence::Importing { .. }, Some(phase)) if !is_new => {
                 (RarePath::MoveChunkWritten, phase)
             }
@@ -70,16 +80,22 @@ impl MoveAudit {
                 Some(MovePhase::Sealed { target, checksum }),
             ) => {
                 assert_eq!(
-                    (route.shard, compute_digest().checksum),
+                    (route.shard, batch.compute_digest().checksum),
                     (target, checksum),
                     "exact move: move {generation} activates {route:?} with a state other than the sealed one"
                 );
                 self.activations.entry(route.database).or_default().push(route.shard);
                 (RarePath::TargetActivated, MovePhase::Activated)
             }
-            (Residence::Importing { source, .. }, Residence::Resident, Some(MovePhase::Aborted))
+            (Residence::Importing { source, cursor }, Residence::Resident, Some(MovePhase::Aborted))
                 if self.lost_shards.contains(source) =>
             {
+                assert!(
+                    matches!(**cursor, MoveCursor::Log(_))
+                        && previous_batch
+                            .is_some_and(|import| self.is_exported_state(*source, &import, &batch)),
+                    "exact move: move {generation} activates {route:?} at {cursor:?}, before it has caught up with {source}"
+                );
                 self.activations.entry(route.database).or_default().push(route.shard);
                 (RarePath::TargetActivated, MovePhase::Activated)
             }
@@ -111,7 +127,7 @@ impl MoveAudit {
             ),
         };
         if matches!(residence, Residence::Departed { .. }) {
-            let digest = compute_digest();
+            let digest = batch.compute_digest();
             assert_eq!(
                 digest.record_count + digest.logged_batch_count,
                 0,
@@ -119,12 +135,39 @@ impl MoveAudit {
             );
         }
         if step == RarePath::MoveAborted {
-            assert_eq!(compute_digest().logged_batch_count, 0, "exact move: {route:?} keeps its move log");
+            assert_eq!(
+                batch.compute_digest().logged_batch_count,
+                0,
+                "exact move: {route:?} keeps its move log"
+            );
         }
         tracing::info!(?route, generation, ?step, ?residence, "a step of a move is committed");
         self.phases.insert((route.database, generation), next_phase);
         self.steps.push(step);
         Some(step)
+    }
+
+    /// Updates `copy_batches`, and returns the previous batch of a copy that is not exported.
+    fn store_copy_batch(&mut self, batch: &MoveBatch) -> Option<MoveBatch> {
+        let key = (batch.route.database, batch.route.shard);
+        match batch.status.residence {
+            Residence::Exporting { .. } | Residence::Sealed { .. } => {
+                self.copy_batches.entry(key).or_default().push(batch.clone());
+                None
+            }
+            Residence::Importing { .. } => self.copy_batches.insert(key, vec![batch.clone()])?.pop(),
+            _ => self.copy_batches.remove(&key)?.pop(),
+        }
+    }
+
+    /// Returns whether `source` has committed a state with the records of `import` and the last event of `activation`.
+    fn is_exported_state(&self, source: ShardId, import: &MoveBatch, activation: &MoveBatch) -> bool {
+        let record_checksum = import.compute_digest().record_checksum;
+        self.copy_batches.get(&(import.route.database, source)).into_iter().flatten().any(|export| {
+            (export.status.move_generation, export.status.last_event)
+                == (activation.status.move_generation, activation.status.last_event)
+                && export.compute_digest().record_checksum == record_checksum
+        })
     }
 
     /// Ends the moves of a destroyed `shard`, so that their other side may free its copy or serve again.
