@@ -457,16 +457,17 @@ paths:
       parameters: [{name: region, in: path, required: true, schema: {type: string}}]
       responses:
         "200":
-          description: Those with all replicas there, those that move from or to such a shard, and the region-survivable ones.
+          description: Those with all replicas there, those that move from or to such a shard (`outgoing` if from it), and the region-survivable ones.
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [lost, moving, surviving]
+                required: [lost, moving, outgoing, surviving]
                 properties:
                   lost: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
                   moving: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
+                  outgoing: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
                   surviving: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
         default: {$ref: "#/components/responses/Error"}
 

@@ -28,6 +28,9 @@ pub struct RegionDatabases {
     pub lost: BTreeSet<String>,
     /// Those that are moving from or to a shard whose only replicas are in the region.
     pub moving: BTreeSet<String>,
+    /// Those of `moving` whose source is such a shard. Nodes of earlier releases omit the field.
+    #[serde(default)]
+    pub outgoing: BTreeSet<String>,
     /// The region-survivable ones that have their home there, or are moving there.
     pub surviving: BTreeSet<String>,
 }
@@ -133,14 +136,20 @@ impl Catalog {
         let mut databases = RegionDatabases::default();
         self.visit_databases(|record| {
             let source = MoveTarget { shard: record.route.shard, survive: record.survive };
+            let is_in_region =
+                |side: MoveTarget, survive| (side.shard.get_region(), side.survive) == (region, survive);
             let has_shard = |survive| {
-                let mut sides = [source].into_iter().chain(record.move_target);
-                sides.any(|side| (side.shard.get_region(), side.survive) == (region, survive))
+                [source].into_iter().chain(record.move_target).any(|side| is_in_region(side, survive))
             };
             let names = match record.move_target {
                 _ if record.state.get_confirmed_state() != DatabaseState::Active => return,
                 None if has_shard(Survive::Zone) => &mut databases.lost,
-                Some(_) if has_shard(Survive::Zone) => &mut databases.moving,
+                Some(_) if has_shard(Survive::Zone) => {
+                    databases
+                        .outgoing
+                        .extend(is_in_region(source, Survive::Zone).then(|| record.name.clone()));
+                    &mut databases.moving
+                }
                 _ if has_shard(Survive::Region) => &mut databases.surviving,
                 _ => return,
             };

@@ -79,7 +79,7 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
         "--new-home is {new_home:?}, expected a region with nodes other than {name:?}"
     );
     let client = Client::connect(session.cluster.build_client_config(new_home)).await?;
-    let RegionDatabases { lost, moving, .. } = session.fetch_region_databases(name).await?;
+    let RegionDatabases { lost, moving, outgoing, .. } = session.fetch_region_databases(name).await?;
     if let Some(example) = lost.first().filter(|_| !accept_data_loss) {
         bail!(
             "region {name:?} holds the only replicas of {} databases, such as {example:?}; expected \
@@ -105,7 +105,7 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
     for database in moving.difference(&lost) {
         print_message!("Kept by the other shard of its move, possibly without its last commits: {database}");
     }
-    if moving.iter().any(|database| lost.contains(database)) {
+    if moving.difference(&outgoing).any(|database| lost.contains(database)) {
         print_message!(
             "A database that was moving to region {name} returns if its source still has it. During an upgrade, that \
              needs `kuroshio cluster finalize`."

@@ -80,9 +80,11 @@ fn retire_and_get_home(simulation: &mut Simulation) -> RegionId {
     // Until the retirement, the audit of moves permits neither side to free its copy.
     simulation.run_for(30 * SECOND);
     let before = fetch_databases(simulation);
-    simulation.retire_region(DESTROYED);
     let catalog = simulation.get_catalog(A).unwrap();
     let get_record = || catalog.get_cached_database("game").unwrap();
+    let is_outgoing = before.moving.contains("game") && get_record().home_region == DESTROYED;
+    assert_eq!(before.outgoing.contains("game"), is_outgoing, "{before:?}");
+    simulation.retire_region(DESTROYED);
     assert!(
         simulation.run_until(30 * SECOND, |_| get_record().move_target.is_none()),
         "the move does not end"
