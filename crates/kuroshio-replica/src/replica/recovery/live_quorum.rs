@@ -4,8 +4,8 @@
 //! sole voter or of another generation, and forwards it to that leader. The later history answers the earlier one's messages
 //! as a lost replica, so its higher term deposes no leader.
 //!
-//! A sole voter stays in the generation that it has left until it may acknowledge commits. So it never retires a history that
-//! another override has continued, or a quorum that has removed it, even if that runs a program which knows no generations.
+//! A sole voter stays in the generation that it has left until it may acknowledge commits. So it retires no later generation,
+//! and no quorum that has made as many changes as it has, even if that runs a program which knows no generations.
 //! A member without a leader yields only to a descendant of its generation, because nothing orders separate overrides.
 //!
 //! | The other history has | Result |
