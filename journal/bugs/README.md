@@ -10,11 +10,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
-- [Range and feed pages on `Exchange` exceed gRPC's default receive limit](open/exchange-pages-exceed-receive-limit.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
-- [A half-closed HTTP/1.1 client gets no reply, although its commit takes effect](open/half-closed-client-gets-no-reply.md)
 - [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
+- [After a loss of the catalog, `restore --keep-tokens` of a backup without tokens can rebind another tenant's imported token](open/imported-token-reaches-copy-of-lost-database.md)
 - [An isolated node on an old image gives a retired admin token its status and metrics](open/isolated-image-serves-status-to-retired-token.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
@@ -22,15 +21,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A node without a quorum refuses its metrics to a monitor token, so the alerts for a lost quorum cannot fire](open/lost-quorum-hides-metrics.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
-- [One token's commits to many databases fill the router, and other tenants get 429](open/many-databases-fill-router.md)
-- [One tenant's calls to missing databases get another tenant's commits refused](open/missing-names-refuse-other-tenants.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
-- [An overloaded database makes a gateway refuse the idle databases that hash to its memory counter](open/overload-refuses-unrelated-databases.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
-- [Results that an ingress only relays fill its read budget, and local reads of other databases are refused](open/relayed-results-refuse-local-reads.md)
-- [The overload of one region-survivable database gets the shard's other databases refused](open/replication-backlog-refuses-other-databases.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [Node, region and shard ids can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
@@ -40,9 +34,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
-- [The status page shows wrong or stale figures, and its searches delay each other](open/status-page-misleads.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
-- [A token that fills its share gets unrelated tokens refused](open/tokens-collide-in-budget-shares.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
@@ -170,6 +162,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Eventual reads failed with `timeout` after 85 ms when a database returned to a former shard](fixed/eventual-read-times-out-after-move.md)
 - [A commit that waited in its connection executed in the next database of the name](fixed/exchange-commit-reaches-successor.md)
 - [Blocked `Exchange` streams held input outside the budgets](fixed/exchange-input-exceeds-memory.md)
+- [Range and feed pages on `Exchange` exceeded gRPC's default receive limit](fixed/exchange-pages-exceed-receive-limit.md)
 - [Long polls over gRPC excluded the large requests of other tokens](fixed/exchange-polls-exclude-large-requests.md)
 - [Unread refusals made a node refuse every token](fixed/exchange-refusals-exhaust-budget.md)
 - [The `Exchange` streams of one token stalled a node's event loops](fixed/exchange-streams-starve-event-loops.md)
@@ -210,11 +203,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A burst, stall or failover that filled a leader's memory was refused](fixed/full-leader-queue-refuses.md)
 - [A full node never gives up replicas whose home is another region, so their databases refuse writes for ever](fixed/full-node-keeps-remote-replica.md)
 - [A queue that had filled the size quota could not be drained with `claim`](fixed/full-queue-cannot-be-claimed.md)
+- [A full leader handed over although no quorum could store a vote](fixed/full-quorum-loses-leader.md)
 - [A full node kept another region's replica if the nodes with space were farther away](fixed/full-region-blocks-remote-writes.md)
 - [A gateway answered retries with `unavailable` behind unread large outcomes](fixed/gateway-refuses-large-retries.md)
+- [The generation of an override's sole voter retired histories with commits](fixed/generation-of-a-sole-voter-retires-commits.md)
 - [A busy node closed connections between bursts, which failed writes on Node.js 26](fixed/goaway-fails-node26-writes.md)
 - [A graceful stop lost the new secret of a rotation](fixed/graceful-stop-drops-rotated-secret.md)
 - [gRPC's `CreateDatabases` refused more than 16,384 definitions](fixed/grpc-bulk-creation-limit.md)
+- [A half-closed HTTP/1.1 client got no reply, although its commit took effect](fixed/half-closed-client-gets-no-reply.md)
 - [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
 - [Of two histories that exchanged memberships, one was retired](fixed/histories-that-meet-retire-one-side.md)
 - [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
@@ -264,6 +260,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Types that were generated from docs/openapi.yaml lacked fields](fixed/kb46-openapi-drops-fields.md)
 - [A fast leader clock expired a lock early](fixed/kb5-fast-leader-clock.md)
 - [An attempt that waited at a paused gateway committed in the next database](fixed/kb9-string-id-after-recreation.md)
+- [Before `cluster finalize`, `restore --keep-tokens` dropped tokens of the restored database itself](fixed/keep-tokens-drops-own-tokens-before-finalize.md)
 - [`restore --keep-tokens` failed on a gateway of `3fea47d4`](fixed/keep-tokens-fails-on-earlier-gateway.md)
 - [A kept token got 409 for every string id](fixed/kept-token-implies-no-incarnation.md)
 - [After a commit while a majority's clocks were ahead, nothing in that database expired until real time caught up](fixed/keys-outlive-corrected-clocks.md)
@@ -319,8 +316,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A leader proposed entries that did not fit on its disk](fixed/leader-proposes-beyond-free-space.md)
 - [A leader without a copy of the catalog dropped all requests](fixed/leader-without-catalog-copy.md)
 - [One uncommitted entry of a shard without a quorum made the node's log grow until healthy shards got `disk_full`](fixed/leaderless-shard-pins-log.md)
+- [With a `spec.json` of `08ba9a9b` and no floor, a restarted node refused every scoped token until the catalog returned](fixed/legacy-spec-without-floor-refuses-tokens.md)
 - [A returning member's catch-up filled its disk](fixed/log-catch-up-fills-low-disk.md)
 - [A node aborted or hung when its log output failed](fixed/log-output-failure.md)
+- [`createDatabases` of over 64 names got a false `conflict` while a gateway was down](fixed/long-creation-list-conflicts-after-refused-connection.md)
 - [A long poll confirmed its empty page at the former home of a moved database](fixed/long-poll-confirms-at-former-home.md)
 - [A cut-off or stopping gateway answered long polls with an empty page](fixed/long-poll-false-empty-page.md)
 - [After several failovers, a long poll overran `wait_ms` and ended as `timeout`](fixed/long-poll-times-out-after-failovers.md)
@@ -336,11 +335,13 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`force-recovery` lost commits without an error if the survivor ran on an old image of its whole machine](fixed/machine-image-passes-override.md)
 - [A malformed retry of a committed bundle was `not_committed`](fixed/malformed-read-gives-false-not-committed.md)
 - [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
+- [One token's commits to many databases got other tenants refused](fixed/many-databases-fill-router.md)
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
 - [A message of up to 128 KiB never crossed a link whose queue was smaller than the message](fixed/medium-message-never-crosses-limited-link.md)
 - [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
 - [The creation of a missing database issued its sequence numbers again](fixed/missing-database-reissues-numbers.md)
+- [One tenant's calls to missing databases got another tenant's commits refused](fixed/missing-names-refuse-other-tenants.md)
 - [At cluster version 7, a region's outvoted step makes a lock of 1 s last a day](fixed/mixed-cluster-lengthens-lock.md)
 - [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
 - [The chunks of moves were outside `memory_mib`](fixed/move-chunks-outside-memory-limit.md)
@@ -365,6 +366,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [At the start of a region's outage, a gateway refuses large requests to healthy databases](fixed/outage-start-refuses-large-requests.md)
 - [Two runs of `backup --all --follow` on one location restarted each other's scans without end](fixed/overlapping-backups-restart-scans.md)
 - [An overtaken `finalize` reported a cluster version that no longer held](fixed/overlapping-finalize-reports-old-version.md)
+- [An overloaded database made a gateway refuse idle databases](fixed/overload-refuses-unrelated-databases.md)
 - [Callers that retried at once blocked the event loop during an overload](fixed/overloaded-callers-block-event-loop.md)
 - [A batched commit got `overloaded` after it had committed](fixed/overloaded-commit-has-effect.md)
 - [After the replacement of a node, the override could not resume earlier disks](fixed/override-cannot-name-removed-node.md)
@@ -432,6 +434,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A rejected override left a remote watermark that stopped the next restart](fixed/rejected-override-leaves-watermark.md)
 - [A rejected override made the quorum skip 2^32 numbers and trim its feeds](fixed/rejected-override-trims-feeds.md)
 - [One batch of rejected patches blocks a shard's loop, and ends two of three nodes](fixed/rejected-patches-block-shard-loop.md)
+- [Results that an ingress relayed got local reads of other databases refused](fixed/relayed-results-refuse-local-reads.md)
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
 - [A saturation delayed the failover of a region-survivable database](fixed/remote-failover-is-slow-after-saturation.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
@@ -454,6 +457,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
+- [The overload of one region-survivable database got the shard's other databases refused](fixed/replication-backlog-refuses-other-databases.md)
 - [A move that could not fit made the target's tenants refuse writes for a minute](fixed/requested-move-fills-target.md)
 - [A backlog that commits needed filled the disk of a voter below its reserve](fixed/required-backlog-fills-low-disk.md)
 - [On Deno, a commit that ended as `rate_limited` could still apply](fixed/resent-commit-ends-as-rate-limited.md)
@@ -494,6 +498,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`retire-region` retired a region whose nodes answered it with 401](fixed/retire-region-ignores-refusing-nodes.md)
 - [`retire-region` listed intact databases as lost](fixed/retire-region-lists-intact-database.md)
 - [A database that was moving to a retired region hung for ever](fixed/retire-region-omits-sealed-database.md)
+- [`retire-region` announced the return of a database whose source was lost](fixed/retire-region-promises-return-of-outgoing-move.md)
 - [`retire-region` retired a region whose nodes ran](fixed/retire-region-while-running.md)
 - [`backup` did not retry after the retirement of the first region](fixed/retired-first-region-ends-retries.md)
 - [The retirement of a move's source lost a database whose target had a complete copy](fixed/retired-source-loses-complete-target.md)
@@ -568,6 +573,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A node without replicas that reached no other node was ready and healthy](fixed/status-healthy-with-isolated-node.md)
 - [`status` was healthy while links within a region were down](fixed/status-healthy-with-local-link-down.md)
 - [`status` was healthy while a listed database was missing from its shard](fixed/status-omits-missing-database.md)
+- [The status page showed wrong or stale figures, and its searches delayed each other](fixed/status-page-misleads.md)
 - [A node that had just accepted an invitation became a voter during its graceful stop](fixed/stop-during-promotion.md)
 - [A node became a voter during its graceful stop, and its restart then needed the operator](fixed/stopping-node-becomes-voter.md)
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](fixed/stream-stays-on-cut-off-node.md)
@@ -577,6 +583,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --all --time` omitted a database that no pass had seen](fixed/time-restore-omits-unlisted-database.md)
 - [After a loss of commits, `restore --time` returned the rolled-back state](fixed/time-restore-selects-rolled-back-chain.md)
 - [A token command succeeded when its output was a broken pipe](fixed/token-command-broken-pipe.md)
+- [A token that filled its share got unrelated tokens refused](fixed/tokens-collide-in-budget-shares.md)
 - [A power loss during a flush quarantined intact data](fixed/torn-manifest-after-power-loss.md)
 - [With a run limit of 1, `transact` calls of one client failed each other](fixed/transact-calls-fail-each-other.md)
 - [`transact` reported an invalid write as committed if a combined call overwrote it](fixed/transact-commits-invalid-write.md)
