@@ -79,6 +79,8 @@ export interface CallContext {
   throttleCall(call: Call, refusal: RequestError): boolean;
   /** Records that the database of `call` has answered it. */
   recordAnswer(call: Call): void;
+  /** Records that a node has ended `call` with an error that is not retryable. */
+  recordFinalError(call: Call): void;
   /** Returns whether `call`, whose attempt has failed or timed out, now waits for a connection. */
   suspendIfStalled(call: Call): boolean;
   removeCall(call: Call): void;
@@ -175,7 +177,9 @@ export class Call {
     if (excludesEffect(result)) this.#ineffectiveAttemptCount++;
     const gatewayCount = this.#context.config.gatewayUrls.length;
     const isLastAttempt = this.options.isSingleAttempt && (isFromNode || this.attemptCount >= gatewayCount);
-    if (isLastAttempt || (isFromNode && !result.retryable)) return this.#failCall(result);
+    const isFinalError = isFromNode && !result.retryable;
+    if (isFinalError) this.#context.recordFinalError(this);
+    if (isLastAttempt || isFinalError) return this.#failCall(result);
     this.carriers = this.carriers.filter((other) => other !== carrier);
     carrier.releaseCall();
     this.#lastError = result;

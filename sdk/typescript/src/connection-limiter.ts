@@ -5,6 +5,9 @@
  * An outage of a region stalls any number of databases, so all stalled calls share one pool. One that does not fit closes
  * its attempts, and waits. Meanwhile a database has its own pool only if it has answered since the oldest stalled call
  * began. The others share the pool of stalled calls if they have one, and otherwise a second pool.
+ *
+ * Only an answer shows that a stall has ended. So a database without a connection in the pool of stalled calls preempts
+ * one of another database.
  */
 
 import type { AnswerTimes } from "./answer-times.js";
@@ -27,6 +30,8 @@ class DatabaseUsage {
   readonly deferredShares = new Set<Share>();
   callCount = 0;
   stalledCount = 0;
+  /** Its calls that have a connection in the pool of stalled calls. */
+  stalledConnectionCount = 0;
 }
 
 interface Share {
@@ -48,6 +53,8 @@ export class ConnectionLimiter {
   /** Oldest first. */
   readonly #stalledShares = new Set<Share>();
   readonly #stalledPool = new Pool();
+  /** Those that have a connection in `#stalledPool`, in the order in which they got it. */
+  readonly #stalledConnections = new Set<Share>();
   readonly #unconfirmedPool = new Pool();
   /** Those with waiting calls, in round-robin order. */
   readonly #waitingPools = new Set<Pool>();
@@ -80,7 +87,13 @@ export class ConnectionLimiter {
     this.#shares.delete(call);
     if (--share.usage.callCount === 0) this.#usages.delete(call.getDatabase());
     this.#clearStall(share);
-    if (this.#leavePool(share)) this.#admitWaitingCalls();
+    if (!this.#leavePool(share)) return;
+    const [successor] = share.usage.deferredShares;
+    if (successor?.pool === this.#stalledPool && this.#preemptConnections(share.usage)) {
+      this.#leavePool(successor);
+      this.#admitCall(successor, this.#stalledPool);
+    }
+    this.#admitWaitingCalls();
   }
 
   /** Frees the connection of a `call` that waits for a credit. A stalled one stays in its pool, which delays no other. */
@@ -98,7 +111,7 @@ export class ConnectionLimiter {
     this.#leavePool(share);
     this.#stalledShares.add(share);
     share.usage.stalledCount++;
-    const hasCapacity = this.#hasCapacity(this.#stalledPool);
+    const hasCapacity = this.#hasCapacity(this.#stalledPool) || this.#preemptConnections(share.usage);
     if (hasCapacity) this.#takeConnection(share, this.#stalledPool);
     else this.#waitInPool(share, this.#stalledPool);
     this.#admitWaitingCalls();
@@ -117,12 +130,39 @@ export class ConnectionLimiter {
   }
 
   #choosePool(share: Share): Pool {
-    const [oldestStall] = this.#stalledShares;
     if (this.#stalledShares.has(share)) return this.#stalledPool;
-    if (!oldestStall || this.answerTimes.getTimeMs(share.call.getDatabase()) > oldestStall.admissionTimeMs) {
-      return share.usage.pool;
-    }
+    if (this.#hasAnsweredSinceOldestStall(share)) return share.usage.pool;
     return share.usage.stalledCount > 0 ? this.#stalledPool : this.#unconfirmedPool;
+  }
+
+  #hasAnsweredSinceOldestStall({ call }: Share): boolean {
+    const [oldestStall] = this.#stalledShares;
+    return !oldestStall || this.answerTimes.getTimeMs(call.getDatabase()) > oldestStall.admissionTimeMs;
+  }
+
+  /** Frees capacity in `#stalledPool` if `usage` has no connection there. Returns whether it may take one now. */
+  #preemptConnections(usage: DatabaseUsage): boolean {
+    if (usage.stalledConnectionCount > 0) return false;
+    while (!this.#hasCapacity(this.#stalledPool)) {
+      const share = this.#choosePreemptedShare();
+      if (!share) return false;
+      this.#leavePool(share);
+      this.#waitInPool(share, this.#stalledPool);
+    }
+    return true;
+  }
+
+  /** Prefers a database with several connections, then one without an answer during the outage, then the oldest. */
+  #choosePreemptedShare(): Share | undefined {
+    let [oldestShare, oldestUnconfirmedShare]: (Share | undefined)[] = [];
+    for (const share of this.#stalledConnections) {
+      // In any other state, the batcher or a throttle is about to start an attempt.
+      if (!this.#stalledShares.has(share) || (share.call.state !== "sent" && share.call.state !== "waiting")) continue;
+      if (share.usage.stalledConnectionCount > 1) return share;
+      oldestShare ??= share;
+      if (!oldestUnconfirmedShare && !this.#hasAnsweredSinceOldestStall(share)) oldestUnconfirmedShare = share;
+    }
+    return oldestUnconfirmedShare ?? oldestShare;
   }
 
   #hasCapacity({ usedLength }: Pool): boolean {
@@ -147,6 +187,9 @@ export class ConnectionLimiter {
     share.pool = pool;
     pool.usedLength += measureCall(share.call);
     this.#freeLength -= measureCall(share.call);
+    if (pool !== this.#stalledPool) return;
+    this.#stalledConnections.add(share);
+    share.usage.stalledConnectionCount++;
   }
 
   #admitCall(share: Share, pool: Pool): void {
@@ -165,6 +208,7 @@ export class ConnectionLimiter {
     }
     pool.usedLength -= measureCall(share.call);
     this.#freeLength += measureCall(share.call);
+    if (this.#stalledConnections.delete(share)) share.usage.stalledConnectionCount--;
     return true;
   }
 

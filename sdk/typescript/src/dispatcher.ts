@@ -113,6 +113,10 @@ export class Dispatcher implements CallContext {
     this.#limiter.resumeDatabase(call.getDatabase());
   }
 
+  recordFinalError(call: Call): void {
+    this.#answerTimes.recordFinalError(call.getDatabase());
+  }
+
   suspendIfStalled(call: Call): boolean {
     return this.#limiter.suspendIfStalled(call);
   }
@@ -141,6 +145,7 @@ export class Dispatcher implements CallContext {
   removeCall(call: Call): void {
     if (this.#calls.removeCall(call)) {
       if (call.request.batchLine) this.#batcher.pendingCount--;
+      if (!call.hasExtendedTimeout()) this.#answerTimes.recordCallEnd(call.getDatabase());
       this.#limiter.removeCall(call);
     }
     // Their timers would keep the process alive.

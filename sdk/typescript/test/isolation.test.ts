@@ -233,6 +233,70 @@ testInVirtualTime("the calls of a failed region leave room in maxPendingCallCoun
   );
 });
 
+const createNotFoundResponse = () =>
+  Response.json({ ...REFUSAL, retryable: false, reason: "database_not_found" }, { status: 404 });
+
+for (const [remoteDatabaseCount, hasAnswered, pauseMs] of [
+  [1, true, 2500],
+  [1, false, 9000],
+  [2000, true, 9000],
+  [2000, false, 2500],
+] as const) {
+  const name = `a ${hasAnswered ? "warm" : "cold"} database resumes after a pause beside ${remoteDatabaseCount} stalled`;
+  testInVirtualTime(name, async () => {
+    let [errorTimeMs, resumeTimeMs, isFinished] = [0, 0, false];
+    const client = createClient(async (_, path, body) => {
+      if (!path.includes("local")) await new Promise(() => undefined);
+      if (body.includes("missing"))
+        return sleepFor(Math.max(errorTimeMs - performance.now(), 0)).then(createNotFoundResponse);
+      if (performance.now() < resumeTimeMs) await sleepFor(resumeTimeMs - performance.now());
+      return new Response(READ_RESULT);
+    });
+    const sendRemoteReads = async () => {
+      for (let index = 0; !isFinished; index++, await sleepFor(2 * TICK_MS))
+        listItems(client, `remote-${index % remoteDatabaseCount}`).catch(() => undefined);
+    };
+    void sendRemoteReads();
+    await sleepFor(15_000);
+    if (hasAnswered) await listItems(client, "local");
+    [errorTimeMs, resumeTimeMs] = [performance.now() + 2300, performance.now() + pauseMs];
+    // The call that keeps the database's connection ends without an answer.
+    const request = { ranges: [{ prefix: ["missing"], limit: 100 }] };
+    const failedRead = assert.rejects(client.getDatabase("local").read(request), { reason: "database_not_found" });
+    await Promise.all([failedRead, ...Array.from({ length: 4 }, () => listItems(client, "local"))]);
+    isFinished = true;
+    const delayMs = performance.now() - resumeTimeMs;
+    assert.ok(delayMs <= 100, `the reads ended ${delayMs} ms after the pause`);
+  });
+}
+
+for (const ending of ["a final error", "an overload", "a final error beside a pending call"]) {
+  testInVirtualTime(`${ending} does not mark a database as stalled at maxPendingCallCount`, async () => {
+    const reason = ending === "an overload" ? "overloaded" : "database_not_found";
+    const refusalInit = { status: 429, headers: { "kuroshio-credit-count": "0" } };
+    const client = createClient(
+      (_, path, body) => {
+        if (path.endsWith("local/commit")) return new Response(COMMIT);
+        if (!body.includes("failing")) return new Promise(() => undefined);
+        return reason === "overloaded" ? Response.json({ ...REFUSAL, reason }, refusalInit) : createNotFoundResponse();
+      },
+      { maxPendingCallCount: 10, gatewayUrls: ["http://127.0.0.1:1"] },
+    );
+    const database = client.getDatabase("local");
+    if (ending === "a final error beside a pending call") {
+      void client.getDatabase("remote").commit(new BundleBuilder());
+      await sleepFor(TICK_MS);
+      database.read({ keys: [["slow"]] }).catch(() => undefined);
+      await sleepFor(TICK_MS);
+    }
+    await assert.rejects(database.read({ ranges: [{ prefix: ["failing"], limit: 100 }] }), { reason });
+    for (; client.getMetrics().pendingCallCount < 10; await sleepFor(TICK_MS))
+      void client.getDatabase("remote").commit(new BundleBuilder());
+    await sleepFor(3000);
+    assert.equal((await database.commit(new BundleBuilder())).status, "committed");
+  });
+}
+
 testInVirtualTime("the lasting excess of calls that cannot be batched ends after the overload timeout", async () => {
   const init = { status: 429, headers: { "kuroshio-credit-count": "0" } };
   const client = createClient(() => Response.json({ ...REFUSAL, reason: "overloaded" }, init));
