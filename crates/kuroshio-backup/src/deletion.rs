@@ -81,6 +81,21 @@ impl Deletion {
         (self.incarnation, self.evidence) > (previous.incarnation, previous.evidence)
     }
 
+    /// Excludes the databases of `previous`, an earlier deletion that another process has stored. No later database existed at
+    /// `absent_at_ms`. If `previous` is this deletion without evidence, this one replaces it, and takes its range.
+    pub fn exclude_previous(&mut self, previous: &Self, absent_at_ms: u64) {
+        if previous.incarnation == self.incarnation && previous.evidence == Evidence::None {
+            if self.first_incarnation < previous.first_incarnation {
+                (self.first_incarnation, self.absent_at_ms) =
+                    (previous.first_incarnation, previous.absent_at_ms);
+            }
+            self.is_incomplete &= self.evidence != Evidence::Successor;
+        } else if (self.first_incarnation..self.incarnation).contains(&previous.incarnation) {
+            self.first_incarnation = previous.incarnation + 1;
+            self.absent_at_ms = self.absent_at_ms.max(absent_at_ms);
+        }
+    }
+
     /// Returns whether clients may have reached one of its databases at `time_ms`.
     pub fn may_include_time(&self, time_ms: u64) -> bool {
         !self.is_incomplete && self.absent_at_ms < time_ms && time_ms < self.deleted_at_ms

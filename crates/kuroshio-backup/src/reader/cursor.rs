@@ -46,7 +46,7 @@ pub(super) struct Cursor {
     pub settings: Option<SourceSettings>,
     /// See [`crate::Chain::absent_at_ms`].
     pub absent_at_ms: u64,
-    /// The start of the last complete listing that lacked the database, or omitted it.
+    /// The start of the last complete listing that lacked the database. `None` for a cursor of another process's records.
     pub absent_at: Option<Instant>,
     /// The time at which it was built from the records of another process. A listing from before then may be of an earlier database.
     pub replaced_at: Option<Instant>,

@@ -47,6 +47,10 @@ impl Reader {
             let ends_cursor = self.is_cursor_deleted(name, deletion.incarnation);
             if ends_cursor {
                 self.remove_cursor(name, Some(deletion.deleted_at_ms));
+                // An incomplete listing may lack the next database of the name.
+                if catalog_time_ms.is_none() && !self.is_sole() {
+                    self.restore_listed_cursor(name, Some(deletion.incarnation));
+                }
             } else if previous.is_some_and(|previous| !deletion.is_successor_of(previous)) {
                 continue;
             }

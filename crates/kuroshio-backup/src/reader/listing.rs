@@ -1,5 +1,6 @@
 //! The start of a pass: it compares the listed heads with the cursors.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,9 +101,14 @@ impl Reader {
                 self.queue.send_record(Record::Token(id, token), None);
             }
         }
-        databases.into_iter().try_for_each(|database| self.update_cursor(database, start_time))?;
+        let incarnations: HashMap<_, _> = (databases.into_iter())
+            .map(|database| self.update_cursor(database, start_time))
+            .collect::<Result<_>>()?;
         self.report_unserved_database(catalog_time_ms.is_some());
         if catalog_time_ms.is_some() || self.is_sole() {
+            if !self.omits_new_databases() {
+                self.listed_incarnations = incarnations;
+            }
             (self.complete_listed_at, self.listing_failing_since) = (Some(start_time), None);
             self.catalog_time_ms =
                 catalog_time_ms.filter(|&time_ms| time_ms > 0).unwrap_or(self.catalog_time_ms.max(1));
@@ -170,7 +176,31 @@ impl Reader {
         }
     }
 
-    fn update_cursor(&mut self, database: DatabaseHead, listed_at: Instant) -> Result<()> {
+    /// Otherwise the last extension would not end while databases keep appearing.
+    fn omits_new_databases(&self) -> bool {
+        self.last_extension_start.is_some_and(|start| self.complete_listed_at >= Some(start))
+    }
+
+    /// Returns whether `listed_incarnations` proves that the database `name` with `incarnation` has appeared later.
+    fn is_new_database(&self, name: &str, incarnation: Option<u64>) -> bool {
+        self.listed_incarnations.get(name).is_none_or(|&listed| listed.is_some() && incarnation > listed)
+    }
+
+    /// Gives `name` a cursor if it has none, although its listed database may be later than `deleted_incarnation`.
+    pub(super) fn restore_listed_cursor(&mut self, name: &str, deleted_incarnation: Option<u64>) {
+        if let Some((name, &listed)) = self.listed_incarnations.get_key_value(name)
+            && (listed.is_none() || listed > deleted_incarnation)
+        {
+            self.cursors.entry(name.clone()).or_default();
+        }
+    }
+
+    /// Returns the entry of `database` for `listed_incarnations`.
+    fn update_cursor(
+        &mut self,
+        database: DatabaseHead,
+        listed_at: Instant,
+    ) -> Result<(Arc<str>, Option<u64>)> {
         let position = database.position.as_deref().map(str::parse).transpose()?;
         let head = position.map(|position| Head {
             position,
@@ -181,8 +211,9 @@ impl Reader {
         let creation_time_ms = database.creation_time_ms.min(database.min_next_time_ms);
         let (record, settings) = SourceSettings::from_head(database);
         let (name, is_sole) = (Arc::<str>::from(record.name), self.is_sole());
+        let entry = (name.clone(), head.and(settings.get_incarnation()));
         if self.cursors.get(&name).is_some_and(|cursor| cursor.replaced_at > Some(listed_at)) {
-            return Ok(());
+            return Ok(entry);
         }
         let known_settings = self.cursors.get(&name).and_then(|cursor| cursor.settings.as_ref());
         // Without a head, the gateway's record may be stale.
@@ -198,18 +229,16 @@ impl Reader {
         if is_incomplete && self.cursors.get(&name).is_none_or(|cursor| cursor.settings.is_none()) && !is_sole
         {
             self.cursors.remove(&name);
-            return Ok(());
+            return Ok(entry);
         }
-        // Otherwise the last extension would not end while databases keep appearing.
-        if !self.cursors.contains_key(&name)
-            && self.last_extension_start.is_some_and(|start| self.complete_listed_at >= Some(start))
-        {
+        let is_new = self.is_new_database(&name, settings.get_incarnation());
+        if is_new && self.omits_new_databases() && !self.cursors.contains_key(&name) {
             self.omission_time_ms.get_or_insert(self.catalog_time_ms);
-            return Ok(());
+            return Ok(entry);
         }
         let cursor = self.cursors.entry(name).or_insert_with(|| Cursor {
             absent_at_ms: self.catalog_time_ms,
-            absent_at: self.complete_listed_at,
+            absent_at: self.complete_listed_at.filter(|_| is_new),
             ..Cursor::default()
         });
         let had_head = cursor.head.is_some();
@@ -218,7 +247,7 @@ impl Reader {
             // A fetch from a shard without a leader would keep its permits.
             cursor.task = None;
             cursor.failing_since.get_or_insert(listed_at);
-            return Ok(());
+            return Ok(entry);
         };
         if cursor.chain.is_none() && creation_time_ms > 0 {
             // A listing's time may come from fast clocks, but only it shows that a restore or import was unfinished.
@@ -238,7 +267,7 @@ impl Reader {
             }
             cursor.settings = Some(settings);
         }
-        Ok(())
+        Ok(entry)
     }
 
     pub(super) fn remove_cursor(&mut self, name: &str, deleted_at_ms: Option<u64>) {

@@ -11,7 +11,7 @@ mod overlap;
 mod queue;
 mod tasks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +74,9 @@ pub(crate) struct Reader {
     catalog_time_ms: u64,
     /// Once a listing from this time on is complete, new databases are omitted.
     last_extension_start: Option<Instant>,
+    /// The names of the latest complete listing, up to the first one from `last_extension_start` on. Each has its incarnation if
+    /// a leader has confirmed that. Unlike `cursors`, it is independent of other processes.
+    listed_incarnations: HashMap<Arc<str>, Option<u64>>,
     /// The `catalog_time_ms` before the first omission.
     omission_time_ms: Option<u64>,
     /// The time without a page after which the scan of another process is replaced.
@@ -125,6 +128,7 @@ impl Reader {
             complete_listed_at: None,
             catalog_time_ms: manifest.progress.catalog_time_ms,
             last_extension_start: None,
+            listed_incarnations: HashMap::new(),
             omission_time_ms: None,
             foreign_scan_timeout: FIRST_FOREIGN_SCAN_TIMEOUT,
             deletions: (manifest.deletions.iter())

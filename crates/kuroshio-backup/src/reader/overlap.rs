@@ -3,7 +3,7 @@
 //! When another process has begun, completed or ended a chain, only the cursor of that name starts again from the manifest.
 //! The records that the reader has queued before that are filtered.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use super::queue::Command;
 use super::{Batch, Reader, RecordQueue};
 use crate::Manifest;
 use crate::chain::ChainId;
+use crate::deletion::Deletion;
 use crate::record::Record;
 
 /// It doubles whenever another process replaces a running scan, so a scan with slower pages finishes too.
@@ -49,12 +50,38 @@ impl ForeignChanges {
     }
 }
 
+/// The manifest's last deletion of a name.
+#[derive(Clone, Copy)]
+struct StoredDeletion {
+    deletion: Deletion,
+    /// No later database of the name existed at this time.
+    absent_at_ms: u64,
+}
+
+impl StoredDeletion {
+    fn from_manifest(manifest: &Manifest, name: &str) -> Option<Self> {
+        let deletion = *manifest.deletions.get(name)?.last()?;
+        let listed_at_ms = if manifest.has_all_deletions { manifest.progress.catalog_time_ms } else { 0 };
+        let cursor = Cursor::from_manifest(manifest, name);
+        Some(Self {
+            deletion,
+            absent_at_ms: cursor.map_or(listed_at_ms, |cursor| cursor.absent_at_ms.min(listed_at_ms)),
+        })
+    }
+
+    /// Reduces `deletion` to what the manifest lacks. Returns false if that is nothing.
+    fn reduce_deletion(&self, deletion: &mut Deletion) -> bool {
+        deletion.exclude_previous(&self.deletion, self.absent_at_ms);
+        deletion.is_successor_of(&self.deletion)
+    }
+}
+
 /// What the manifest has of a name that another process has changed.
 pub(super) struct Replacement {
     name: Arc<str>,
     /// `None` if the name's records end with a deletion.
     cursor: Option<Cursor>,
-    deleted_incarnation: Option<u64>,
+    deletion: Option<StoredDeletion>,
 }
 
 /// Corrects the records that the reader has made without knowing of `changes`.
@@ -62,30 +89,35 @@ pub(super) struct RecordFilter {
     changes: ForeignChanges,
     /// Those of the changed names that may have a database. No such record tells how far its chain reaches.
     lagging_names: BTreeSet<String>,
-    /// Whether it has removed a record that the backup still needs.
-    has_removed_record: bool,
+    /// Those of the changed names.
+    deletions: BTreeMap<String, StoredDeletion>,
+    /// Whether the backup may lack a record: one that was removed, or the `End` of a chain that the reader did not know.
+    may_lack_record: bool,
 }
 
 impl RecordFilter {
     pub fn filter_batch(&mut self, batch: &mut Batch) {
         let ForeignChanges { names, ended_chains, deleted_chains } = &mut self.changes;
-        batch.records.retain(|record| match record {
+        batch.records.retain_mut(|record| match record {
             Record::Begin(chain, start) if names.contains(&start.name) => {
                 ended_chains.insert(*chain);
                 self.lagging_names.insert(start.name.clone());
-                self.has_removed_record = true;
+                self.may_lack_record = true;
                 false
             }
             Record::End { name, .. } => !names.contains(name),
+            Record::Deletion(name, deletion) => {
+                self.deletions.get(name).is_none_or(|stored| stored.reduce_deletion(deletion))
+            }
             Record::Events { chain, .. } | Record::Settings(chain, _) | Record::Complete { chain, .. }
                 if ended_chains.contains(chain) =>
             {
-                self.has_removed_record |= !deleted_chains.contains(chain);
+                self.may_lack_record |= !deleted_chains.contains(chain);
                 false
             }
             _ => true,
         });
-        batch.current_at.take_if(|_| self.has_removed_record);
+        batch.current_at.take_if(|_| self.may_lack_record);
         for record in &mut batch.records {
             if let Record::Progress(progress) = record {
                 progress.lagging_names.extend(self.lagging_names.iter().cloned());
@@ -105,16 +137,18 @@ impl RecordQueue {
         let build_replacement = |name: &String| Replacement {
             name: name.as_str().into(),
             cursor: Cursor::from_manifest(manifest, name),
-            deleted_incarnation: manifest
-                .deletions
-                .get(name)
-                .and_then(|deletions| Some(deletions.last()?.incarnation)),
+            deletion: StoredDeletion::from_manifest(manifest, name),
         };
         let replacements = Vec::from_iter(changes.names.iter().map(build_replacement));
-        let lagging_names = (replacements.iter().filter(|replacement| replacement.cursor.is_some()))
-            .map(|replacement| replacement.name.to_string())
+        let lagging_names: BTreeSet<_> =
+            (replacements.iter().filter(|replacement| replacement.cursor.is_some()))
+                .map(|replacement| replacement.name.to_string())
+                .collect();
+        let deletions = (replacements.iter())
+            .filter_map(|replacement| Some((replacement.name.to_string(), replacement.deletion?)))
             .collect();
-        let mut filter = RecordFilter { changes, lagging_names, has_removed_record: false };
+        let may_lack_record = !lagging_names.is_empty();
+        let mut filter = RecordFilter { changes, lagging_names, deletions, may_lack_record };
         filter.filter_batch(batch);
         filter.filter_batch(&mut self.next_batch);
         self.filters.push_back(filter);
@@ -127,7 +161,14 @@ impl Reader {
     pub(super) fn replace_cursors(&mut self, replacements: Vec<Replacement>) {
         self.queue.replacement_count += 1;
         let mut has_lost_scan = false;
-        for Replacement { name, cursor, deleted_incarnation } in replacements {
+        for Replacement { name, cursor, deletion } in replacements {
+            let deleted_incarnation = deletion.map(|stored| stored.deletion.incarnation);
+            if let Some(stored) = deletion {
+                let known = self.deletions.entry(name.to_string()).or_insert(stored.deletion);
+                if !stored.reduce_deletion(known) {
+                    *known = stored.deletion;
+                }
+            }
             // A loss of commits can undo a deletion, and the database then has a chain again.
             let chain_incarnation =
                 cursor.as_ref().and_then(|cursor| cursor.settings.as_ref()?.get_incarnation());
@@ -139,14 +180,15 @@ impl Reader {
             let scan = previous.as_ref().and_then(|previous| previous.chain.as_ref()?.scan.as_ref());
             has_lost_scan |= scan.is_some_and(|scan| scan.start_time.elapsed() >= self.foreign_scan_timeout)
                 && cursor.as_ref().is_some_and(|cursor| cursor.foreign_scan.is_some());
-            let absent_at = previous.as_ref().map_or(self.complete_listed_at, |previous| previous.absent_at);
             // The previous cursor may be that of the next database of a deleted one's name.
             let cursor =
                 cursor.or_else(|| Some(Cursor { absent_at_ms: previous?.absent_at_ms, ..Cursor::default() }));
             self.cursors.extend(
-                cursor
-                    .map(|cursor| (name, Cursor { absent_at, replaced_at: Some(Instant::now()), ..cursor })),
+                cursor.map(|cursor| (name.clone(), Cursor { replaced_at: Some(Instant::now()), ..cursor })),
             );
+            if is_deleted {
+                self.restore_listed_cursor(&name, deleted_incarnation);
+            }
         }
         if has_lost_scan {
             self.foreign_scan_timeout = MAX_FOREIGN_SCAN_TIMEOUT.min(self.foreign_scan_timeout * 2);
@@ -156,8 +198,98 @@ impl Reader {
 
 #[cfg(test)]
 mod tests {
+    use kuroshio_grpc::v1::DatabaseHead;
+    use kuroshio_proto::transfer::Partition;
+    use tokio::sync::mpsc;
+    use tokio::task::JoinSet;
+
     use super::*;
-    use crate::record::Progress;
+    use crate::Scope;
+    use crate::deletion::Evidence;
+    use crate::record::{ChainStart, Progress};
+    use crate::settings::SourceSettings;
+
+    /// Returns a current pass with `own_records`, after the adoption of `foreign_records`.
+    fn filter_pass(foreign_records: Vec<Record>, own_records: Vec<Record>) -> Batch {
+        let partition = Partition { number: 1, count: 1 };
+        let mut manifest =
+            Manifest::new(Scope::All { cluster_id: String::new(), partition, has_tokens: false });
+        let mut changes = ForeignChanges::default();
+        for record in foreign_records {
+            changes.add_record(&manifest, &record);
+            manifest.apply_record(record).unwrap();
+        }
+        let mut queue = RecordQueue {
+            batches: mpsc::unbounded_channel().1,
+            next_batch: Batch::default(),
+            max_batch_bytes: 0,
+            commands: mpsc::unbounded_channel().0,
+            filters: Default::default(),
+            filter_count: 0,
+            reader_task: JoinSet::new(),
+        };
+        let mut batch = Batch::default();
+        (batch.records, batch.current_at) = (own_records, Some(Instant::now()));
+        queue.adopt_changes(changes, &manifest, &mut batch);
+        batch
+    }
+
+    #[test]
+    fn pass_is_not_current_after_another_process_has_begun_a_chain() {
+        let build_begin = || {
+            let start = ChainStart {
+                name: "game".into(),
+                settings: SourceSettings::from_head(DatabaseHead::default()).1,
+                position: Default::default(),
+                absent_at_ms: 0,
+                leading_time_ms: None,
+            };
+            Record::Begin(ChainId::generate_id("game"), start.into())
+        };
+        for own_records in [vec![], vec![Record::End { name: "game".into(), deleted_at_ms: Some(5) }]] {
+            assert_eq!(filter_pass(vec![build_begin()], own_records).current_at, None);
+        }
+    }
+
+    #[test]
+    fn deletion_is_reduced_to_what_another_process_has_not_stored() {
+        let build_deletion = |first_incarnation, incarnation, absent_at_ms, evidence| Deletion {
+            first_incarnation,
+            incarnation,
+            absent_at_ms,
+            deleted_at_ms: 100 * incarnation,
+            last_sequence: None,
+            is_incomplete: false,
+            evidence,
+        };
+        let [tombstone, unanswered] =
+            [Evidence::Tombstone, Evidence::None].map(|evidence| build_deletion(1, 1, 50, evidence));
+        for (stored, own, expected) in [
+            (tombstone, build_deletion(0, 1, 10, Evidence::Successor), None),
+            (tombstone, build_deletion(0, 1, 10, Evidence::Tombstone), None),
+            (unanswered, build_deletion(0, 1, 10, Evidence::Tombstone), Some(tombstone)),
+            (
+                tombstone,
+                build_deletion(0, 3, 10, Evidence::Tombstone),
+                Some(build_deletion(2, 3, 120, Evidence::Tombstone)),
+            ),
+        ] {
+            let foreign_records = vec![
+                Record::End { name: "game".into(), deleted_at_ms: Some(100) },
+                Record::Deletion("game".into(), stored),
+                Record::DeletionsListed,
+                Record::Progress(Progress { catalog_time_ms: 120, ..Progress::default() }),
+            ];
+            let actual = match filter_pass(foreign_records, vec![Record::Deletion("game".into(), own)])
+                .records
+                .pop()
+            {
+                Some(Record::Deletion(_, deletion)) => Some(deletion),
+                _ => None,
+            };
+            assert_eq!(actual, expected);
+        }
+    }
 
     #[test]
     fn pass_stays_current_only_if_its_removed_events_are_of_a_deleted_database() {
@@ -171,7 +303,8 @@ mod tests {
             let mut filter = RecordFilter {
                 changes,
                 lagging_names: ["replaced".into()].into(),
-                has_removed_record: false,
+                deletions: BTreeMap::new(),
+                may_lack_record: false,
             };
             let (mut first, mut last) = (Batch::default(), Batch::default());
             first.records = [kept, chain]

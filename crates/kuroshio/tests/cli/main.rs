@@ -12,6 +12,7 @@ mod backup_faults;
 mod backup_locations;
 mod backup_outages;
 mod backup_outcomes;
+mod backup_overlaps;
 mod backup_points;
 mod backup_regions;
 mod backup_tokens;
