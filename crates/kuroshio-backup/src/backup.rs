@@ -311,9 +311,8 @@ impl Backup {
                 let deleted_names = self.list_new_deletions(&records);
                 self.manifest.add_feed_object(FeedObject { records, size_bytes })?;
                 self.store_receipt().await?;
-                for loss in
-                    deleted_names.iter().filter_map(|name| self.manifest.describe_deleted_commits(name))
-                {
+                let ended_names = deleted_names.iter().filter(|name| !self.has_open_deleted_chain(name));
+                for loss in ended_names.filter_map(|name| self.manifest.describe_deleted_commits(name)) {
                     print_notice!("warning: {loss}");
                 }
                 return Ok(batch.current_at);
@@ -338,6 +337,14 @@ impl Backup {
                 || self.manifest.iter_named_chains(name).any(|chain| chain.state != ChainState::Scanning)
         };
         names.filter(is_new).cloned().collect()
+    }
+
+    /// Returns whether another process has stored a chain of a deleted database `name`. The next pass ends it, and repeats the deletion.
+    fn has_open_deleted_chain(&self, name: &str) -> bool {
+        let deletion = self.manifest.deletions.get(name).and_then(|deletions| deletions.last());
+        let chains = self.manifest.iter_named_chains(name).filter(|chain| chain.state == ChainState::Open);
+        (chains.filter_map(|chain| chain.get_incarnation().zip(deletion)))
+            .any(|(incarnation, deletion)| incarnation <= deletion.incarnation)
     }
 
     fn requires_object(&self, record: &Record) -> bool {

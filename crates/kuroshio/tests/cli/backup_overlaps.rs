@@ -16,7 +16,7 @@ use crate::program::*;
 /// Starts a run that reads the cluster, but stores no feed object before [`Backup::follow_feed`].
 async fn open_backup(client: &Client, location: &str) -> Backup {
     let connection = Connection::from_client(client.clone(), "", Duration::from_secs(60));
-    let (location, partition) = (Location::open(location).unwrap(), Partition { number: 1, count: 1 });
+    let (location, partition) = (Location::create(location).unwrap(), Partition { number: 1, count: 1 });
     Backup::create_or_extend_all(connection, location, partition, true).await.unwrap()
 }
 
