@@ -9,6 +9,6 @@ The timeout is 10 s, and doubles when a run loses a scan that had lasted that lo
 
 **Cost.** After a crash, an unfinished scan starts again 10 s later.
 
-**Failed attempt.** At first any filtered record made a pass void, and a recreated name stayed required. Beside three followers and constant recreations, a run then took 112 s and more, and now at most 12 s.
+**Failed attempt.** At first any filtered record made a pass void, and a recreated name stayed required. Beside three followers and constant recreations, a run then took 112 s and more, and then at most 12 s. That relaxation [lost databases](backup-omits-recreated-database.md), so only the deletions of another run now leave a pass current.
 
 **Tests.** `overlapping_runs_finish_a_scan_that_outlasts_their_passes`, `pass_stays_current_only_if_its_removed_events_are_of_a_deleted_database`.

@@ -1,6 +1,8 @@
 //! A run of `backup --all` stores its records of a database only after that was deleted, and after the next run has started.
 
-use std::future::{pending, ready};
+use std::fs;
+use std::future::ready;
+use std::path::Path;
 use std::time::Duration;
 
 use kuroshio_backup::{Backup, Connection, Location};
@@ -8,16 +10,24 @@ use kuroshio_client::{Client, DatabaseDefinition};
 use kuroshio_proto::transfer::Partition;
 
 use crate::backup_locations::push_value;
-use crate::backup_regions::list_pages;
-use crate::common::{WAIT_TIMEOUT, wait_until};
+use crate::common::WAIT_TIMEOUT;
 use crate::model::*;
 use crate::program::*;
 
-/// Starts a run that reads the cluster, but stores no feed object before [`Backup::follow_feed`].
-async fn open_backup(client: &Client, location: &str) -> Backup {
-    let connection = Connection::from_client(client.clone(), "", Duration::from_secs(60));
-    let (location, partition) = (Location::create(location).unwrap(), Partition { number: 1, count: 1 });
-    Backup::create_or_extend_all(connection, location, partition, true).await.unwrap()
+/// Returns `location` to its state before its first object. The returned function stores the objects again.
+fn withhold_objects(location: &Path) -> impl FnOnce() {
+    let list_paths =
+        |path: &Path| Vec::from_iter(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+    let directory = list_paths(location).into_iter().find(|path| path.is_dir()).unwrap();
+    let withheld_directory = location.with_file_name("withheld");
+    fs::rename(&directory, &withheld_directory).unwrap();
+    fs::create_dir(&directory).unwrap();
+    fs::copy(location.join("origin.json"), location.join("manifest.json")).unwrap();
+    move || {
+        for path in list_paths(&withheld_directory) {
+            fs::rename(&path, directory.join(path.file_name().unwrap())).unwrap();
+        }
+    }
 }
 
 async fn create_used_database(client: &Client, name: &str) {
@@ -31,17 +41,20 @@ async fn check_delayed_scan(has_recreation: bool) {
     for name in ["game", "other"] {
         create_used_database(&client, name).await;
     }
-    let mut earlier_run = open_backup(&client, &location).await;
-    wait_until("both databases are scanned", async || list_pages(&location).len() >= 2).await;
+    run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    let store_objects = withhold_objects(location.as_ref());
     client.delete_database("game").await.unwrap();
     if has_recreation {
         create_used_database(&client, "game").await;
     }
 
-    let mut later_run = open_backup(&client, &location).await;
-    let result = earlier_run.follow_feed(None, pending(), |_| anyhow::bail!("interrupted")).await;
-    assert_eq!(result.unwrap_err().to_string(), "interrupted");
-    drop(earlier_run);
+    // The run stores no feed object before `follow_feed`.
+    let connection = Connection::from_client(client.clone(), "", Duration::from_secs(60));
+    let partition = Partition { number: 1, count: 1 };
+    let open_backup =
+        Backup::create_or_extend_all(connection, Location::open(&location).unwrap(), partition, true);
+    let mut later_run = open_backup.await.unwrap();
+    store_objects();
     let last_extension = later_run.follow_feed(None, ready(()), |_| Ok(()));
     tokio::time::timeout(WAIT_TIMEOUT, last_extension).await.unwrap().unwrap();
     drop(later_run);

@@ -90,7 +90,7 @@ async fn wait_for_commits(location: &str, sequences: &HashMap<String, u64>) {
     .await;
 }
 
-pub fn list_pages(location: &str) -> Vec<PathBuf> {
+fn list_pages(location: &str) -> Vec<PathBuf> {
     let list_directory = |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
     let paths = list_directory(location.into()).flat_map(list_directory);
     paths.filter(|path| path.to_string_lossy().contains("/snapshot-")).collect()
