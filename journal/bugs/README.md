@@ -10,6 +10,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
+- [A member that reaches no other region refuses a region-survivable database that its neighbors serve](open/gateway-without-wan-refuses-home-shard.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
