@@ -111,7 +111,8 @@ impl Replica {
                 }
                 Some(applied) if self.accept_leader(sender, term) && self.needs_snapshot(applied) => {
                     // A transfer is replaced only between two jobs, so that each job's result belongs to the current one.
-                    if self.context.store.write_started_us.is_some() {
+                    // On an exhausted disk, the deletion of the old data would start a flush that ends the process.
+                    if self.context.store.write_started_us.is_some() || self.context.is_disk_exhausted() {
                         return;
                     }
                     self.begin_incoming_snapshot(sender, transfer, applied.clone());

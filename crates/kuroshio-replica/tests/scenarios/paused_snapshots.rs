@@ -198,3 +198,16 @@ fn voter_without_space_for_a_backlog_gets_the_entries_of_a_deletion() {
     cluster.run_for(5 * SECOND);
     assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
 }
+
+#[test]
+fn follower_with_an_exhausted_disk_begins_no_install() {
+    let mut cluster = start_with_withheld_log();
+    run_with_voter_space(&mut cluster, 5 * SECOND, 0);
+    let items = cluster.list_store_items(2);
+    cluster.call_leader(&Operation::Delete { revision: 9 }).unwrap();
+    run_with_voter_space(&mut cluster, 30 * SECOND, 0);
+    assert!(!cluster.get_status(2).is_installing_snapshot);
+    assert!(cluster.list_store_items(2) == items);
+    run_with_voter_space(&mut cluster, 30 * SECOND, 1 << 30);
+    assert!(cluster.list_store_items(2) == cluster.list_store_items(0));
+}
