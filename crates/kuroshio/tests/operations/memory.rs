@@ -16,7 +16,7 @@ use crate::common::{TestCluster, expect_commit};
 
 const MEMORY_MIB: u64 = 512;
 const DATABASE_COUNT: usize = 12;
-/// The rows of a database are one full page of 4 MiB.
+/// The rows of a database are one full page of 4 MiB over HTTP.
 const ROW_COUNT: usize = 64;
 const VALUE_BYTES: usize = 64 << 10;
 const SCAN_COUNT: usize = 600;
@@ -40,17 +40,25 @@ async fn start_cluster() -> TestCluster {
 
 /// Returns whether the scan completed. It may also be refused or time out.
 async fn scan_rows(database: &Database) -> bool {
-    let range = KeyRange::from_prefix(&key!["row"]);
-    let ranges = vec![RangeRead { range, limit: 1000, reverse: false, count_only: false }];
-    match database.read(ReadRequest { ranges, ..ReadRequest::default() }).await {
-        Ok(response) => assert_eq!(response.ranges[0].entries.len(), ROW_COUNT),
-        Err(RequestError::Unknown(cause))
-            if matches!(cause.reason, UnknownReason::Overloaded | UnknownReason::Timeout) =>
-        {
-            return false;
+    let (mut remainder, mut row_count) = (Some(KeyRange::from_prefix(&key!["row"])), 0);
+    while let Some(range) = remainder.take() {
+        let ranges = vec![RangeRead { range, limit: 1000, reverse: false, count_only: false }];
+        match database.read(ReadRequest { ranges, ..ReadRequest::default() }).await {
+            Ok(mut response) => {
+                let page = response.ranges.remove(0);
+                // A page on `Exchange` ends after 3 MiB.
+                assert_eq!(page.entries.len(), (ROW_COUNT - row_count).min((3 << 20) / VALUE_BYTES));
+                (remainder, row_count) = (page.remainder, row_count + page.entries.len());
+            }
+            Err(RequestError::Unknown(cause))
+                if matches!(cause.reason, UnknownReason::Overloaded | UnknownReason::Timeout) =>
+            {
+                return false;
+            }
+            Err(error) => panic!("the scan failed: {error}"),
         }
-        Err(error) => panic!("the scan failed: {error}"),
     }
+    assert_eq!(row_count, ROW_COUNT);
     true
 }
 
