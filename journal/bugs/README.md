@@ -10,6 +10,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
+- [`backup --all` does not end while a follower adds new, active databases to its location](open/follower-keeps-backup-running.md)
 - [A member that reaches no other region refuses a region-survivable database that its neighbors serve](open/gateway-without-wan-refuses-home-shard.md)
 - [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
@@ -23,6 +24,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A node without a quorum refuses its metrics to a monitor token, so the alerts for a lost quorum cannot fire](open/lost-quorum-hides-metrics.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
+- [A database that is created during a first `backup --all` leaves no time that `restore --all --time` accepts](open/new-database-voids-first-backup.md)
+- [Outages multiply the memory of `restore --all`](open/outages-grow-restore-memory.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
 - [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
@@ -36,6 +39,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
+- [Over TLS, a half-close without `close_notify` still gets no reply](open/tls-half-close-without-alert-gets-no-reply.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
@@ -59,6 +63,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A backup joined the lost history of its source with the new one](fixed/backup-joins-two-histories.md)
 - [`backup` to a directory without hard links failed after the whole scan](fixed/backup-needs-hard-links.md)
 - [A backup omitted the purges of its feed](fixed/backup-omits-purges.md)
+- [`backup --all` succeeded without a database that was recreated before its start, or without ending a deleted one](fixed/backup-omits-recreated-database.md)
 - [A followed backup wrote below the mount point of its volume](fixed/backup-volume-remount.md)
 - [An optional balance move pushes a node below its reserve, so a healthy database refuses writes again and again](fixed/balance-fills-node-repeatedly.md)
 - [Balance prolongs the move of a hot database until a disk reaches its reserve](fixed/balance-prolongs-move-until-disk-fills.md)
@@ -185,6 +190,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a loss of commits, a feed position skipped the events that replace the lost ones](fixed/feed-position-survives-lost-commits.md)
 - [A long poll waited for its whole `wait_ms` if a move's former home stopped](fixed/feed-stalls-at-former-home.md)
 - [A node that was paused during a deletion refused a later call with `conflict`](fixed/fence-refuses-call-after-creation.md)
+- [At `maxPendingCallCount`, one failed call makes a TypeScript client refuse a healthy database's calls](fixed/final-error-marks-database-stalled.md)
 - [The finalization made creations skip incarnations for a loss from before the upgrade](fixed/finalization-applies-earlier-catalog-loss.md)
 - [A first `token confirm` on a node that had missed `finish` kept a retired admin token in the list](fixed/first-confirmation-lists-retired-admin-token.md)
 - [Callers with a fixed concurrency were refused as `overloaded`](fixed/fixed-concurrency-refused.md)
@@ -200,6 +206,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The snapshot that replaced a withheld backlog erased an intact voter and filled its disk](fixed/forced-snapshot-fills-low-disk.md)
 - [A foreign file on one disk made its shards refuse all removals](fixed/foreign-file-refuses-removals.md)
 - [A node did not start on a disk that a foreign file had filled](fixed/full-disk-prevents-start.md)
+- [With two full disks, the follower begins a snapshot and aborts](fixed/full-follower-aborts-on-snapshot.md)
 - [A leader with a full disk kept its leadership](fixed/full-leader-blocks-catalog.md)
 - [A burst, stall or failover that filled a leader's memory was refused](fixed/full-leader-queue-refuses.md)
 - [A full node never gives up replicas whose home is another region, so their databases refuse writes for ever](fixed/full-node-keeps-remote-replica.md)
@@ -391,6 +398,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One batch of valid patches ends a node, and its retry ends the next](fixed/patch-batch-ends-node.md)
 - [A small bundle of patches or claims got `disk_full` on an empty disk](fixed/patch-bundle-refused-on-empty-disk.md)
 - [After 10 s of a pause, a gateway failed Deno KV writes that it had admitted](fixed/pause-fails-kv-writes.md)
+- [An overlapping `backup --all` made times unrestorable that the backup had](fixed/paused-backup-voids-restore-points.md)
 - [A learner whose snapshot is paused blocks every placement change of its shard, also a drain](fixed/paused-learner-blocks-placement.md)
 - [A retry that waited at a paused node executed in a later database](fixed/paused-node-passes-string-id-fence.md)
 - [A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing](fixed/paused-snapshot-pins-deleted-data.md)
@@ -541,6 +549,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Another token's idle streams excluded a token's commits](fixed/second-token-streams-refuse-commits.md)
 - [On workerd, the recipe `SettingsCache` kept returning a stale value](fixed/settings-cache-stale-in-edge-runtime.md)
 - [A shard that had lost all its disks could not be given up](fixed/shard-without-replica-cannot-be-given-up.md)
+- [During a region's outage, a short stall blocks a healthy database's large calls in TypeScript](fixed/short-stall-waits-behind-region-outage.md)
 - [A silent first node added 30 s to each request of a `cluster` command](fixed/silent-first-node-delays-commands.md)
 - [With `fetch`, calls failed after a balancer had lost its idle connections](fixed/silent-pool-stalls-bun-and-workerd.md)
 - [After a balancer lost its connections, a TypeScript call waited for 30 s](fixed/silent-pooled-sockets-stall-call.md)
