@@ -7,3 +7,5 @@
 - **Clients.** The Rust SDK, `transact`, the backup and `kuroshio watch` follow `remainder` and `position`, also in `3fea47d4`. None takes a short page for the last.
 - **Cost.** The Rust SDK and the backup get 3 MiB of a range per round trip, not 4 MiB. The last events of a full feed page are fetched again.
 - **Tests.** `crates/kuroshio-gateway/tests/server/receive_limit.rs`.
+
+`large_scans_and_unread_responses_stay_inside_memory_mib` expected a page of 4 MiB in the Rust SDK, and failed. It now follows the `remainder`, and requires the exact size of both pages. Its memory bound is unchanged.
