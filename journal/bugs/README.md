@@ -230,6 +230,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Idle connections to the peer port kept a node from rejoining](fixed/idle-peer-connections-block-restart.md)
 - [On an idle shard, two clocks that were fast up to 2.6 s apart formed a quorum](fixed/idle-shard-joins-fast-clocks.md)
 - [An idle shard did not replace a watermark that its keeper had lost](fixed/idle-shard-keeps-lost-watermark.md)
+- [A backup of an idle shard ends before its own start](fixed/idle-shard-lists-outdated-time.md)
 - [A token's idle streams excluded its commits](fixed/idle-streams-refuse-commits.md)
 - [Idle streams excluded large gRPC commits](fixed/idle-streams-refuse-large-grpc-commits.md)
 - [Images from before `add-region` resumed beside the added region](fixed/image-before-added-region.md)

@@ -70,6 +70,8 @@ pub(crate) enum QueryKind {
     Heads {
         databases: Vec<DatabaseId>,
         start_time_ms: u64,
+        /// 0 once `start_time_ms` is set. See [`MAX_SPARE_BARRIER_COUNT`].
+        spare_barrier_count: u8,
     },
     /// A `MergeFences` whose fences, if it has any, are merged.
     Fences {
@@ -106,6 +108,10 @@ pub(crate) struct Gate {
     /// The reads of answered commits. One without a waiter follows a refusal, and only releases its memory.
     due_reads: Vec<(PendingRead, Option<Waiter>)>,
 }
+
+/// The quorum time at a request's arrival is that of the previous turn, which on an idle shard is long ago. So a `Heads` takes
+/// its start after one barrier, or after two if the first has yet to renew the clock readings.
+pub(crate) const MAX_SPARE_BARRIER_COUNT: u8 = 2;
 
 impl Gate {
     pub fn register_waiter(&mut self, address: ReplyAddress, route: FencedRoute, deadline_us: u64) -> Waiter {

@@ -345,7 +345,19 @@ impl Pipeline {
         self.context.now = now;
         while let Some((id, query)) = self.context.gate.release_query(barrier) {
             match query {
-                Query { waiter, kind: QueryKind::Heads { databases, start_time_ms }, .. } => {
+                Query {
+                    kind: QueryKind::Heads { databases, spare_barrier_count: count @ 1.., .. },
+                    waiter,
+                    cost_bytes,
+                    ..
+                } => {
+                    let time = self.context.quorum_time;
+                    let spare_barrier_count = if time.is_current { 0 } else { count - 1 };
+                    let kind =
+                        QueryKind::Heads { databases, start_time_ms: time.estimate_ms, spare_barrier_count };
+                    self.context.gate.hold_query(id, Query { waiter, kind, cost_bytes, is_confirmed: false });
+                }
+                Query { waiter, kind: QueryKind::Heads { databases, start_time_ms, .. }, .. } => {
                     self.head_queries.push(HeadQuery { waiter, databases, start_time_ms })
                 }
                 query => self.wake_database(id).0.queue_query(query),

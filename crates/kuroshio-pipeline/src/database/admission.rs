@@ -28,8 +28,8 @@ use crate::format::descriptor::DatabaseState;
 use crate::format::erasure::ErasureFilter;
 use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
-    Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy, encode_full_queue,
-    encode_load_mismatch, encode_result, encode_unknown,
+    MAX_SPARE_BARRIER_COUNT, Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy,
+    encode_full_queue, encode_load_mismatch, encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
@@ -65,7 +65,11 @@ impl Database {
             }
             Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
             Operation::ListHeads(databases) => {
-                let kind = QueryKind::Heads { databases, start_time_ms: context.quorum_time.estimate_ms };
+                let kind = QueryKind::Heads {
+                    databases,
+                    start_time_ms: 0,
+                    spare_barrier_count: MAX_SPARE_BARRIER_COUNT,
+                };
                 return context
                     .gate
                     .hold_query(self.id, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });

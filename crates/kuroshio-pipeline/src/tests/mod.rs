@@ -16,6 +16,7 @@ mod descriptions;
 mod erasures;
 mod full_disk;
 mod generator;
+mod heads;
 pub(crate) mod host;
 mod imports;
 mod legacy_restores;
