@@ -5,6 +5,7 @@
 //! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
 mod claim;
+mod lease_removal;
 mod patch;
 mod purge;
 mod ranked_set;
@@ -23,6 +24,7 @@ use kuroshio_proto::{
 
 use self::claim::Leases;
 pub(crate) use self::claim::{matches_queue_key, parse_lease_end_ms};
+use self::lease_removal::LeaseRemoval;
 pub(crate) use self::ranked_set::compute_score;
 use self::set_protection::SetProtection;
 use crate::bundle_writes::{BundleWrites, RowWrite};
@@ -130,6 +132,8 @@ pub(crate) struct Evaluation {
     pub size_change_bytes: i64,
     /// The part of `size_change_bytes` by which claims and pops lengthen the keys that they move.
     pub relocation_bytes: i64,
+    /// The ranges of claimed entries that a committed bundle purges, besides those of its mutations.
+    pub purged_lease_ranges: Vec<KeyRange>,
     /// What a record upload records in place of `outcome`.
     pub restored_record: Option<Box<RequestRecord>>,
 }
@@ -253,6 +257,7 @@ impl Work {
             time,
             cluster_version,
             set_protection: SetProtection::default(),
+            lease_removal: LeaseRemoval::default(),
             writes: BundleWrites::new(batch_writes),
             size_change_bytes: 0,
             relocation_bytes: 0,
@@ -285,6 +290,7 @@ impl Work {
                     write_count,
                     size_change_bytes,
                     relocation_bytes,
+                    purged_lease_ranges: transaction.lease_removal.purged_ranges,
                     restored_record: None,
                 })
             }
@@ -304,6 +310,7 @@ impl Work {
                     write_count: 0,
                     size_change_bytes: 0,
                     relocation_bytes: 0,
+                    purged_lease_ranges: Vec::new(),
                     restored_record: None,
                 })
             }
@@ -338,6 +345,7 @@ struct Transaction<'a, S> {
     time: BatchTime,
     cluster_version: ProtocolVersion,
     set_protection: SetProtection,
+    lease_removal: LeaseRemoval,
     writes: BundleWrites<'a>,
     size_change_bytes: i64,
     relocation_bytes: i64,
@@ -382,8 +390,12 @@ impl<S: RowSource> Transaction<'_, S> {
             self.scan_work.charge_work(OPERATION_NS / 2)?;
             let earlier_change_bytes = self.size_change_bytes;
             results.push(self.apply_mutation(index, mutation)?);
-            if matches!(mutation, Mutation::Claim { .. } | Mutation::Pop { .. }) {
-                self.relocation_bytes += (self.size_change_bytes - earlier_change_bytes).max(0);
+            match mutation {
+                Mutation::Claim { .. } | Mutation::Pop { .. } => {
+                    self.relocation_bytes += (self.size_change_bytes - earlier_change_bytes).max(0);
+                }
+                Mutation::PurgeRange { range } => self.remove_erased_leases(bundle, range)?,
+                _ => {}
             }
         }
         self.verify_removals()?;

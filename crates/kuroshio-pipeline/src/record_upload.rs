@@ -69,6 +69,7 @@ pub(crate) fn build_upload_evaluation(
         write_count: 0,
         size_change_bytes: 0,
         relocation_bytes: 0,
+        purged_lease_ranges: Vec::new(),
         restored_record: record,
     };
     if evaluation.restored_record.is_none() {

@@ -25,6 +25,17 @@ impl Bundle {
         Self { checks: Vec::new(), mutations: vec![Mutation::Erase { range, before_sequence: None }] }
     }
 
+    /// Iterates over the parts of `purged_range` that the bundle erases. It also removes their claimed entries. The erasures of
+    /// a load repeat those of its source, whose feed already has these removals.
+    pub fn iter_erased_parts(&self, purged_range: &KeyRange) -> impl Iterator<Item = KeyRange> {
+        self.mutations.iter().filter_map(move |mutation| match mutation {
+            Mutation::Erase { range, .. } if self.get_load_id().is_none() => {
+                range.intersect_range(purged_range)
+            }
+            _ => None,
+        })
+    }
+
     /// Iterates over the erasures that the bundle begins if it commits as `sequence`.
     pub fn iter_erasures(&self, sequence: u64) -> impl Iterator<Item = Erasure> {
         self.mutations.iter().filter_map(move |mutation| match mutation {

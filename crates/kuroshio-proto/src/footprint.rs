@@ -193,7 +193,11 @@ impl Bundle {
     /// stored key has more than `key_bytes`.
     pub fn compute_max_feed_bytes(&self, key_bytes: usize) -> usize {
         let deletions = self.iter_footprints().filter(|footprint| footprint.effect == SpaceEffect::Deletes);
-        let deleted_bytes: usize = deletions.map(|footprint| footprint.max_feed_bytes).sum();
+        let mut deleted_bytes: usize = deletions.map(|footprint| footprint.max_feed_bytes).sum();
+        // A purge and an erasure together delete claimed entries.
+        if self.iter_purges().any(|(_, range)| self.iter_erased_parts(range).next().is_some()) {
+            deleted_bytes += MAX_RANGE_KEY_BYTES;
+        }
         deleted_bytes.min(MAX_RANGE_KEY_COUNT as usize * key_bytes) + self.compute_max_written_feed_bytes()
     }
 

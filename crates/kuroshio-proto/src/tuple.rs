@@ -116,7 +116,7 @@ pub fn split_encoded_parts(key: &[u8]) -> Result<Vec<&[u8]>, InvalidRequest> {
 }
 
 /// Iterates over the lengths of the tuples that begin `key`, including the empty one. The rest of `key` may be any bytes.
-pub(crate) fn iter_part_offsets(key: &[u8]) -> impl Iterator<Item = usize> {
+pub fn iter_part_offsets(key: &[u8]) -> impl Iterator<Item = usize> {
     std::iter::successors(Some(0), |&offset| {
         let (&tag, body) = key[offset..].split_first()?;
         Some(key.len() - split_payload(tag, body)?.1.len())

@@ -199,13 +199,21 @@ impl Generator {
         }
     }
 
-    /// Returns any bundle with one more mutation, which is a purge, and with its [marker](crate::purges).
+    /// Returns any bundle with one more mutation, which is a purge, and with its [marker](crate::purges). Every second one
+    /// begins with an erasure, which makes the purge of a queue remove its leases.
     fn generate_purge(&mut self) -> Bundle {
         let mut bundle = self.generate_bundle();
         let range = self.generate_range_or_boards();
-        bundle
-            .mutations
-            .insert(self.random.random_range(0..=bundle.mutations.len()), Mutation::PurgeRange { range });
+        let index = self.random.random_range(0..=bundle.mutations.len());
+        bundle.mutations.insert(index, Mutation::PurgeRange { range: range.clone() });
+        if self.request_count.is_multiple_of(2) {
+            // The second range divides the queue between its pushed entries and that of the recurring name.
+            let start = range.start.strip_suffix(&[0x00]).filter(|_| self.request_count.is_multiple_of(4));
+            let start = start
+                .map_or(range.start.clone(), |prefix| Key::copy_from_slice(prefix).append_bytes(&key!["0"]));
+            let range = Some(KeyRange { start, ..range }).filter(|range| !range.is_empty());
+            bundle.mutations.splice(..0, range.map(|range| Mutation::Erase { range, before_sequence: None }));
+        }
         bundle.mutations.push(self.generate_purge_marker());
         bundle
     }

@@ -146,6 +146,9 @@ impl Model {
                 Ok(result) => results.push(result),
                 Err((reason, index)) => return reject_bundle(reason, Some(index), Vec::new()),
             }
+            if let Mutation::PurgeRange { range } = mutation {
+                transaction.remove_erased_leases(bundle, range);
+            }
         }
         if let Err((reason, index)) = protection.require_complete_sets(|_| true) {
             return reject_bundle(reason, Some(index), Vec::new());

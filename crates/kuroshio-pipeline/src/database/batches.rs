@@ -509,10 +509,23 @@ impl Database {
     ) {
         let (contents, time_ms) = (&mut self.evaluated.contents, resolved.time_ms);
         floors.time_ms = Some(time_ms);
-        let Evaluation { outcome, write_count, mut size_change_bytes, restored_record, .. } = evaluation;
+        let Evaluation {
+            outcome,
+            write_count,
+            mut size_change_bytes,
+            restored_record,
+            purged_lease_ranges,
+            ..
+        } = evaluation;
         let client_bundle = if let Work::Bundle(bundle) = &bundle.work { Some(bundle) } else { None };
         if let (Some(committed), Outcome::Committed(_)) = (client_bundle, &outcome) {
-            begin_background_ranges(committed, bundle.versionstamp.sequence, contents, resolved);
+            begin_background_ranges(
+                committed,
+                &purged_lease_ranges,
+                bundle.versionstamp.sequence,
+                contents,
+                resolved,
+            );
         }
         match bundle.request {
             Some(index) => {

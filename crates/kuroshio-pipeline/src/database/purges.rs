@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::transfer::{ERASURE_KEY, build_purge_key};
-use kuroshio_proto::{Bundle, DatabaseId, Key, codec};
+use kuroshio_proto::{Bundle, DatabaseId, Key, KeyRange, codec};
 
 use super::{Database, PAUSED_EXPIRY_INTERVAL_MS};
 use crate::context::Context;
@@ -37,8 +37,10 @@ pub(crate) struct PurgeSchedule {
 }
 
 /// Adds the purges and erasures of `bundle`, which has committed as `sequence`, to `contents` and to the next event of `resolved`.
+/// The purges of `lease_ranges` take the indexes after those of its mutations.
 pub(super) fn begin_background_ranges(
     bundle: &Bundle,
+    lease_ranges: &[KeyRange],
     sequence: u64,
     contents: &mut Contents,
     resolved: &mut ResolvedBatch,
@@ -46,7 +48,8 @@ pub(super) fn begin_background_ranges(
     if bundle.iter_background_ranges().next().is_none() || bundle.is_record_upload() {
         return;
     }
-    for (index, range) in bundle.iter_purges().filter(|(_, range)| !range.is_empty()) {
+    let purges = bundle.iter_purges().chain((bundle.mutations.len()..).zip(lease_ranges));
+    for (index, range) in purges.filter(|(_, range)| !range.is_empty()) {
         contents.purges.begin_purge(PurgeId { sequence, mutation_index: index as u16 }, range);
         resolved.add_pseudo_change((build_purge_key(range), range.end.0.clone()));
     }

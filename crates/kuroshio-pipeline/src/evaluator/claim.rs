@@ -15,7 +15,7 @@ use super::{Abort, RowSource, Transaction, measure_popped_row};
 use crate::format::row::Row;
 use crate::work::OPERATION_NS;
 
-const CLAIM_PART: &[u8] = b"\x02$claim\x00";
+pub(super) const CLAIM_PART: &[u8] = b"\x02$claim\x00";
 
 /// The keys of the claimed entries of one queue.
 pub(super) struct Leases(Key);
@@ -54,6 +54,11 @@ fn find_lease_end(parts: &[&[u8]]) -> Option<(usize, u64)> {
     let [CLAIM_PART, part_count, ..] = parts else { return None };
     let index = (decode_number(part_count)? as usize).saturating_add(2);
     Some((index, decode_number(parts.get(index)?)? as u64))
+}
+
+/// Returns the part count of the queue's prefix, if `key` begins like that of a claimed entry.
+pub(super) fn parse_lease_depth(key: &[u8]) -> Option<usize> {
+    Some(decode_number(split_lease_key(key)?.get(1)?)? as usize)
 }
 
 /// Returns the end of the lease, if `key` is that of a claimed entry.

@@ -252,25 +252,3 @@ fn every_later_erasure_removes_a_counter_result_without_a_key() {
     assert!(erased_reply.len() <= reply.len(), "{erased_reply:?} is longer than {reply:?}");
     assert!(is_erased(&codec::decode(find_result(&erased_reply).unwrap()).unwrap()));
 }
-
-/// See `journal/bugs/open/purge-leaves-claimed-entries.md`.
-#[test]
-#[should_panic(expected = "a purged and erased entry is claimed again")]
-fn purge_and_erasure_remove_the_claimed_entries_of_their_range() {
-    let mut host = start_host_with_player(PipelineConfig::default());
-    let claim = Mutation::Claim { prefix: key!["player"], count: 1, min_count: 0, lease_ms: 1000 };
-    host.execute_mutations(vec![claim.clone()]).unwrap();
-    let purge = Mutation::PurgeRange { range: KeyRange::from_prefix(&key!["player"]) };
-    host.execute_mutations([vec![purge], build_erasure()].concat()).unwrap();
-    host.advance_time(60_000);
-    let bundle = Bundle { checks: Vec::new(), mutations: vec![claim] };
-    let commit = Operation::new_commit(host.generate_id(), bundle);
-    let Ok(Response::Outcome(Outcome::Committed(commit))) = host.execute_operation(commit) else {
-        panic!("expected a commit")
-    };
-    assert_eq!(
-        commit.results,
-        [MutationResult::Entries(Vec::new())],
-        "a purged and erased entry is claimed again"
-    );
-}

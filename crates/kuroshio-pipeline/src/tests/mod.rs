@@ -19,6 +19,7 @@ mod generator;
 mod heads;
 pub(crate) mod host;
 mod imports;
+mod lease_removals;
 mod legacy_restores;
 mod load_ends;
 mod loads;
