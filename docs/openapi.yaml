@@ -142,6 +142,7 @@ paths:
         "200":
           description: One line per call, sent when its reply is ready. The first line can be empty.
           headers:
+            Kuroshio-Client-Address: {$ref: "#/components/headers/ClientAddress"}
             Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
           content:
             application/octet-stream: {schema: {type: string, format: binary, description: "The same lines as bytes, for generators without NDJSON."}}
@@ -645,6 +646,7 @@ components:
 
   headers:
     Gateway: {description: "The id of the answering node, if it names preferred gateways.", schema: {type: integer, format: int64}}
+    ClientAddress: {description: "The address from which the node got the request, unless it has no_http_proxy. A refusal excludes an effect only if this is absent or the client's own.", schema: {type: string}}
     CreditCount: {description: "While the database is overloaded, the number of such calls that may replace this one.", schema: {type: integer, format: int64}}
     PreferredGateway: {description: "The id of the database's preferred gateway, if it has one.", schema: {type: integer, format: int64}}
 
@@ -662,6 +664,7 @@ components:
       description: An invalid request (400, 413), or a request without a final answer.
       headers:
         Retry-After: {description: Seconds to wait. Present with 429 and 503., schema: {type: integer, format: int64}}
+        Kuroshio-Client-Address: {$ref: "#/components/headers/ClientAddress"}
         Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Changes:

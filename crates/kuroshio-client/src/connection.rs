@@ -5,13 +5,14 @@
 //! between the batches of a stream.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream;
-use kuroshio_grpc::{KuroshioClient, MAX_REPLY_MESSAGE_BYTES, parse_status};
-use kuroshio_proto::{Unknown, UnknownReason};
+use kuroshio_grpc::{CLIENT_ADDRESS_HEADER, KuroshioClient, MAX_REPLY_MESSAGE_BYTES, parse_status};
+use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +34,7 @@ const MAX_FRAME_BYTES: u32 = 256 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A stream that lasted this long resets the backoff between connection attempts.
 const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
+const PROXY_CAUSE: &str = "a proxy may have sent another copy, and one was refused";
 
 /// The generated client of one gateway.
 pub(crate) type GatewayStub = KuroshioClient<InterceptedService<GatewayChannel, TokenInterceptor>>;
@@ -104,6 +106,8 @@ pub(crate) struct SharedState {
     pub(crate) connection_signal: Notify,
     /// The channel of each gateway's active link. A channel refers to this state, so a strong reference would be a cycle.
     channels: Mutex<Vec<Weak<GatewayChannel>>>,
+    /// The local address of the latest connection to each gateway.
+    local_addresses: Mutex<Vec<Option<SocketAddr>>>,
     start_time: Instant,
 }
 
@@ -111,6 +115,7 @@ impl SharedState {
     pub(crate) fn new(config: ClientConfig) -> Self {
         Self {
             channels: Mutex::new(config.gateway_urls.iter().map(|_| Weak::new()).collect()),
+            local_addresses: Mutex::new(vec![None; config.gateway_urls.len()]),
             dispatcher: Mutex::new(Dispatcher::new(config)),
             timer_signal: Notify::new(),
             connection_signal: Notify::new(),
@@ -120,6 +125,16 @@ impl SharedState {
 
     pub(crate) fn get_channel(&self, index: usize) -> Option<GatewayChannel> {
         self.channels.lock()[index].upgrade().map(Arc::unwrap_or_clone)
+    }
+
+    /// Returns the error of a unary call to gateway `index`. A refusal excludes an effect only if no proxy has relayed the call.
+    pub(crate) fn parse_unary_status(&self, index: usize, status: &Status) -> RequestError {
+        let Some(address) = status.metadata().get(CLIENT_ADDRESS_HEADER) else { return parse_status(status) };
+        let is_direct = self.local_addresses.lock()[index].is_some_and(|local| *address == local.to_string());
+        match parse_status(status) {
+            RequestError::Unknown(cause) if !is_direct => cause.mark_possible_effect(PROXY_CAUSE).into(),
+            error => error,
+        }
     }
 
     pub(crate) fn read_clock_ms(&self) -> u64 {
@@ -154,7 +169,9 @@ impl Link {
     fn new(endpoint: &Endpoint, shared: Arc<SharedState>, gateway_index: usize) -> Self {
         let state = Arc::<LinkState>::default();
         let reader_state = state.clone();
-        let channel = create_channel(endpoint, move |size_bytes| {
+        let connector_state = shared.clone();
+        let record_address = move |address| connector_state.local_addresses.lock()[gateway_index] = address;
+        let channel = create_channel(endpoint, record_address, move |size_bytes| {
             reader_state.read_count.fetch_add(1, Ordering::Relaxed);
             if reader_state.is_active.load(Ordering::Relaxed) {
                 shared.dispatcher.lock().record_input(shared.read_clock_ms(), gateway_index, size_bytes);
@@ -268,6 +285,7 @@ impl Connection {
         })?;
         let mut batches = response?.into_inner();
         let now_ms = shared.read_clock_ms();
+        // No call precedes the head of the response, after which a proxy cannot repeat the request. So no call has unseen copies.
         shared.dispatcher.lock().handle_connected(now_ms, index, now_ms - start_ms);
         shared.connection_signal.notify_one();
         while let Some(batch) = batches.message().await? {

@@ -1,6 +1,7 @@
 //! An HTTP/2 channel on which both ends see the progress of a large message.
 
 use std::iter;
+use std::net::SocketAddr;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body::Frame;
@@ -20,16 +21,19 @@ const MAX_REQUEST_FRAME_BYTES: usize = 4 << 10;
 
 pub(crate) type GatewayChannel = MapRequest<Channel, fn(Request<Body>) -> Request<Body>>;
 
-/// Returns a channel that connects on first use, and passes the size of each read from its socket to `record_input`.
+/// Returns a channel that connects on first use. It passes the local address of each socket to `record_address`, and the size
+/// of each read to `record_input`.
 pub(crate) fn create_channel(
     endpoint: &Endpoint,
+    record_address: impl Fn(Option<SocketAddr>) + Clone + Send + 'static,
     record_input: impl Fn(usize) + Clone + Send + Unpin + 'static,
 ) -> GatewayChannel {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.set_connect_timeout(endpoint.get_connect_timeout());
-    let connector = connector.map_response(|socket: TokioIo<TcpStream>| {
+    let connector = connector.map_response(move |socket: TokioIo<TcpStream>| {
+        record_address(socket.inner().local_addr().ok());
         TokioIo::new(InspectReader::new(socket.into_inner(), move |input: &[u8]| record_input(input.len())))
     });
     // With a custom connector, the endpoint's `connect_timeout` also covers the TLS handshake.

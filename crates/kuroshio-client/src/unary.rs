@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use kuroshio_grpc::{HEARTBEAT_INTERVAL, parse_status};
+use kuroshio_grpc::HEARTBEAT_INTERVAL;
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use prost::Message;
 use tokio::sync::watch;
@@ -155,10 +155,11 @@ impl Client {
         let (dispatcher, mut attempt) = (&self.0.shared.dispatcher, Box::pin(attempt));
         let result = loop {
             match timeout(HEARTBEAT_INTERVAL.max(self.0.config.attempt_timeout / 2), &mut attempt).await {
-                Ok(result) => break result.map(Response::into_inner).map_err(|status| parse_status(&status)),
+                Ok(result) => break result.map(Response::into_inner),
                 Err(_) => dispatcher.lock().request_check(index),
             }
         };
+        let result = result.map_err(|status| self.0.shared.parse_unary_status(index, &status));
         dispatcher.lock().record_unary_reply(index);
         if let Err(RequestError::Unknown(cause)) = &result {
             dispatcher.lock().request_check_after(index, cause);

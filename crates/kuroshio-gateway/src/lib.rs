@@ -88,7 +88,9 @@ pub async fn serve_clients(
     // This converts the handlers to routes once, instead of once per request.
     let router = http::add_error_fallbacks(router).with_state(());
     let handler = Arc::new(RequestHandler::new(router, build_refusal, service.clone(), &limits.memory));
-    let server = connection::serve_connections(listener, handler, tls, &service.shutdown, &limits);
+    let may_have_proxy = kv_write_policy == KvWritePolicy::RequireRequestId;
+    let server =
+        connection::serve_connections(listener, handler, tls, may_have_proxy, &service.shutdown, &limits);
     let signal_shutdown = async {
         shutdown.await;
         service.shutdown.cancel();

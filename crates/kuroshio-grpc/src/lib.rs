@@ -67,6 +67,8 @@ pub const MAX_REQUEST_MESSAGE_BYTES: usize = 4 << 20;
 pub const MAX_REPLY_MESSAGE_BYTES: usize = 80 << 20;
 /// The fields of a message from a client, where each element of a repeated field counts.
 pub const MAX_FIELD_COUNT: usize = 16_384;
+/// The header of a refusal that names the address from which the node got the request, unless it has `no_http_proxy`.
+pub const CLIENT_ADDRESS_HEADER: &str = "kuroshio-client-address";
 /// The longest time for which a gateway sends nothing on an `Exchange` stream that has requests in flight.
 pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 /// The response header of `/healthz` with the milliseconds that a client adds to the latency of that request.

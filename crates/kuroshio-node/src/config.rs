@@ -54,7 +54,8 @@ pub struct NodeConfig {
     pub allow_plaintext_clients: bool,
     /// Declares that clients connect directly or through TCP load balancers, which permits Deno KV writes without a
     /// request id. It is off because a node cannot detect every HTTP proxy, behind which such a write can apply
-    /// twice; turn it on if there is none (`journal/decisions/kv-resend-guard.md`).
+    /// twice; turn it on if there is none (`journal/decisions/kv-resend-guard.md`). It also lets the SDKs trust
+    /// every refusal, whatever address the node sees for them.
     #[serde(default)]
     pub no_http_proxy: bool,
     /// Gives a removed setting an error that explains it.

@@ -10,7 +10,7 @@ Found by a model-run test of the clients.
 
 **Rejected.** Cancelling the id would forbid the documented retry under it. Never trusting a refusal on Deno would hide every overload.
 
-**What remains.** No client can see the copies of an HTTP proxy that retries `POST` requests. The manual says to disable that.
+The copies of an HTTP proxy were [fixed later](proxy-copy-applies-after-refusal.md).
 
 **Cost.** A custom `fetch` receives a `Blob` on Deno. The speed was not measured.
 

@@ -58,6 +58,8 @@ export interface Carrier {
   readonly gateway: Gateway;
   readonly startMs: number;
   readonly hasNewConnection: boolean;
+  /** That of its response, once it has begun. */
+  readonly mayHaveCopies: boolean;
   /** Returns the latest time at which the transfer of the request or of a reply was seen to continue. */
   getProgressTimeMs(): number;
   /** Returns a gateway whose allowance pays for a copy of `call`, which has been in transfer for too long. */
@@ -174,7 +176,8 @@ export class Call {
       this.#finishCall();
       return this.resolve(result.result as never);
     }
-    if (excludesEffect(result)) this.#ineffectiveAttemptCount++;
+    // Every copy of an invalid request is invalid, but another copy of a refused one may be admitted.
+    if (excludesEffect(result) && !(result.retryable && carrier.mayHaveCopies)) this.#ineffectiveAttemptCount++;
     const gatewayCount = this.#context.config.gatewayUrls.length;
     const isLastAttempt = this.options.isSingleAttempt && (isFromNode || this.attemptCount >= gatewayCount);
     const isFinalError = isFromNode && !result.retryable;
@@ -328,7 +331,7 @@ export class Call {
     const canHaveEffect =
       this.request.method !== "GET" && !this.request.isReadOnly && this.#ineffectiveAttemptCount < this.attemptCount;
     if (!canHaveEffect || !excludesEffect(error)) return this.reject(error);
-    const message = `one attempt may take effect, and another was refused: ${error.message}`;
+    const message = `one attempt or a proxy's copy may take effect, and another was refused: ${error.message}`;
     // The other attempt may have reached a gateway of a later version, which accepts more.
     if (error.status === "not_committed") return this.reject(new RequestError(error.reason, message));
     this.reject(new RequestError("unavailable", message, { retryable: true }));

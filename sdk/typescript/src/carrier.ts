@@ -44,6 +44,7 @@ interface ReplyLine {
 export class HttpCarrier implements Carrier {
   readonly startMs = performance.now();
   readonly hasNewConnection: boolean;
+  mayHaveCopies = false;
   readonly #context: CarrierContext;
   readonly #isBatch: boolean;
   readonly #exchange: Exchange;
@@ -85,7 +86,7 @@ export class HttpCarrier implements Carrier {
     this.#exchange = context.startExchange(
       gateway,
       request,
-      this.#isBatch ? (text) => this.#handleChunk(text) : undefined,
+      this.#isBatch ? (text, response) => this.#handleChunk(text, response) : undefined,
       (length) => this.#recordInput(length, true),
     );
     this.hasNewConnection = this.#exchange.hasNewConnection;
@@ -210,7 +211,8 @@ export class HttpCarrier implements Carrier {
     return { method: "POST", path: "/v1/batch", body };
   }
 
-  #handleChunk(text: string): void {
+  #handleChunk(text: string, response: HttpResponse): void {
+    this.mayHaveCopies = response.mayHaveCopies;
     this.#recordInput(text.length, !text.endsWith("\n"));
     const lines = text.split("\n");
     lines[0] = this.#incompleteLine + lines[0];
@@ -233,6 +235,7 @@ export class HttpCarrier implements Carrier {
 
   #handleResponse(response: HttpResponse): void {
     const [{ gateway }, { token, attemptTimeoutMs }] = [this, this.#context];
+    this.mayHaveCopies = response.mayHaveCopies;
     this.#recordInput(0, false);
     if (response.statusCode === 200)
       gateway.copyAllowance.recordAnswer(this.#transferLength, performance.now() - this.startMs, attemptTimeoutMs);

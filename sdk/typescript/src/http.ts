@@ -26,6 +26,8 @@ export interface HttpResponse {
   creditCount: number | undefined;
   /** The time that the node asks its clients to add to the latency of a probe. */
   penaltyMs: number | undefined;
+  /** Whether a proxy may have sent the request more than once: the node has not seen it come from this client's socket. */
+  mayHaveCopies: boolean;
 }
 
 export interface Exchange {
@@ -37,7 +39,7 @@ export interface Exchange {
 }
 
 /** Receives the parts of a successful response to a batch as they arrive. It must not throw. */
-type ChunkHandler = (text: string) => void;
+type ChunkHandler = (text: string, response: HttpResponse) => void;
 
 /**
  * A request to a gateway that `isUnresponsive` avoids its idle connections, because they may be silent too.
@@ -66,9 +68,15 @@ interface NodeRequest {
   destroy(): void;
 }
 
+interface NodeSocket {
+  localAddress?: string;
+  localPort?: number;
+}
+
 interface NodeResponse {
   statusCode: number;
   headers: Record<string, string | undefined>;
+  socket?: NodeSocket;
   setEncoding(encoding: "utf8"): void;
   on(event: "data" | "end", listener: (chunk: string) => void): void;
   on(event: "error", listener: (error: Error) => void): void;
@@ -84,13 +92,19 @@ export function isConnectFailure(error: unknown): boolean {
   return error instanceof Error && "syscall" in error && ["connect", "getaddrinfo"].includes(String(error.syscall));
 }
 
-/** Returns a response whose `text` is still empty. */
+function formatLocalAddress({ localAddress, localPort }: NodeSocket = {}): string {
+  return localAddress?.includes(":") ? `[${localAddress}]:${localPort}` : `${localAddress}:${localPort}`;
+}
+
+/** Returns a response whose `text` is still empty. `fetch` does not reveal its `socket`. */
 function parseHead(
   statusCode: number,
   getHeader: (name: string) => string | null | undefined,
   isBatch: boolean,
+  socket?: NodeSocket,
 ): HttpResponse {
   recordDateHeader(getHeader("date"));
+  const clientAddress = getHeader("kuroshio-client-address");
   const getNumber = (name: string) => {
     const text = getHeader(name);
     return text ? Number(text) : undefined;
@@ -104,6 +118,7 @@ function parseHead(
     preferredGatewayId: getNumber("kuroshio-preferred-gateway"),
     creditCount: getNumber("kuroshio-credit-count"),
     penaltyMs: getNumber("kuroshio-penalty-ms"),
+    mayHaveCopies: !!clientAddress && clientAddress !== formatLocalAddress(socket),
   };
 }
 
@@ -111,8 +126,8 @@ function createBodyHandler(
   response: HttpResponse,
   handleChunk?: ChunkHandler,
   handleProgress?: (length: number) => void,
-): ChunkHandler {
-  if (response.isStreamed) return handleChunk!;
+): (text: string) => void {
+  if (response.isStreamed) return (text) => handleChunk!(text, response);
   return (text) => {
     response.text += text;
     if (response.statusCode === 200) handleProgress?.(text.length);
@@ -138,7 +153,8 @@ function createNodeSender(
     const response = new Promise<HttpResponse>((resolve, reject) => {
       const options = { method, headers: handleChunk ? batchHeaders : headers, agent };
       request = module.request(url + path, options, (message) => {
-        const response = parseHead(message.statusCode, (name) => message.headers[name], handleChunk !== undefined);
+        const getHeader = (name: string) => message.headers[name];
+        const response = parseHead(message.statusCode, getHeader, handleChunk !== undefined, message.socket);
         message.setEncoding("utf8");
         message.on("data", createBodyHandler(response, handleChunk, handleProgress));
         message.on("end", () => resolve(response));
@@ -151,7 +167,7 @@ function createNodeSender(
   };
 }
 
-async function readChunks(body: ReadableStream<Uint8Array>, handleChunk: ChunkHandler): Promise<void> {
+async function readChunks(body: ReadableStream<Uint8Array>, handleChunk: (text: string) => void): Promise<void> {
   const [reader, decoder] = [body.getReader(), new TextDecoder()];
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
     handleChunk(decoder.decode(chunk.value, { stream: true }));

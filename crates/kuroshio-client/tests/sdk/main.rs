@@ -5,6 +5,7 @@ mod connection;
 mod health;
 mod mock_database;
 mod mock_gateway;
+mod proxies;
 mod transaction;
 mod transaction_queue;
 mod transaction_repetition;

@@ -22,7 +22,7 @@ use super::admission::{Protocol, is_feed_route};
 use super::half_close::{HalfCloseState, HalfCloseStream, ResponseState};
 use super::incomplete_head::{HeadReader, HeadState, IncompleteHead};
 use super::stall_monitor::monitor_stream;
-use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
+use super::{ClientAddress, ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
 
 /// The size of a request head, and of the read buffer, which a connection keeps.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
@@ -32,6 +32,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn serve_http1(
     reader: impl AsyncRead + Unpin + Send + 'static,
     writer: impl AsyncWrite + Unpin + Send + 'static,
+    address: ClientAddress,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
@@ -81,7 +82,7 @@ pub async fn serve_http1(
             if shutdown.is_cancelled() || !is_admitted {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(response)
+            Ok::<_, Infallible>(address.mark_response(response))
         }
     });
     let mut builder = hyper::server::conn::http1::Builder::new();

@@ -31,7 +31,10 @@ use super::header_receipt::ReceiptTracker;
 use super::request_body::split_body;
 use super::stall_monitor::monitor_stream;
 use super::stream_table::{StreamTable, TableEntry};
-use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT, SendWindow};
+use super::{
+    ClientAddress, ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT,
+    SendWindow,
+};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -55,6 +58,7 @@ type AcceptedStream = (Request<RecvStream>, SendResponse<Bytes>);
 pub async fn serve_http2(
     mut reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
+    address: ClientAddress,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     needs_quick_ack: &AtomicBool,
@@ -100,7 +104,7 @@ pub async fn serve_http2(
                 if table.count_open_streams() >= RECONNECTION_STREAM_COUNT && is_feed_route(request.uri().path()) {
                     connection.graceful_shutdown();
                 }
-                if !start_stream(&handler, &mut table, needs_quick_ack, (request, responder)) {
+                if !start_stream(&handler, address, &mut table, needs_quick_ack, (request, responder)) {
                     tokio::task::yield_now().await;
                 }
             }
@@ -151,6 +155,7 @@ fn poll_stream(
 /// Spawns the task of a stream or refuses it, and returns whether it was admitted.
 fn start_stream(
     handler: &RequestHandler,
+    address: ClientAddress,
     table: &mut StreamTable,
     needs_quick_ack: &AtomicBool,
     (request, responder): AcceptedStream,
@@ -169,7 +174,7 @@ fn start_stream(
             drop(send_refusal(
                 responder,
                 table,
-                (handler.build_refusal)(Protocol::from_head(&head), refusal),
+                address.mark_response((handler.build_refusal)(Protocol::from_head(&head), refusal)),
             ));
             return false;
         }
@@ -178,6 +183,7 @@ fn start_stream(
     let content_length = head.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let (body, unread_input) = split_body(stream, content_length.unwrap_or(0), reservation.create_sibling());
     let response = handler.handle_request(head, body, reservation.create_sibling());
+    let response = response.map(move |response| address.mark_response(response));
     let mut exchange = Box::pin(send_response(responder, table_entry, Box::pin(response)));
     tokio::spawn(poll_fn(move |context| {
         let _reservation = &reservation;

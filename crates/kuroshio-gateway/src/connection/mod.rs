@@ -4,6 +4,7 @@
 //! [`header_receipt`]), which `hyper` does not expose.
 
 mod admission;
+mod client_address;
 mod client_settings;
 mod frame_limiter;
 mod frame_scanner;
@@ -43,6 +44,7 @@ use tokio_util::task::TaskTracker;
 pub use self::admission::{
     MAX_UNRESERVED_REPLY_BYTES, Protocol, RequestHandler, ReservedReply, is_feed_route,
 };
+use self::client_address::ClientAddress;
 pub use self::client_settings::ClientSettings;
 pub use self::half_close::HalfCloseState;
 pub use self::header_receipt::HeaderReceipt;
@@ -83,6 +85,7 @@ pub async fn serve_connections(
     listener: TcpListener,
     handler: Arc<RequestHandler>,
     tls: Option<Arc<rustls::ServerConfig>>,
+    may_have_proxy: bool,
     shutdown: &CancellationToken,
     &GatewayLimits { max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
 ) {
@@ -99,7 +102,15 @@ pub async fn serve_connections(
     let mut last_warning_time: Option<Instant> = None;
     let serve_connection = |stream, address: SocketAddr, has_evicted_call| {
         let connection = slots.add_connection(has_evicted_call, |slot| {
-            serve_tcp_stream(stream, tls_acceptor.clone(), handler.clone(), slot, shutdown.child_token())
+            let address = ClientAddress(may_have_proxy.then_some(address));
+            serve_tcp_stream(
+                stream,
+                address,
+                tls_acceptor.clone(),
+                handler.clone(),
+                slot,
+                shutdown.child_token(),
+            )
         });
         async move {
             if let Ok(Err(error)) = connection.await {
@@ -173,6 +184,7 @@ async fn wait_for_grace_period(shutdown: &CancellationToken) {
 
 async fn serve_tcp_stream(
     stream: TcpStream,
+    address: ClientAddress,
     tls_acceptor: Option<TlsAcceptor>,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
@@ -187,14 +199,15 @@ async fn serve_tcp_stream(
     match tls_acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_http(stream, handler, slot, &needs_quick_ack, shutdown)).await
+            Box::pin(serve_http(stream, address, handler, slot, &needs_quick_ack, shutdown)).await
         }
-        None => Box::pin(serve_http(stream, handler, slot, &needs_quick_ack, shutdown)).await,
+        None => Box::pin(serve_http(stream, address, handler, slot, &needs_quick_ack, shutdown)).await,
     }
 }
 
 async fn serve_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    address: ClientAddress,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     needs_quick_ack: &AtomicBool,
@@ -209,8 +222,8 @@ async fn serve_http(
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {
-        Box::pin(http2::serve_http2(reader, writer, handler, slot, needs_quick_ack, shutdown)).await
+        Box::pin(http2::serve_http2(reader, writer, address, handler, slot, needs_quick_ack, shutdown)).await
     } else {
-        http1::serve_http1(reader, writer, handler, slot, shutdown).await.map_err(io::Error::other)
+        http1::serve_http1(reader, writer, address, handler, slot, shutdown).await.map_err(io::Error::other)
     }
 }

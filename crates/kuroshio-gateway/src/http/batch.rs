@@ -28,7 +28,7 @@ use kuroshio_proto::{
 use super::data::{IncarnationReply, OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::read_text::insert_entries;
-use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
+use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, LINES_MEDIA_TYPE, add_node_header};
 use crate::connection::{HalfCloseState, StreamFormat, UNBUFFERED_HEADER};
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{
@@ -109,7 +109,7 @@ pub async fn run_batch(
     .filter(|chunk| ready(!chunk.is_empty()));
     let pad_chunk = move |chunk| Ok::<_, Infallible>(StreamFormat::JsonLines.pad_chunk(version, chunk));
     let body = Body::from_stream(first_chunks.chain(later_chunks).map(pad_chunk));
-    let mut response = ([(CONTENT_TYPE, "application/x-ndjson"), UNBUFFERED_HEADER], body).into_response();
+    let mut response = ([(CONTENT_TYPE, LINES_MEDIA_TYPE), UNBUFFERED_HEADER], body).into_response();
     add_node_header(&mut response, GATEWAY_HEADER, local_gateway);
     Ok(response)
 }

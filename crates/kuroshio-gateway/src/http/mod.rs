@@ -28,7 +28,7 @@ use kuroshio_proto::{Unknown, UnknownReason};
 
 pub use self::extract::QueryParameters;
 use self::extract::require_empty_query;
-pub use self::reply::{HttpError, reply_with_confirmation};
+pub use self::reply::{HttpError, LINES_MEDIA_TYPE, reply_with_confirmation};
 use self::reply::{HttpResult, reply_with_object};
 use crate::readiness::NodeInspector;
 use crate::service::{Service, Session};

@@ -19,6 +19,9 @@ pub const PREFERRED_GATEWAY_HEADER: HeaderName = HeaderName::from_static("kurosh
 /// The `credit_count` of a call on its own route.
 pub const CREDIT_COUNT_HEADER: HeaderName = HeaderName::from_static("kuroshio-credit-count");
 
+/// The media type of the response to a batch.
+pub const LINES_MEDIA_TYPE: &str = "application/x-ndjson";
+
 /// The result of a handler.
 pub type HttpResult = Result<Response, HttpError>;
 

@@ -1,0 +1,93 @@
+/** The refusals of a node without `no_http_proxy`, directly and behind an HTTP proxy that repeats each POST request. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer, request as sendRequest, type IncomingMessage } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { after, test, type TestContext } from "node:test";
+
+import { BundleBuilder, Client } from "@kuroshio/client";
+
+import { startDevCluster, waitUntil } from "./dev-cluster.js";
+
+const cluster = await startDevCluster(["--regions=1"]);
+after(cluster.stopNodes);
+const [node, declaredNode] = [cluster.nodes[0]!, cluster.nodes[1]!];
+const configPath = node.command.find((argument) => argument.endsWith("node.toml"))!;
+writeFileSync(configPath, readFileSync(configPath, "utf8").replace("no_http_proxy = true", ""));
+await cluster.restartNode(node);
+const admin = new Client({ gatewayUrls: [node.url], token: cluster.admin_token });
+
+/** Returns its URL, and the first copy of each POST request, which it has delayed while the node answered the second. */
+async function startProxy(context: TestContext) {
+  const delayedCopies: (() => Promise<IncomingMessage>)[] = [];
+  const server = createServer((request, response) => {
+    void text(request).then(async (body) => {
+      const { method, headers } = request;
+      const sendCopy = () =>
+        new Promise<IncomingMessage>((resolve, reject) =>
+          sendRequest(node.url + request.url!, { method, headers }, resolve)
+            .on("error", reject)
+            .end(body),
+        );
+      if (method === "POST") delayedCopies.push(sendCopy);
+      const reply = await sendCopy();
+      reply.pipe(response.writeHead(reply.statusCode!, reply.headers));
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, delayedCopies };
+}
+
+/** Sends `callCount` concurrent commits, and returns those that end as `unknown` after a refusal by the quota. */
+async function listRefusedCommits(name: string, url: string, callCount: number, sender?: typeof fetch) {
+  const client = new Client({ gatewayUrls: [url], token: cluster.admin_token, fetch: sender, totalTimeoutMs: 300 });
+  const commitBundle = () => client.getDatabase(name).commit(new BundleBuilder());
+  const outcomes = await Promise.all(Array.from({ length: callCount }, commitBundle));
+  return outcomes.flatMap((outcome) =>
+    outcome.status === "unknown" && outcome.message.includes("max_commits_per_s") ? [outcome] : [],
+  );
+}
+
+for (const callCount of [1, 20]) {
+  const name = `game-${callCount}`;
+  await admin.createDatabase({ name, homeRegion: node.region, maxCommitsPerS: 1 });
+
+  test(`${callCount} refused commits are rate_limited if no proxy can have copied them`, async () => {
+    for (const [url, sender] of [
+      [node.url, undefined],
+      [declaredNode.url, fetch],
+    ] as const) {
+      // A call whose timeout falls within an attempt is `unavailable`.
+      await waitUntil(`a commit through ${url} is rate_limited`, async () =>
+        (await listRefusedCommits(name, url, callCount, sender)).some(({ reason }) => reason === "rate_limited"),
+      );
+    }
+  });
+
+  test(`${callCount} refused commits are not rate_limited if a proxy's copies can apply`, async (context) => {
+    const { url, delayedCopies } = await startProxy(context);
+    const requestIds: string[] = [];
+    for (const sender of [undefined, fetch]) {
+      const minCount = requestIds.length + 3;
+      await waitUntil("three commits were refused", async () => {
+        for (const { reason, requestId } of await listRefusedCommits(name, url, callCount, sender)) {
+          assert.equal(reason, "unavailable");
+          requestIds.push(requestId);
+        }
+        return requestIds.length >= minCount;
+      });
+    }
+    await admin.createDatabase({ name, homeRegion: node.region, maxCommitsPerS: null });
+    for (const requestId of requestIds) {
+      await waitUntil("a delayed copy has applied", async () => {
+        if ((await admin.getDatabase(name).lookup(requestId)).status === "committed") return true;
+        for (const sendCopy of delayedCopies) await text(await sendCopy());
+        return false;
+      });
+    }
+  });
+}
