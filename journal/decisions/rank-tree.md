@@ -25,7 +25,7 @@ score stalled its batch. The alternatives were rejected by estimate.
 - Nodes are not merged, because a merge would wait for a sibling. An empty one is removed.
 - A write needs its key's old row, so each split would wait to learn that its new key is absent. A batch also fetches the next ids.
 - **The cost is in the feed**, which shows three times the bytes per score, by estimate. A subscriber should select the `"$member"` rows.
-- The rows now depend on the order of the updates, so the checker and the benchmark keep them with the server's code. Their ranks still come from sorted lists.
+- The rows now depend on the order of the updates, so the checker and the benchmark keep them with the server's code. Their ranks still come from sorted lists, and an independent decoder verifies the rows.
 
 ## Ranks on the leader
 

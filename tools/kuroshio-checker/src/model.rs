@@ -153,6 +153,7 @@ impl Model {
         if let Err((reason, index)) = protection.require_complete_sets(|_| true) {
             return reject_bundle(reason, Some(index), Vec::new());
         }
+        transaction.verify_rank_rows(bundle);
         (Outcome::Committed(Commit { versionstamp, time_ms, results }), transaction.writes)
     }
 

@@ -1,16 +1,19 @@
 //! The specified meaning of a ranked set: its member rows, sorted. Ranks never come from the `"$rank"` rows. Those
-//! appear in the feed and in range reads, so the model keeps them with the server's `RankTree`.
+//! appear in the feed and in range reads, so the model keeps them with the server's `RankTree`, and verifies them with a
+//! decoder of its own.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use kuroshio_proto::rank_tree::{DamagedSet, Position, RankTree};
 use kuroshio_proto::{
-    Entry, Key, KeyRange, Member, RankRead, RankResult, RankSelector, RejectionReason, ScoreMode, Standing,
-    Value, key,
+    Bundle, Entry, Key, KeyRange, Member, Mutation, RankRead, RankResult, RankSelector, RejectionReason,
+    ScoreMode, Standing, Value, key,
 };
 use serde_json::{Value as Json, json};
 
 use super::{Model, Transaction};
+use crate::{RankEntry, decode_rank_rows};
 
 struct Record {
     member: Member,
@@ -98,6 +101,27 @@ impl Transaction<'_> {
         self.remove_entries(&entries);
         for entry in &entries {
             self.update_rank_rows(prefix, member, Some(parse_record(entry)), None);
+        }
+    }
+
+    /// Panics unless the `"$rank"` rows of each set whose scores `bundle` has changed list exactly its members.
+    pub(super) fn verify_rank_rows(&self, bundle: &Bundle) {
+        let prefixes = BTreeSet::from_iter(bundle.mutations.iter().filter_map(|mutation| match mutation {
+            Mutation::SetScore { prefix, .. } | Mutation::RemoveScore { prefix, .. } => Some(prefix),
+            _ => None,
+        }));
+        for prefix in prefixes {
+            let [members, rows] =
+                ["$member", "$rank"].map(|part| self.list_entries(&build_range(prefix, part)));
+            let expected = sort_records(&members).into_iter().map(|Record { member, score, order }| {
+                RankEntry { member: member.as_key().clone(), score, order: order.into() }
+            });
+            let entries = decode_rank_rows(rows.iter().map(|entry| (&entry.key, &entry.value)));
+            assert_eq!(
+                entries,
+                Ok(expected.collect()),
+                "the server's RankTree wrote wrong rows under {prefix:?}"
+            );
         }
     }
 

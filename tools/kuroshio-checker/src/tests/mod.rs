@@ -3,6 +3,7 @@
 mod application;
 mod lifetimes;
 mod positions;
+mod rank_rows;
 mod semantics;
 mod server;
 mod terms;
