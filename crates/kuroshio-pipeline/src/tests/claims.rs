@@ -127,3 +127,13 @@ fn relocations_stop_at_their_margin_and_leave_room_for_acknowledgments() {
     let result = host.execute_operation(Operation::new_commit("acknowledgment".parse().unwrap(), bundle));
     assert!(matches!(result, Ok(Response::Outcome(Outcome::Committed(_)))), "{result:?}");
 }
+
+/// See `journal/bugs/open/claim-passes-long-keys.md`.
+#[test]
+#[should_panic(expected = "a claim does not deliver the longest key")]
+fn claim_delivers_the_longest_key() {
+    let mut host = start_host_with_quota(1 << 30);
+    let name = "a".repeat(MAX_KEY_BYTES - key!["queue", ""].len());
+    host.execute_mutations(vec![build_set(key!["queue", name], 1, None)]).unwrap();
+    assert_eq!(count_claimed_entries(&mut host, 1, 1), Ok(1), "a claim does not deliver the longest key");
+}

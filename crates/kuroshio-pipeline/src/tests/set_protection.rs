@@ -290,3 +290,22 @@ fn set_without_its_tree_takes_no_score_until_its_rows_are_removed() {
     host.execute_mutations(vec![build_score(1, 0)]).unwrap();
     assert_scores(&mut host, key!["game", "board"], 1);
 }
+
+/// See `journal/bugs/open/removed-member-counts-in-ranks.md`.
+#[test]
+#[should_panic(expected = "a member without a row counts in a rank")]
+fn rank_below_a_removed_member_row_is_exact_or_refused() {
+    let read_last_rank = |mut host: Host| {
+        let ranks = vec![RankRead::for_member(key!["game", "board"], 0, None)];
+        match host.execute_operation(Operation::Read(ReadRequest { ranks, ..ReadRequest::default() })) {
+            Ok(Response::Read(response)) => Ok(response.ranks[0].standing.unwrap().rank),
+            other => Err(get_unknown_reason(&other)),
+        }
+    };
+    assert_eq!(read_last_rank(start_host_with_copy(|_| {})), Ok(MEMBER_COUNT.into()));
+    let rank = read_last_rank(start_host_with_copy(|rows| drop(rows.remove(MEMBER_COUNT as usize - 1))));
+    assert!(
+        [Ok(u64::from(MEMBER_COUNT) - 1), Err(Some(UnknownReason::Conflict))].contains(&rank),
+        "a member without a row counts in a rank, which is {rank:?}"
+    );
+}
