@@ -19,7 +19,7 @@ A bound handle also binds its reads, for which gRPC's `ReadRequest` has a new fi
 | Sending a cached incarnation, or 0 | Exact, but each new client of a recreated name pays a round trip, and loses its first call to a failover |
 | Binding only the retries | The first attempt can be the delayed one |
 
-**What remains.** The rule depends on clocks. If the client's is fast by more than the time between the commit and the creation, less 1 s, or a node's is wrong, the commit can
+**[What remains](../open/fast-uuid-reaches-successor.md).** The rule depends on clocks. If the client's is fast by more than the time between the commit and the creation, less 1 s, or a node's is wrong, the commit can
 still apply in the successor, once. A bound handle, `?incarnation=N` and a token of one name are exact.
 
 **Cost.** For as long after a recreation as its clock is slow, an SDK pays up to two more trips to the shard per commit, and a plain HTTP or Deno KV client must name the incarnation.

@@ -60,6 +60,17 @@ async fn kv_url_without_an_incarnation_reaches_a_recreated_name_until_the_finali
     assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status(), 409);
 }
 
+/// See `journal/bugs/open/kv-write-follows-recreation-until-finalize.md`.
+#[tokio::test]
+#[should_panic(expected = "the re-sent write has applied in the successor")]
+async fn resent_kv_write_does_not_follow_a_recreation_before_the_finalization() {
+    let gateway = start_at_first_version().await;
+    assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status(), 200);
+    gateway.recreate_database().await;
+    let status = send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status();
+    assert_ne!(status, 200, "the re-sent write has applied in the successor");
+}
+
 #[tokio::test]
 async fn admin_token_from_before_version_8_implies_no_later_incarnation() {
     let gateway = start_at_first_version().await;

@@ -202,6 +202,18 @@ async fn every_interface_refuses_a_uuid_from_before_the_deletion() {
     }
 }
 
+/// See `journal/bugs/open/fast-uuid-reaches-successor.md`.
+#[tokio::test]
+#[should_panic(expected = "the delayed commit has applied in the successor")]
+async fn delayed_uuid_of_a_fast_clock_is_refused_after_a_recreation() {
+    let gateway = TestGateway::start().await;
+    let request_id = RequestId::from_time(gateway.catalog.estimate_time_ms() + 600_000, &[0; 10]);
+    gateway.recreate_database().await;
+    let commit = build_json_commit(&request_id.to_string());
+    let status = fetch_status(&gateway, ADMIN_TOKEN, Method::POST, "/commit", commit).await;
+    assert_ne!(status, 200, "the delayed commit has applied in the successor");
+}
+
 #[tokio::test]
 async fn restarted_node_refuses_a_uuid_from_before_the_deletion() {
     let gateway = TestGateway::start().await;
