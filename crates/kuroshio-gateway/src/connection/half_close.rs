@@ -49,6 +49,11 @@ impl HalfCloseState {
     }
 }
 
+/// Turns the error of `rustls` for a FIN without `close_notify` into an empty read. The framing of a request reveals a truncation.
+fn accept_eof<T: Default>(error: io::Error) -> io::Result<T> {
+    if error.kind() == io::ErrorKind::UnexpectedEof { Ok(T::default()) } else { Err(error) }
+}
+
 /// The transport of a connection with `hyper`'s `half_close`, which does not read while it answers a request.
 pub struct HalfCloseStream<R, W> {
     /// Holds the byte of a body or of a pipelined request that a test for the end of the input has read.
@@ -68,7 +73,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> HalfCloseStream<R, W> {
     /// Fails once the client has disconnected. `hyper` must have no buffered output.
     fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if !self.state.has_input_ended() {
-            if !ready!(Pin::new(&mut self.reader).poll_fill_buf(context))?.is_empty() {
+            if !ready!(Pin::new(&mut self.reader).poll_fill_buf(context)).or_else(accept_eof)?.is_empty() {
                 return Poll::Pending;
             }
             self.state.has_input_ended.store(true, Ordering::Relaxed);
@@ -107,10 +112,12 @@ impl<R: AsyncRead + Unpin, W: Unpin> AsyncRead for HalfCloseStream<R, W> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let has_buffered_byte = !self.reader.buffer().is_empty();
-        ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
+        ready!(Pin::new(&mut self.reader).poll_read(context, buffer)).or_else(accept_eof)?;
         // Otherwise a body that waits for its consumer would arrive in chunks of one byte.
         if has_buffered_byte && buffer.remaining() > 0 {
-            _ = Pin::new(self.reader.get_mut()).poll_read(context, buffer)?;
+            _ = Pin::new(self.reader.get_mut())
+                .poll_read(context, buffer)
+                .map(|result| result.or_else(accept_eof))?;
         }
         Poll::Ready(Ok(()))
     }

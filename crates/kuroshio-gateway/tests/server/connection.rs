@@ -1,7 +1,5 @@
 //! Protocols, incomplete and oversized requests, overload and shutdown.
 
-use std::sync::Arc;
-
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use reqwest::{Client, Method, Version};
 use serde_json::json;
@@ -31,15 +29,9 @@ async fn read_raw_response(stream: &mut TcpStream) -> String {
 }
 
 #[tokio::test]
-#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
 async fn tls_serves_both_http_versions() {
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let key = certified.signing_key.serialize_der().try_into().unwrap();
-    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-    let config = config.with_single_cert(vec![certified.cert.der().clone()], key).unwrap();
-    let gateway = TestGateway::start_with(GatewayLimits::default(), Some(Arc::new(config))).await;
-    let root = reqwest::Certificate::from_der(certified.cert.der()).unwrap();
+    let (gateway, certificate) = TestGateway::start_with_tls().await;
+    let root = reqwest::Certificate::from_der(&certificate).unwrap();
     for (builder, version) in
         [(Client::builder(), Version::HTTP_2), (Client::builder().http1_only(), Version::HTTP_11)]
     {

@@ -1,11 +1,13 @@
 //! HTTP/1.1 clients that close their sending side, and those that disconnect.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 use crate::harness::*;
 
@@ -14,19 +16,23 @@ const BATCH_LINE: &str = "POST /v1/batch HTTP/1.1";
 const READ: &str = r#"{"keys": [[1]]}"#;
 const BATCHED_READ: &str = r#"{"database": "game", "read": {"keys": [[1]]}}"#;
 
-async fn send_requests(gateway: &TestGateway, requests: &[(&str, &str)]) -> TcpStream {
+fn format_requests(requests: &[(&str, &str)]) -> String {
     let format_request = |(line, body): &(&str, &str)| {
         format!(
             "{line}\r\nauthorization: bearer {ADMIN_TOKEN}\r\ncontent-length: {}\r\n\r\n{body}",
             body.len()
         )
     };
+    requests.iter().map(format_request).collect()
+}
+
+async fn send_requests(gateway: &TestGateway, requests: &[(&str, &str)]) -> TcpStream {
     let mut stream = TcpStream::connect(gateway.address).await.unwrap();
-    stream.write_all(String::from_iter(requests.iter().map(format_request)).as_bytes()).await.unwrap();
+    stream.write_all(format_requests(requests).as_bytes()).await.unwrap();
     stream
 }
 
-async fn read_until(stream: &mut TcpStream, expected_text: &str) -> String {
+async fn read_until(stream: &mut (impl AsyncRead + Unpin), expected_text: &str) -> String {
     let mut bytes = Vec::new();
     while !String::from_utf8_lossy(&bytes).contains(expected_text) {
         let result = tokio::time::timeout(WAIT_TIMEOUT, stream.read_buf(&mut bytes)).await;
@@ -59,6 +65,29 @@ async fn half_closed_client_gets_its_delayed_replies() {
         stream.read_to_string(&mut text).await.unwrap();
         let counts = [status_line, "HTTP", r#""sequence":"#].map(|part| text.matches(part).count());
         assert!(text.starts_with(status_line) && counts == [requests.len(); 3], "{requests:?}: {text}");
+    }
+}
+
+#[tokio::test]
+#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+async fn half_close_without_a_tls_alert_gets_its_replies() {
+    let (gateway, certificate) = TestGateway::start_with_tls().await;
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(certificate).unwrap();
+    let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
+    for requests in [&[(READ_LINE, READ)][..], &[(BATCH_LINE, BATCHED_READ)], &[(READ_LINE, READ); 3]] {
+        gateway.cluster.set_paused(true);
+        let stream = TcpStream::connect(gateway.address).await.unwrap();
+        let mut stream = connector.connect(gateway.address.ip().into(), stream).await.unwrap();
+        stream.write_all(format_requests(requests).as_bytes()).await.unwrap();
+        stream.flush().await.unwrap();
+        stream.get_mut().0.shutdown().await.unwrap();
+        let mut text = read_until(&mut stream, "HTT").await;
+        gateway.cluster.set_paused(false);
+        stream.read_to_string(&mut text).await.unwrap();
+        assert_eq!(text.matches(r#""sequence":"#).count(), requests.len(), "{requests:?}: {text}");
     }
 }
 

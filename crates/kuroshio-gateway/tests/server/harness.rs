@@ -56,6 +56,21 @@ impl TestGateway {
         Self::start_with(GatewayLimits::default(), None).await
     }
 
+    /// Also returns the gateway's self-signed certificate.
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+    pub async fn start_with_tls() -> (Self, rustls::pki_types::CertificateDer<'static>) {
+        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        let key = certified.signing_key.serialize_der().try_into().unwrap();
+        let config =
+            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let config = config.with_single_cert(vec![certified.cert.der().clone()], key).unwrap();
+        (
+            Self::start_with(GatewayLimits::default(), Some(Arc::new(config))).await,
+            certified.cert.der().clone(),
+        )
+    }
+
     pub async fn start_with(limits: GatewayLimits, tls: Option<Arc<rustls::ServerConfig>>) -> Self {
         Self::start_in_regions(&["home"], limits, tls).await
     }
