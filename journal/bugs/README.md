@@ -25,6 +25,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
 - [A database that is created during a first `backup --all` leaves no time that `restore --all --time` accepts](open/new-database-voids-first-backup.md)
+- [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
 - [Outages multiply the memory of `restore --all`](open/outages-grow-restore-memory.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
 - [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
@@ -40,7 +41,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
-- [Over TLS, a half-close without `close_notify` still gets no reply](open/tls-half-close-without-alert-gets-no-reply.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
 - [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
@@ -594,6 +594,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
 - [`restore --all --time` omitted a database that no pass had seen](fixed/time-restore-omits-unlisted-database.md)
 - [After a loss of commits, `restore --time` returned the rolled-back state](fixed/time-restore-selects-rolled-back-chain.md)
+- [Over TLS, a half-close without `close_notify` got no reply](fixed/tls-half-close-without-alert-gets-no-reply.md)
 - [A token command succeeded when its output was a broken pipe](fixed/token-command-broken-pipe.md)
 - [A token that filled its share got unrelated tokens refused](fixed/tokens-collide-in-budget-shares.md)
 - [A power loss during a flush quarantined intact data](fixed/torn-manifest-after-power-loss.md)

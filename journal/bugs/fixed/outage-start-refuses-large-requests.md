@@ -8,6 +8,6 @@
 - **Fix.** The gateway now reports to the router only the free bulk memory, less 1/16 of the budget. That leaves the token room for the largest
   bundle, and other tokens 30% of the budget.
 - **Cost.** By calculation, a token's requests to silent shards stop at 45% of the budget instead of 63%. Further ones get `unavailable`, which the SDKs retry.
-- **Limit.** A shard is silent only after 500 ms. A burst within that time [can still fill the share](../open/multiplexed-burst-is-refused.md).
+- **Limit.** A shard is silent only after 500 ms. A burst within that time [can still fill the share](../open/outage-burst-refuses-large-requests.md).
 - **Wrong test.** The expected failure asked the router to leave a quarter of the share free. That is exactly the quarter that large requests may not use, so it was deleted.
-- **Test.** `requests_to_silent_shards_leave_memory_for_large_requests`.
+- **Test.** `requests_to_silent_shards_leave_memory_for_large_requests`, and `requests_to_a_stopped_region_leave_memory_for_large_commits` on real processes.

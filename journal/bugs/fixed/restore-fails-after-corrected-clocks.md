@@ -11,3 +11,4 @@ A backup that began before the correction lacked the UUIDv7s that carried the fa
 
 **Limit.** After a majority has started with fast clocks, `backup` still fails and asks for a new location, and `restore` refuses those points. Restoring them
 early could execute an id twice. A second scan of the ids would lift that, and was not built.
+The two tests of `backup_clocks.rs` with `a_start_with_fast_clocks` in their names are expected to fail.

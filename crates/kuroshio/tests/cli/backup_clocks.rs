@@ -95,12 +95,22 @@ async fn backup_after_corrected_clocks_restores_with_its_request_ids() {
     }
 }
 
-#[tokio::test]
-async fn backup_that_spans_fast_clocks_restores_to_its_end() {
-    let (cluster, _database) = start_cluster_with_corrected_clock(false).await;
+async fn restore_backup_that_spans_fast_clocks(resets_time: bool) {
+    let (cluster, _database) = start_cluster_with_corrected_clock(resets_time).await;
     let location = build_path(&cluster, "earlier");
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     run_json_command(&cluster, &format!("restore copy --from {location}")).await;
+}
+
+#[tokio::test]
+async fn backup_that_spans_fast_clocks_restores_to_its_end() {
+    restore_backup_that_spans_fast_clocks(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "back up to a new location")]
+async fn backup_that_spans_a_start_with_fast_clocks_restores_to_its_end() {
+    restore_backup_that_spans_fast_clocks(true).await;
 }
 
 /// Restores a deposit while the clock is one day ahead, corrects the clock, and backs the copy up. Returns the location,
@@ -134,11 +144,21 @@ async fn restore_refuses_a_snapshot_that_lacks_ids_ahead_of_the_clock() {
     );
 }
 
-#[tokio::test]
-async fn backup_of_a_copy_that_was_restored_during_a_clock_step_restores() {
-    let (cluster, location, id) = back_up_copy_from_fast_clock(false).await;
+async fn restore_copy_from_fast_clock(resets_time: bool) {
+    let (cluster, location, id) = back_up_copy_from_fast_clock(resets_time).await;
     run_json_command(&cluster, &format!("restore copy --from {location}")).await;
     assert_deposits_apply_once(&open_database(&cluster, "copy").await, &[id]).await;
+}
+
+#[tokio::test]
+async fn backup_of_a_copy_that_was_restored_during_a_clock_step_restores() {
+    restore_copy_from_fast_clock(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "behind the backup")]
+async fn backup_of_a_copy_that_was_restored_after_a_start_with_fast_clocks_restores() {
+    restore_copy_from_fast_clock(true).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use kuroshio_client::{Client, ClientConfig, generate_request_id};
@@ -10,6 +11,7 @@ use kuroshio_proto::{Bundle, Commit, Consistency, Expiry, Mutation, Operation, V
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 
+use crate::affinity::pin_process;
 use crate::common::{TestCluster, WAIT_TIMEOUT, wait_until};
 use crate::ledger::{AMOUNT, DATABASE_NAME, Ledger};
 
@@ -20,12 +22,18 @@ const PROPOSED_COUNT: usize = 5000;
 const UNPROPOSED_COUNT: usize = 42_500;
 const STEP_COUNT: usize = 2500;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn hot_counter_is_exact_through_repeated_failovers() {
+/// Fails four leaders under 30,000 additions/s. With `is_saturated`, the nodes share two cores, and may refuse calls.
+async fn fail_leaders_of_hot_counter(is_saturated: bool) {
     let mut cluster = TestCluster::start(&["--regions=1", "--fsync-delay-ms=8"]).await;
     let ledger = Ledger::create(&cluster).await;
+    ledger.repeats_refusals.store(is_saturated, Ordering::Relaxed);
     let load = ledger.start_load(30_000.0);
     for signal in [Signal::KILL, Signal::STOP, Signal::KILL, Signal::TERM] {
+        if is_saturated {
+            for name in cluster.list_node_names() {
+                pin_process(cluster.get_node(&name).pid.unwrap(), 2);
+            }
+        }
         ledger.wait_for_commits(20_000).await;
         let leader = cluster.find_leader(DATABASE_NAME).await;
         if signal == Signal::STOP {
@@ -43,6 +51,16 @@ async fn hot_counter_is_exact_through_repeated_failovers() {
     load.finish_load().await;
     let summary = ledger.check_ledger().await;
     assert!(summary.term_change_count >= 4, "{summary:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_counter_is_exact_through_repeated_failovers() {
+    fail_leaders_of_hot_counter(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_counter_does_not_stall_through_failovers_on_saturated_cores() {
+    fail_leaders_of_hot_counter(true).await;
 }
 
 /// Sends additions until `leader` has gone from `counts.start` to `counts.end` speculated bundles, and

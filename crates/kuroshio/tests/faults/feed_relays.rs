@@ -106,12 +106,14 @@ async fn distant_stream_keeps_up_with_large_events() {
         }
     };
     let write_events = async {
-        for _ in 0..EVENT_COUNT {
+        // 3.6 MB/s, however long a commit takes.
+        let commit_event = async |event_index: u32| {
+            tokio::time::sleep(Duration::from_millis(200) * event_index).await;
             let set_value =
                 |bundle: BundleBuilder, index: u32| bundle.set_value(key![index], "x".repeat(60_000));
             expect_commit(writer.commit((0..12).fold(BundleBuilder::new(), set_value)).await);
-            tokio::time::sleep(Duration::from_millis(180)).await;
-        }
+        };
+        join_all((0..EVENT_COUNT as u32).map(commit_event)).await;
         EVENT_COUNT - last_sequence.load(SeqCst)
     };
     let ((), lag_count) = tokio::join!(read_events, write_events);

@@ -10,7 +10,7 @@ use kuroshio_client::{
 };
 use kuroshio_node::{Faults, NodeStatus};
 use kuroshio_proto::{
-    Commit, Consistency, Operation, Outcome, ReadRequest, RequestError, Response, Value, key,
+    Commit, Consistency, Operation, Outcome, ReadRequest, RequestError, Response, UnknownReason, Value, key,
 };
 use kuroshio_verify::{RecordedDatabase, RunClock};
 use tokio::task::{JoinHandle, JoinSet};
@@ -25,6 +25,8 @@ pub struct Ledger {
     pub database: RecordedDatabase,
     /// A client of the home region.
     pub client: Client,
+    /// Whether a call that ends as `Overloaded` is repeated under its request id. It must still commit within `WAIT_TIMEOUT`.
+    pub repeats_refusals: AtomicBool,
     expected_total: AtomicI64,
     committed_call_count: AtomicI64,
 }
@@ -60,6 +62,7 @@ impl Ledger {
         Arc::new(Self {
             database: RecordedDatabase::new(DATABASE_NAME, clock, options),
             client,
+            repeats_refusals: AtomicBool::new(false),
             expected_total: AtomicI64::new(0),
             committed_call_count: AtomicI64::new(0),
         })
@@ -75,7 +78,19 @@ impl Ledger {
     }
 
     pub async fn commit_operation(&self, client: &Client, operation: Operation) -> Commit {
-        let result = self.database.run_operation(client, operation).await;
+        let start_time = Instant::now();
+        let result = loop {
+            match self.database.run_operation(client, operation.clone()).await {
+                Err(RequestError::Unknown(cause))
+                    if cause.reason == UnknownReason::Overloaded
+                        && self.repeats_refusals.load(Ordering::Relaxed) =>
+                {
+                    assert!(start_time.elapsed() < WAIT_TIMEOUT, "a call has stalled: {cause}");
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                result => break result,
+            }
+        };
         let Ok(Response::Outcome(Outcome::Committed(commit))) = result else {
             panic!("not committed: {result:?}")
         };

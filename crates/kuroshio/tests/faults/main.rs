@@ -2,6 +2,7 @@
 //! `kuroshio-checker`. They assert exact results, and never a rate or a latency.
 
 mod absent_nodes;
+mod affinity;
 mod backlogs;
 #[path = "../common/mod.rs"]
 mod common;

@@ -1,6 +1,6 @@
 //! Leaders whose node is slow, busy or paused.
 
-use std::process::Command;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use kuroshio_client::{BundleBuilder, KeyRange, key};
 use kuroshio_node::Faults;
 use rustix::process::Signal;
 
+use crate::affinity::pin_thread;
 use crate::common::{TestCluster, expect_commit, run_program, wait_until};
 use crate::ledger::{DATABASE_NAME, Ledger};
 
@@ -101,16 +102,31 @@ async fn followers_wait_for_a_leader_that_computes_and_not_for_one_that_is_pause
     ledger.check_ledger().await;
 }
 
-/// Restricts the thread `thread_id` to the last core that this process may use.
-fn pin_thread(thread_id: &str) {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
-    let core = cores.trim().rsplit([',', '-']).next().unwrap();
-    assert!(Command::new("taskset").args(["-cp", core, thread_id]).output().unwrap().status.success());
+/// Returns the elections minus the transfers of each shard. A transfer is logged before its election.
+fn count_elections(cluster: &TestCluster) -> BTreeMap<String, i64> {
+    let mut counts = BTreeMap::new();
+    for node in &cluster.file.nodes {
+        for line in std::fs::read_to_string(cluster.get_log_path(&node.name)).unwrap().lines() {
+            let change = i64::from(line.contains("became the leader"))
+                - i64::from(line.contains("transferring the leadership"));
+            if change != 0 {
+                let shard = line.split(' ').find_map(|field| field.strip_prefix("shard=")).unwrap();
+                *counts.entry(shard.to_owned()).or_default() += change;
+            }
+        }
+    }
+    counts
 }
 
+/// Each deletion has a new cluster. A single one can miss a regression.
 #[tokio::test(flavor = "multi_thread")]
 async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
+    for _ in 0..6 {
+        delete_range_on_an_eighth_of_a_core().await;
+    }
+}
+
+async fn delete_range_on_an_eighth_of_a_core() {
     let cluster = TestCluster::start(&["--regions=1", "--set=worker_thread_count = 1"]).await;
     let database = cluster.create_database("game", &cluster.file.regions[0]).await;
     let commit_bundle = async |bundle: BundleBuilder| expect_commit(database.commit(bundle).await);
@@ -121,12 +137,7 @@ async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
         }))
         .await;
     }
-    // The node is slow, so it may transfer its leaderships. A transfer is logged before its election.
-    let count_elections = || {
-        count_log_lines(&cluster, "became the leader") as i64
-            - count_log_lines(&cluster, "transferring the leadership") as i64
-    };
-    let initial_count = count_elections();
+    let initial_counts = count_elections(&cluster);
     pin_thread(&cluster.get_node(&cluster.find_leader("game").await).pid.unwrap().to_string());
     let contention = Arc::new(());
     for _ in 0..7 {
@@ -142,6 +153,10 @@ async fn large_deletion_on_an_eighth_of_a_core_causes_no_election() {
     }
     commit_bundle(BundleBuilder::new().delete_range(KeyRange::from_prefix(&key!["key"]))).await;
     commit_bundle(BundleBuilder::new()).await;
-    let election_count = count_elections() - initial_count;
-    assert!(election_count <= 0, "election_count is {election_count}");
+    // The node is slow, so it may transfer its leaderships.
+    let counts = count_elections(&cluster);
+    assert!(
+        counts.iter().all(|(shard, count)| *count <= initial_counts[shard]),
+        "the elections are {counts:?}, expected {initial_counts:?}"
+    );
 }
