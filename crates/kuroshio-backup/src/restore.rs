@@ -91,6 +91,10 @@ pub(crate) async fn restore_chain(
         true => 0,
         false => fetch_skipped_count(&restorer.connection.with_name(chain.database.as_str())).await,
     };
+    let tokens = match &restorer.tokens {
+        Some(tokens) => Some((tokens, tokens.identify_source(&connection, &chain).await?)),
+        None => None,
+    };
     let load = Load::begin_load(
         &connection,
         &definition,
@@ -102,10 +106,6 @@ pub(crate) async fn restore_chain(
     .await?;
     let mut restore = Restore { load };
     let fill_database = async {
-        // The tokens then record their source, for the next run if this one is interrupted.
-        if let Some(tokens) = restorer.tokens.as_ref().filter(|tokens| tokens.has_tombstone(&chain)) {
-            tokens.rebind_tokens(&connection, &chain, restore.load.fetch_incarnation().await?, false).await?;
-        }
         let memory = reserve_snapshot_memory(&restorer.snapshot_memory, &connection, &chain).await?;
         let load_snapshot = restore.load_snapshot(&restorer, &chain);
         stall_flag.run_with_permit(&restorer.snapshot_memory, memory, load_snapshot).await?;
@@ -118,8 +118,9 @@ pub(crate) async fn restore_chain(
         let horizon_s = horizon_ms.div_ceil(1000);
         restore.wait_for_clock(horizon_s * 1000).await?;
         // A later run skips a complete database, and could not tell it from that of another tenant.
-        if let Some(tokens) = &restorer.tokens {
-            tokens.rebind_tokens(&connection, &chain, restore.load.fetch_incarnation().await?, true).await?;
+        if let Some((tokens, local_database)) = tokens {
+            let incarnation = restore.load.fetch_incarnation().await?;
+            tokens.rebind_tokens(&connection, &chain, incarnation, local_database).await?;
         }
         anyhow::Ok((point, horizon_s.try_into()?))
     };

@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, bail, ensure};
 use kuroshio_catalog::{DatabaseScope, Incarnation, TokenRecord};
 use kuroshio_client::Client;
-use kuroshio_grpc::v1::{ExportedToken, ImportTokensRequest, Rebinding};
+use kuroshio_grpc::v1::{
+    DatabaseIdentity, ExportedToken, IdentifyDatabaseRequest, ImportTokensRequest, Rebinding,
+};
 use kuroshio_progress::print_notice;
 use kuroshio_proto::RequestError;
 use kuroshio_proto::transfer::MAX_TOKEN_PAGE_LENGTH;
@@ -14,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::binding_history::{BindingHistory, Pass};
 use crate::chain::ChainState;
-use crate::connection::is_retryable;
 use crate::deletion::Evidence;
 use crate::{Chain, Connection, Manifest, Scope};
 
@@ -113,8 +114,6 @@ pub struct KeptTokens {
     is_same_cluster: bool,
     /// By name, the tokens that its restore imports or rebinds.
     named_tokens: HashMap<String, Vec<ValidToken>>,
-    /// By name and incarnation, the creation times of the deleted databases whose tombstones the cluster has.
-    creation_times_ms: HashMap<(String, u64), u64>,
     /// By name and incarnation, the sources of all chains.
     sources: HashMap<(String, u64), Vec<Source>>,
     binding_history: BindingHistory,
@@ -155,15 +154,41 @@ fn get_source_times_ms(chain: &Chain) -> RangeInclusive<u64> {
     chain.absent_at_ms + 1..=end_ms.max(chain.absent_at_ms + 1)
 }
 
-/// Returns [`KeptTokens::creation_times_ms`] for the database of `connection`, or for all. It is empty before cluster version 8.
-async fn fetch_creation_times(connection: &Connection) -> Result<HashMap<(String, u64), u64>> {
-    let deletions = match connection.list_deletions().await {
-        // The name has neither a database nor a tombstone.
-        Err(error) if !connection.get_name().is_empty() && !is_retryable(&error) => Vec::new(),
-        page => page?.deletions,
-    };
-    let deletions = deletions.into_iter().filter(|deletion| deletion.creation_time_ms > 0);
-    Ok(deletions.map(|deletion| ((deletion.name, deletion.incarnation), deletion.creation_time_ms)).collect())
+/// What the cluster knows about its own database with the name and the incarnation of a source.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LocalDatabase {
+    /// It is the source.
+    Source,
+    /// It is another database, or the backup is of another cluster.
+    Other,
+    /// Its creation time is unknown, but it is no later restore, which could have imported tokens of any issue time.
+    Undated,
+    /// A later database has replaced it without a record.
+    Unrecorded,
+}
+
+impl LocalDatabase {
+    /// Compares `identity` with a source that has the result of [`get_source_times_ms`], and has had `sequence`.
+    fn from_identity(
+        identity: Option<DatabaseIdentity>,
+        times_ms: RangeInclusive<u64>,
+        sequence: u64,
+    ) -> Self {
+        let Some(DatabaseIdentity { creation_time_ms, initial_sequence, deletion_sequence }) = identity
+        else {
+            return Self::Unrecorded;
+        };
+        let is_source = match (creation_time_ms, times_ms.into_inner()) {
+            _ if sequence < initial_sequence => false,
+            (0, _) => return Self::Undated,
+            // An earlier release has stored no creation time.
+            (_, (1, end_ms)) => creation_time_ms <= end_ms,
+            (_, (start_ms, _)) if initial_sequence == 0 => creation_time_ms == start_ms,
+            // The times of a load may begin at its end, but no other load has its sequence numbers.
+            (_, (start_ms, _)) => creation_time_ms <= start_ms && sequence <= deletion_sequence,
+        };
+        if is_source { Self::Source } else { Self::Other }
+    }
 }
 
 /// Returns those of the backup's `tokens` that reach the database of `connection`. It omits one that the cluster lacks and whose
@@ -257,8 +282,6 @@ impl KeptTokens {
                 named_tokens.entry(name.into()).or_default().push(token.clone());
             }
         }
-        let creation_times_ms =
-            if is_same_cluster { fetch_creation_times(connection).await? } else { HashMap::new() };
         let mut sources = HashMap::<_, Vec<_>>::new();
         for chain in manifest.chains.values().filter(|chain| named_tokens.contains_key(&chain.database)) {
             let key = (chain.database.clone(), chain.get_incarnation().unwrap_or_default());
@@ -269,45 +292,48 @@ impl KeptTokens {
             remaining_tokens,
             is_same_cluster,
             named_tokens,
-            creation_times_ms,
             sources,
             binding_history: manifest.binding_history.clone(),
         })
     }
 
-    /// Returns the source of `chain`, which has `incarnation`, and whether the backup has another database with that number.
-    fn merge_sources(&self, chain: &Chain, incarnation: u64) -> (Source, bool) {
+    /// Returns the source of `chain`, which has `incarnation`, and the backup's other databases with that number.
+    fn merge_sources(&self, chain: &Chain, incarnation: u64) -> (Source, Vec<&Source>) {
         let mut source = Source { times_ms: get_source_times_ms(chain), is_listed: false, last_pass: None };
-        let (own_times_ms, mut is_number_repeated) = (source.times_ms.clone(), false);
-        for Source { times_ms, is_listed, last_pass } in
-            self.sources.get(&(chain.database.clone(), incarnation)).into_iter().flatten()
-        {
-            if times_ms.end() < own_times_ms.start() || own_times_ms.end() < times_ms.start() {
-                is_number_repeated = true;
+        let ((start_ms, end_ms), mut other_sources) = (source.times_ms.clone().into_inner(), Vec::new());
+        for other in self.sources.get(&(chain.database.clone(), incarnation)).into_iter().flatten() {
+            let (other_start_ms, other_end_ms) = other.times_ms.clone().into_inner();
+            // A start of 1 is unknown. Two histories of the catalog can run at the same time.
+            let is_other_creation = start_ms != other_start_ms && start_ms.min(other_start_ms) > 1;
+            if is_other_creation || other_end_ms < start_ms || end_ms < other_start_ms {
+                other_sources.push(other);
             } else {
-                source.times_ms = *own_times_ms.start()..=*times_ms.end().max(source.times_ms.end());
-                source.is_listed |= is_listed;
-                source.last_pass = source.last_pass.max(*last_pass);
+                source.times_ms = start_ms..=other_end_ms.max(*source.times_ms.end());
+                source.is_listed |= other.is_listed;
+                source.last_pass = source.last_pass.max(other.last_pass);
             }
         }
-        (source, is_number_repeated)
+        (source, other_sources)
     }
 
     /// Returns whether `token` is known to belong to the source of `chain`, which has `incarnation`. The number alone does not
     /// show that: a catalog that has lost commits, or has started again on empty disks, may issue it to another database. But
     /// whatever it does after losing the source is later than the end of the chain.
-    fn is_token_of_source(&self, token: &ValidToken, chain: &Chain, incarnation: u64) -> bool {
+    fn is_token_of_source(
+        &self,
+        token: &ValidToken,
+        chain: &Chain,
+        incarnation: u64,
+        local_database: LocalDatabase,
+    ) -> bool {
         let (name, record) = (&chain.database, &token.record);
-        if !record.has_been_bound_to(name, Incarnation(incarnation)) || token.is_live && !self.is_same_cluster
-        {
+        if !record.has_been_bound_to(name, Incarnation(incarnation)) {
             return false;
         }
-        let (source, is_number_repeated) = self.merge_sources(chain, incarnation);
-        let times_ms = &source.times_ms;
-        if token.is_live
-            && let Some(time_ms) = self.creation_times_ms.get(&(name.clone(), incarnation))
-        {
-            return time_ms <= times_ms.end();
+        let (source, other_sources) = self.merge_sources(chain, incarnation);
+        let (times_ms, is_number_repeated) = (&source.times_ms, !other_sources.is_empty());
+        if token.is_live && matches!(local_database, LocalDatabase::Source | LocalDatabase::Other) {
+            return local_database == LocalDatabase::Source;
         }
         let binding_time_ms = record.find_binding_time_ms(name, Incarnation(incarnation));
         let time_ms = binding_time_ms.unwrap_or(record.issued_at_ms);
@@ -318,6 +344,12 @@ impl KeptTokens {
             && !is_listed
             && binding_time_ms.is_none()
             && source.last_pass.is_some_and(|pass| time_ms < pass.catalog_time_ms);
+        // A time in the life of two databases proves nothing. A lost token is of the one that the backup saw first.
+        if let Some(other) = other_sources.iter().find(|other| other.times_ms.contains(&time_ms))
+            && !(is_listed && (!token.is_lost || source.last_pass < other.last_pass))
+        {
+            return false;
+        }
         if !token.is_live && (token.is_lost || is_number_repeated) {
             return times_ms.contains(&time_ms) && !is_bound_later;
         }
@@ -327,6 +359,10 @@ impl KeptTokens {
                 && self.has_creation_of_source(token.is_live, name, incarnation, &source)
         {
             return true;
+        }
+        // The issue time of an imported token is from another cluster, and version 7 does not mark such a token.
+        if token.is_live && local_database == LocalDatabase::Unrecorded && binding_time_ms.is_none() {
+            return false;
         }
         // A token from before the creation may have got its binding at any later time, by a recreation or a restore.
         let is_bound_by_then =
@@ -364,21 +400,32 @@ impl KeptTokens {
             })
     }
 
-    /// Returns whether the cluster has the tombstone of the source of `chain`. The creation of the copy replaces that evidence.
-    pub(crate) fn has_tombstone(&self, chain: &Chain) -> bool {
-        let key = chain.get_incarnation().map(|incarnation| (chain.database.clone(), incarnation));
-        self.named_tokens.contains_key(&chain.database)
-            && key.is_some_and(|key| self.creation_times_ms.contains_key(&key))
+    /// Compares the source of `chain` with the cluster's database of that incarnation. It must precede the creation of the copy.
+    pub(crate) async fn identify_source(
+        &self,
+        connection: &Connection,
+        chain: &Chain,
+    ) -> Result<LocalDatabase> {
+        let (name, incarnation) = (&chain.database, chain.get_incarnation().unwrap_or_default());
+        let mut tokens = self.named_tokens.get(name).into_iter().flatten();
+        if !self.is_same_cluster || !tokens.any(|token| token.is_live) {
+            return Ok(LocalDatabase::Other);
+        }
+        let request = &IdentifyDatabaseRequest { name: name.clone(), incarnation };
+        let send = |client: Client| async move { client.identify_database(request.clone()).await };
+        let (identity, (source, _)) =
+            (connection.send_request(send).await?, self.merge_sources(chain, incarnation));
+        Ok(LocalDatabase::from_identity(identity, source.times_ms, chain.start_sequence))
     }
 
-    /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. If `is_final`, it
-    /// also imports the name's other tokens, and warns of them.
+    /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. It also imports the
+    /// name's other tokens, and warns of them.
     pub(crate) async fn rebind_tokens(
         &self,
         connection: &Connection,
         chain: &Chain,
         incarnation: u64,
-        is_final: bool,
+        local_database: LocalDatabase,
     ) -> Result<()> {
         let name = &chain.database;
         let source_incarnation =
@@ -387,7 +434,7 @@ impl KeptTokens {
         let mut unbound_ids = BTreeSet::from_iter(tokens.iter().map(|token| &token.record.id));
         let (mut source_tokens, mut other_tokens) = (BTreeMap::new(), Vec::new());
         for token in tokens {
-            let is_of_source = self.is_token_of_source(token, chain, source_incarnation);
+            let is_of_source = self.is_token_of_source(token, chain, source_incarnation, local_database);
             if is_of_source {
                 // The backup's record precedes the live one, and may have a later secret.
                 source_tokens.entry(&token.record.id).or_insert_with(|| token.exported.clone());
@@ -400,9 +447,6 @@ impl KeptTokens {
             {
                 unbound_ids.remove(&token.record.id);
             }
-        }
-        if !is_final {
-            (unbound_ids, other_tokens) = Default::default();
         }
         for id in unbound_ids {
             print_notice!(
@@ -454,6 +498,31 @@ mod tests {
     use kuroshio_proto::InvalidRequest;
 
     use super::*;
+
+    #[test]
+    fn only_a_database_with_the_creation_of_the_source_is_the_source() {
+        use LocalDatabase::*;
+        assert_eq!(LocalDatabase::from_identity(None, 100..=200, 50), Unrecorded);
+        for (creation_time_ms, initial_sequence, deletion_sequence, start_ms, expected) in [
+            (100, 0, 60, 100, Source),
+            (90, 0, 60, 100, Other),
+            (150, 0, 60, 100, Other),
+            (90, 40, 60, 100, Source),
+            (90, 30, 40, 100, Other),
+            (150, 40, 60, 100, Other),
+            (150, 0, 60, 1, Source),
+            (250, 0, 60, 1, Other),
+            (0, 40, 0, 100, Undated),
+            (0, 70, 0, 100, Other),
+        ] {
+            let identity = DatabaseIdentity { creation_time_ms, initial_sequence, deletion_sequence };
+            assert_eq!(
+                LocalDatabase::from_identity(Some(identity), start_ms..=200, 50),
+                expected,
+                "{identity:?}"
+            );
+        }
+    }
 
     #[tokio::test]
     async fn import_omits_the_source_time_only_if_the_gateway_refuses_it() {

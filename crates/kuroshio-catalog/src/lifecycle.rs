@@ -14,15 +14,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::future::{BoxFuture, join, try_join, try_join_all};
 use kuroshio_proto::{
-    Bounds, Bundle, CounterOperation, DatabaseId, Mutation, RegionId, RequestError, Response, Route,
-    ShardRequest, Unknown, UnknownReason, is_first_revision,
+    Bounds, Bundle, CounterOperation, DatabaseId, DatabaseStatus, Mutation, RegionId, RequestError, Response,
+    Route, ShardRequest, Unknown, UnknownReason, is_first_revision,
 };
 
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_response_type_error, get_counter_result};
 use crate::database::PlannedChange;
+use crate::deleted_databases::{DatabaseIdentity, build_identity_mutation};
 use crate::moves::MoveSide;
 use crate::record::{Record, Table, build_placement_key};
 use crate::shard_comparison::DISCARDED_UPDATE_GAP;
@@ -422,7 +423,19 @@ impl Lifecycle {
         let topology = self.cache.get_topology();
         let (lost, pending): (Vec<_>, Vec<_>) =
             pending.into_iter().partition(|(_, record)| topology.is_shard_lost(record.route.shard));
-        let mut confirmed = Vec::new();
+        let (mut confirmed, mut identities) = (Vec::new(), Vec::new());
+        let mut confirm_record = |index, record: DatabaseRecord, status: Option<&DatabaseStatus>| {
+            if record.state == DatabaseState::Deleting {
+                let status = status.filter(|status| status.revision == record.revision);
+                let (time_ms, sequence) =
+                    status.map_or((0, 0), |status| (status.creation_time_ms, status.sequence));
+                identities.push(build_identity_mutation(
+                    &record,
+                    DatabaseIdentity::new(&record, time_ms, sequence),
+                ));
+            }
+            confirmed.push((index, DatabaseRecord { state: record.state.get_confirmed_state(), ..record }));
+        };
         for (index, record) in lost {
             if record.move_target.is_some() {
                 // The target may be active, and must then get the change.
@@ -430,7 +443,7 @@ impl Lifecycle {
                 progress[index].is_fresh = false;
             } else {
                 // A lost shard never answers, and has no state that could contradict the record.
-                confirmed.push((index, record));
+                confirm_record(index, record, None);
             }
         }
         let requests: Vec<_> = pending
@@ -450,12 +463,13 @@ impl Lifecycle {
                 &result,
                 Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound
             );
-            if let Ok(Response::Database(status)) = &result
+            let status = if let Ok(Response::Database(status)) = &result { Some(status) } else { None };
+            if let Some(status) = status
                 && let Some(record) = record.correct_pending_record(status)
             {
                 corrected.push((index, record));
             } else if result.is_ok() || (is_absent && record.state == DatabaseState::Deleting) {
-                confirmed.push((index, record));
+                confirm_record(index, record, status);
             } else if is_absent {
                 // A later revision has deleted the database.
                 progress[index].is_fresh = false;
@@ -470,8 +484,7 @@ impl Lifecycle {
                 });
             }
         }
-        confirmed.iter_mut().for_each(|(_, record)| record.state = record.state.get_confirmed_state());
-        self.swap_records(progress, confirmed).await?;
+        join(self.client.record_identities(&identities), self.swap_records(progress, confirmed)).await.1?;
         self.swap_corrected_records(progress, corrected).await?;
         first_error.map_or(Ok(()), |error| Err(error.into()))
     }

@@ -44,7 +44,7 @@ pub(crate) enum Table {
     Region = b'r',
     Shard = b's',
     Token = b't',
-    /// The log of token fences, which holds no [`Record`].
+    /// The log of token fences, and other values that are no [`Record`].
     TokenFence = b'u',
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kuroshio_grpc::v1;
 use kuroshio_proto::RequestError;
-use tonic::{Response, Status};
+use tonic::{Code, Response, Status};
 
 use crate::Client;
 use crate::admin::require_confirmation;
@@ -33,6 +33,22 @@ impl Client {
             Ok(Response::new(merged))
         };
         self.run_attempts(HEAD_WAIT, request, send).await
+    }
+
+    /// Calls `IdentifyDatabase`. A gateway of protocol version 7 lacks that call, and each field is then unknown.
+    pub async fn identify_database(
+        &self,
+        request: v1::IdentifyDatabaseRequest,
+    ) -> Result<Option<v1::DatabaseIdentity>, RequestError> {
+        let send = |mut stub: GatewayStub, request| async move {
+            match stub.identify_database(request).await {
+                Err(status) if status.code() == Code::Unimplemented => {
+                    Ok(Response::new(v1::IdentifyDatabaseReply { identity: Some(Default::default()) }))
+                }
+                result => result,
+            }
+        };
+        Ok(self.call_unary(request, send).await?.identity)
     }
 
     /// Calls `ImportTokens`.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::{FutureExt, try_join_all};
 use futures::stream::{self, Stream, StreamExt};
 use kuroshio_catalog::{
-    Access, Catalog, DatabaseDeletion, DatabaseRecord, DatabaseScope, ExportedToken, Grant, Incarnation,
-    Rebinding, group_by_shard,
+    Access, Catalog, DatabaseDeletion, DatabaseIdentity, DatabaseRecord, DatabaseScope, ExportedToken, Grant,
+    Incarnation, Rebinding, group_by_shard, validate_database_name,
 };
 use kuroshio_grpc::{convert_to_status, v1};
 use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH, Partition};
@@ -260,6 +260,21 @@ pub async fn list_heads(
             Ok(encode_message(&page, reservation))
         }
     }))
+}
+
+pub async fn identify_database(
+    service: &Service,
+    session: Session,
+    v1::IdentifyDatabaseRequest { name, incarnation }: v1::IdentifyDatabaseRequest,
+) -> Result<v1::IdentifyDatabaseReply, RequestError> {
+    session.authorize_cluster_admin()?;
+    validate_database_name(&name)?;
+    let fetch = service.catalog.fetch_identity(&name, Incarnation(incarnation));
+    let identity = service.perform_change(&session, fetch).await?;
+    let convert_identity = |DatabaseIdentity { creation_time_ms, initial_sequence, deletion_sequence }| {
+        v1::DatabaseIdentity { creation_time_ms, initial_sequence, deletion_sequence }
+    };
+    Ok(v1::IdentifyDatabaseReply { identity: identity.map(convert_identity) })
 }
 
 pub async fn import_tokens(

@@ -416,6 +416,14 @@ impl Kuroshio for GrpcApi {
         pages.map(reply_with_stream).map_err(convert_to_status)
     }
 
+    async fn identify_database(
+        &self,
+        request: Request<v1::IdentifyDatabaseRequest>,
+    ) -> CallResult<v1::IdentifyDatabaseReply> {
+        self.handle_call(request, |session, message| backup::identify_database(&self.0, session, message))
+            .await
+    }
+
     async fn import_tokens(&self, request: Request<v1::ImportTokensRequest>) -> CallResult<v1::Confirmation> {
         self.handle_call(request, |session, message| backup::import_tokens(&self.0, session, message)).await
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::{OptionFuture, join_all};
-use kuroshio_client::{Access, IssuedToken};
+use kuroshio_client::{Access, DatabaseDefinition, IssuedToken, SettingsUpdate};
 use kuroshio_node::files::{read_json_file, write_json_file};
 use serde_json::json;
 
@@ -128,12 +128,12 @@ async fn token_of_a_repeated_incarnation_does_not_reach_the_copy() {
     }
 }
 
-/// Restarts all nodes. The first call takes an image of each machine, and a later one restores it, which no node notices.
-async fn restart_on_images(cluster: &mut TestCluster) {
+/// Restarts all nodes. The first call with an `image_name` takes an image of each machine, and a later one restores it, which no node notices.
+async fn restart_on_images(cluster: &mut TestCluster, image_name: &str) {
     join_all(cluster.file.nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
     for node in &cluster.file.nodes {
         let directory = cluster.get_data_directory(&node.name).parent().unwrap();
-        let image = Path::new(&build_path(cluster, &format!("image-{}", node.name))).to_owned();
+        let image = Path::new(&build_path(cluster, &format!("{image_name}-{}", node.name))).to_owned();
         let mut paths = [directory, &image];
         if image.exists() {
             std::fs::remove_dir_all(directory).unwrap();
@@ -158,11 +158,11 @@ async fn earlier_token_that_gets_a_repeated_incarnation_does_not_reach_the_copy(
         cluster.create_database("game", REGION).await;
         let issued = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Admin).await;
         run_json_command(&cluster, &format!("backup game --to {own_location}")).await;
-        restart_on_images(&mut cluster).await;
+        restart_on_images(&mut cluster, "image").await;
         cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
         cluster.create_database("game", REGION).await;
         run_json_command(&cluster, &format!("backup game --to {other_location}")).await;
-        restart_on_images(&mut cluster).await;
+        restart_on_images(&mut cluster, "image").await;
 
         let client = cluster.connect_client(REGION).await;
         if is_restored {
@@ -189,7 +189,7 @@ async fn stored_token_of_a_repeated_incarnation_without_a_chain_does_not_reach_t
         let (mut cluster, standby) = tokio::join!(start_cluster(), start_cluster());
         let (location, mut tokens) = (build_path(&cluster, "backup"), Vec::new());
         for has_chain in [!is_token_lost, is_token_lost] {
-            restart_on_images(&mut cluster).await;
+            restart_on_images(&mut cluster, "image").await;
             let client = cluster.connect_client(REGION).await;
             // A token that is issued for an unused name belongs to its next database.
             let database =
@@ -287,11 +287,11 @@ async fn token_of_a_repeated_incarnation_does_not_reach_the_copy_before_finaliza
         let backup = format!("backup --all --to {location}");
         // Both histories have this token, which belongs to the next database of its name.
         issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
-        restart_on_images(&mut cluster).await;
+        restart_on_images(&mut cluster, "image").await;
         push_value(&cluster.create_database("game", REGION).await).await;
         let own_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
         wait_for_later_extension(&cluster, &backup).await;
-        restart_on_images(&mut cluster).await;
+        restart_on_images(&mut cluster, "image").await;
 
         let client = cluster.connect_client(REGION).await;
         cluster.create_database("game", REGION).await;
@@ -315,12 +315,12 @@ async fn wait_for_later_extension(cluster: &TestCluster, backup: &str) {
 }
 
 /// Backs up `source`, which is a name or `--all`. After a loss of the catalog, a restore gives the repeated incarnation to a
-/// token that another cluster has issued during the life of the source.
-async fn verify_imported_token(source: &str, is_extended: bool) {
+/// token that another cluster has issued during the life of the source. Returns the location of the backup and that token.
+async fn import_token_after_loss(source: &str) -> (TestCluster, String, IssuedToken) {
     let (mut cluster, other_cluster) = tokio::join!(start_cluster_at_version_7(), start_cluster());
     let [location, other_location] = ["own", "other"].map(|name| build_path(&cluster, name));
     let backup = format!("backup {source} --to {location}");
-    restart_on_images(&mut cluster).await;
+    restart_on_images(&mut cluster, "image").await;
     let database = cluster.create_database("game", REGION).await;
     other_cluster.create_database("game", REGION).await;
     let issued = issue_token(&other_cluster.connect_client(REGION).await, &["game"], Access::Read).await;
@@ -331,13 +331,18 @@ async fn verify_imported_token(source: &str, is_extended: bool) {
         // The backup of one database ends after its last commit.
         _ => drop(run_json_command(&cluster, &backup).await),
     }
-    restart_on_images(&mut cluster).await;
+    restart_on_images(&mut cluster, "image").await;
 
     restore_game(&cluster, &other_location).await;
     assert!(can_read(&cluster, &issued, "game").await);
     cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    (cluster, location, issued)
+}
+
+async fn verify_imported_token(source: &str, is_extended: bool) {
+    let (cluster, location, issued) = import_token_after_loss(source).await;
     if is_extended {
-        run_json_command(&cluster, &backup).await;
+        run_json_command(&cluster, &format!("backup {source} --to {location}")).await;
     }
     assert_token_is_listed(&cluster, &location, &issued).await;
 }
@@ -350,9 +355,83 @@ async fn token_imported_before_finalization_does_not_reach_the_copy_of_a_lost_da
 }
 
 #[tokio::test]
-#[should_panic(expected = "the token reaches the database of another tenant")]
 async fn token_imported_before_finalization_does_not_reach_the_copy_from_a_backup_without_tokens() {
     verify_imported_token("game", false).await;
+}
+
+#[tokio::test]
+async fn imported_token_does_not_reach_the_copy_after_a_further_database_of_the_name() {
+    let (cluster, location, issued) = import_token_after_loss("game").await;
+    cluster.create_database("game", REGION).await;
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    assert_token_is_listed(&cluster, &location, &issued).await;
+}
+
+#[tokio::test]
+async fn token_of_a_concurrent_history_does_not_reach_the_copy() {
+    for is_tombstone_replaced in [false, true] {
+        let mut cluster = start_cluster().await;
+        let location = build_path(&cluster, "backup");
+        restart_on_images(&mut cluster, "empty").await;
+        push_value(&cluster.create_database("game", REGION).await).await;
+        restart_on_images(&mut cluster, "first").await;
+        restart_on_images(&mut cluster, "empty").await;
+        // The second history repeats the incarnation, and the first continues afterwards.
+        cluster.create_database("game", REGION).await;
+        let issued = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+        restart_on_images(&mut cluster, "second").await;
+        restart_on_images(&mut cluster, "first").await;
+        push_value(&cluster.connect_client(REGION).await.get_database("game")).await;
+        run_json_command(&cluster, &format!("backup game --to {location}")).await;
+        restart_on_images(&mut cluster, "second").await;
+
+        let client = cluster.connect_client(REGION).await;
+        client.delete_database("game").await.unwrap();
+        if is_tombstone_replaced {
+            cluster.create_database("game", REGION).await;
+            client.delete_database("game").await.unwrap();
+        }
+        assert_token_is_listed(&cluster, &location, &issued).await;
+    }
+}
+
+#[tokio::test]
+async fn stored_token_of_a_concurrent_history_does_not_reach_the_copy() {
+    let (mut cluster, standby) = tokio::join!(start_cluster(), start_cluster());
+    let location = build_path(&cluster, "backup");
+    let backup = format!("backup --all --to {location}");
+    restart_on_images(&mut cluster, "empty").await;
+    cluster.create_database("game", REGION).await;
+    let own_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+    restart_on_images(&mut cluster, "first").await;
+    restart_on_images(&mut cluster, "empty").await;
+    push_value(&cluster.create_database("game", REGION).await).await;
+    let other_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+    wait_for_later_extension(&cluster, &backup).await;
+    restart_on_images(&mut cluster, "first").await;
+    push_value(&cluster.connect_client(REGION).await.get_database("game")).await;
+    wait_for_later_extension(&cluster, &backup).await;
+    assert_token_is_listed(&standby, &location, &other_token).await;
+    assert!(can_read(&standby, &own_token, "game").await);
+}
+
+#[tokio::test]
+async fn token_issued_after_the_backup_is_kept_after_a_restore_that_has_bound_no_token() {
+    for cluster in <[_; 2]>::from(tokio::join!(start_cluster(), start_cluster_at_version_7())) {
+        let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+        push_value(&cluster.create_database("game", REGION).await).await;
+        run_json_command(&cluster, &format!("backup game --to {location}")).await;
+        let issued = issue_token(&client, &["game"], Access::Read).await;
+        client.delete_database("game").await.unwrap();
+        // A restore that is killed after the creation leaves such an unfinished load.
+        let settings = SettingsUpdate { load_id: Some(7), ..SettingsUpdate::default() };
+        client
+            .create_database(DatabaseDefinition { settings, ..DatabaseDefinition::new("game", REGION) })
+            .await
+            .unwrap();
+        assert!(!restore_game(&cluster, &location).await.contains(&issued.record.id));
+        assert!(can_read(&cluster, &issued, "game").await);
+    }
 }
 
 #[tokio::test]
