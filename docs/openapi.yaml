@@ -531,6 +531,11 @@ paths:
     get:
       operationId: getNodeStatus
       summary: Returns this node's health and load. It requires monitor access to every database.
+      parameters:
+        - name: Kuroshio-Node-Proof
+          in: header
+          description: "Required with the admin token, for every status and for all metrics, while the node reaches no shard with a quorum. It is the proof of forceRecovery with the text `status` as the body. The 503 without it has the nonce in Kuroshio-Node-Nonce."
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

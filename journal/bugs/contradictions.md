@@ -26,7 +26,7 @@ Where the system falls short of the stronger statement, the page stays and the v
 | W66 | Resume `WatchChanges` from `next_after`, or from the position | The `.proto` was wrong: only `position` shows a lost event |
 | W67 | `busy_turn_ms` is a fault, but the schema forbids it | Schema corrected, run |
 | W68 | Which routes need no token | Pages corrected, run for HTTP. gRPC's health service and the static files of `/status` need none; the page's data needs one |
-| W69 | Alerts detect a lost quorum with a monitor token, which such a node refuses | **[New bug](open/lost-quorum-hides-metrics.md)**, run |
+| W69 | Alerts detect a lost quorum with a monitor token, which such a node refuses | **[New bug](fixed/lost-quorum-hides-metrics.md)**, run |
 | W70 | Another node finishes a change; a failed creation does not complete | The manual is right, as the scenarios of `pending_creations.rs` assert. The changelog of `08ba9a9b` is true only of a first creation whose shard has lost its quorum |
 | W71 | An SDK's eventual reads never go backward, or only in 100,000 databases | Already resolved: in both SDKs, the first read of an evicted database is strong |
 | W72 | Feed polls are 10 ms apart, or 30 ms falling to 10 or 5 | The benchmark's page is corrected |

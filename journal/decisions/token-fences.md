@@ -58,7 +58,7 @@ A revocation took about 0.1 s on an idle cluster, and now takes 6 s. A request b
 - **A cut-off region** has equal inputs whether or not a token was revoked outside it, and must commit without the catalog. So it accepts the token, and the revocation
   answers 202. A revocation inside the region, or `expires_at_ms`, ends the token there.
 - **A node that reaches no quorum** has equal inputs whether or not its admin token was retired after its image was taken, and an operator must be able to recover it.
-  So that token still gets its status and metrics. An override [needs the node's key](../bugs/fixed/kn21-retired-admin-token-takes-over-node.md).
+  So [its status](../bugs/fixed/isolated-image-serves-status-to-retired-token.md) or an override [needs the node's key](../bugs/fixed/kn21-retired-admin-token-takes-over-node.md).
 - **Admin tokens that earlier releases retired** left no hash to fence. [A list of the valid ones](../bugs/fixed/kn22-earlier-release-retired-admin-token-returns.md) now excludes them.
 - **A creation or deletion** whose first write precedes the fence is finished by the cluster, also after the 200.
 - **Until the floor arrives after an upgrade,** a node [refuses scoped tokens](../bugs/fixed/kn23-revoked-token-works-after-upgrade.md).

@@ -3,15 +3,15 @@
 //!
 //! The records are in a table that no release copies or decodes.
 
-use std::sync::Arc;
-
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{
-    Bundle, Entry, Key, Mutation, ReadRequest, RequestError, Unknown, UnknownReason, Value, codec,
+    Bundle, DatabaseStatus, Entry, Key, Mutation, ReadRequest, RequestError, Response, Unknown,
+    UnknownReason, Value, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::catalog_client::{CatalogClient, build_catalog_error};
+use crate::heads::HEAD_TIMEOUT;
 use crate::record::Table;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
 
@@ -30,7 +30,11 @@ pub struct DatabaseIdentity {
 }
 
 impl DatabaseIdentity {
-    pub(crate) fn new(record: &DatabaseRecord, creation_time_ms: u64, deletion_sequence: u64) -> Self {
+    /// `status` is the shard's answer to the deletion of `record`.
+    pub(crate) fn new(record: &DatabaseRecord, status: Option<&DatabaseStatus>) -> Self {
+        let status = status.filter(|status| status.revision == record.revision);
+        let (creation_time_ms, deletion_sequence) =
+            status.map_or((0, 0), |status| (status.creation_time_ms, status.sequence));
         Self { creation_time_ms, initial_sequence: record.settings.initial_sequence, deletion_sequence }
     }
 }
@@ -82,7 +86,7 @@ impl Catalog {
         name: &str,
         incarnation: Incarnation,
     ) -> Result<Option<DatabaseIdentity>, RequestError> {
-        let record: Arc<DatabaseRecord> = match self.lifecycle.read_database(name).await {
+        let record = match self.lifecycle.read_database(name).await {
             Ok(stored) if stored.record.get_incarnation() >= incarnation => stored.record,
             Err(RequestError::Unknown(error)) if error.reason != UnknownReason::DatabaseNotFound => {
                 return Err(error.into());
@@ -93,14 +97,17 @@ impl Catalog {
         if recorded.is_some() || record.get_incarnation() > incarnation {
             return Ok(recorded);
         }
-        let head = self.list_shard_heads(std::slice::from_ref(&record)).await.and_then(|heads| heads[0]);
-        let identity = match head.filter(|head| head.is_deleted() && head.revision == record.revision) {
-            Some(head) => DatabaseIdentity::new(&record, head.creation_time_ms, head.position.sequence),
-            None => DatabaseIdentity::new(&record, 0, 0),
-        };
-        if record.state == DatabaseState::Deleted {
-            self.client.record_identities(&[build_identity_mutation(&record, identity)]).await;
+        if record.state != DatabaseState::Deleted {
+            return Ok(Some(DatabaseIdentity::new(&record, None)));
         }
+        // Before cluster version 8, only a repetition of the deletion describes a tombstone. It changes nothing.
+        let operation = record.build_shard_operation();
+        let identity = match self.client.cluster.call_operation(record.route, &operation, HEAD_TIMEOUT).await
+        {
+            Ok(Response::Database(status)) => DatabaseIdentity::new(&record, Some(&status)),
+            _ => DatabaseIdentity::new(&record, None),
+        };
+        self.client.record_identities(&[build_identity_mutation(&record, identity)]).await;
         Ok(Some(identity))
     }
 }

@@ -426,13 +426,7 @@ impl Lifecycle {
         let (mut confirmed, mut identities) = (Vec::new(), Vec::new());
         let mut confirm_record = |index, record: DatabaseRecord, status: Option<&DatabaseStatus>| {
             if record.state == DatabaseState::Deleting {
-                let status = status.filter(|status| status.revision == record.revision);
-                let (time_ms, sequence) =
-                    status.map_or((0, 0), |status| (status.creation_time_ms, status.sequence));
-                identities.push(build_identity_mutation(
-                    &record,
-                    DatabaseIdentity::new(&record, time_ms, sequence),
-                ));
+                identities.push(build_identity_mutation(&record, DatabaseIdentity::new(&record, status)));
             }
             confirmed.push((index, DatabaseRecord { state: record.state.get_confirmed_state(), ..record }));
         };

@@ -28,8 +28,8 @@ use tokio::net::TcpListener;
 
 use crate::connection::{Protocol, RequestHandler};
 pub use crate::http::{
-    DATABASE_RANKING_PATH, FORCE_RECOVERY_PATH, HttpError, NODE_PROOF_HEADER, QueryParameters,
-    reply_with_confirmation,
+    DATABASE_RANKING_PATH, FORCE_RECOVERY_PATH, HttpError, NODE_NONCE_HEADER, NODE_PROOF_HEADER,
+    QueryParameters, reply_with_confirmation,
 };
 pub use crate::kv_connect::KvWritePolicy;
 pub use crate::limits::{GatewayLimits, GatewayMemory};

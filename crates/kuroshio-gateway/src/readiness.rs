@@ -22,6 +22,15 @@ pub trait NodeInspector: Send + Sync {
 
     /// Returns the node's metrics in the Prometheus text format.
     fn render_metrics(&self) -> String;
+
+    /// Returns only the metrics whose content `/readyz` publishes.
+    fn render_health_metrics(&self) -> String;
+
+    /// Returns whether the admin token gets a status or the metrics without a token lease, given the request's `proof`.
+    fn permits_inspection(&self, proof: Option<&[u8]>) -> bool;
+
+    /// Returns the random value that binds a proof of the node's key to this process.
+    fn get_proof_nonce(&self) -> &str;
 }
 
 pub struct ReadinessCache {
@@ -33,6 +42,10 @@ pub struct ReadinessCache {
 impl ReadinessCache {
     pub fn new(inspector: Arc<dyn NodeInspector>) -> Self {
         Self { inspector, entry: Mutex::new((Instant::now(), true, false)) }
+    }
+
+    pub fn get_inspector(&self) -> &dyn NodeInspector {
+        &*self.inspector
     }
 
     pub fn is_ready(&self) -> bool {

@@ -23,6 +23,9 @@ use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::status_survey::SurveyQuery;
 
+/// What the proof of a request for a status covers in place of a body. No override has this body.
+pub const INSPECTION_MESSAGE: &[u8] = b"status";
+
 /// The body of `POST /v1/node/force-recovery`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -106,7 +109,7 @@ pub(crate) async fn force_recovery(
 }
 
 impl Node {
-    fn require_valid_proof(&self, body: &[u8], proof: &[u8]) -> Result<(), Unknown> {
+    pub(crate) fn require_valid_proof(&self, body: &[u8], proof: &[u8]) -> Result<(), Unknown> {
         let key = NodeProofKey::from_pem(&self.credentials.get_peer_credentials().key_pem);
         if key.is_ok_and(|key| key.verify_proof(&self.override_nonce, body, proof)) {
             return Ok(());

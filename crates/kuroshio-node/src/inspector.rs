@@ -13,6 +13,7 @@ use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{MissingEvidence, ReplicaStatus, Role};
 
 use crate::activity::{ActivityWindow, read_memory_bytes};
+use crate::forced_recovery::INSPECTION_MESSAGE;
 use crate::node::Node;
 use crate::status::{DatabaseReport, DetourReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
 
@@ -365,5 +366,19 @@ impl NodeInspector for Node {
 
     fn render_metrics(&self) -> String {
         crate::metrics::render_metrics(self)
+    }
+
+    fn render_health_metrics(&self) -> String {
+        crate::metrics::render_health_metrics(self)
+    }
+
+    /// A test must be able to heal a partition, and the reply to that is the status.
+    fn permits_inspection(&self, proof: Option<&[u8]>) -> bool {
+        self.config.testing.allow_fault_injection
+            || proof.is_some_and(|proof| self.require_valid_proof(INSPECTION_MESSAGE, proof).is_ok())
+    }
+
+    fn get_proof_nonce(&self) -> &str {
+        &self.override_nonce
     }
 }

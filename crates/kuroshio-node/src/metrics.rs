@@ -59,21 +59,46 @@ pub(crate) fn render_metrics(node: &Node) -> String {
         add_gauge "process_resident_memory_bytes" "The resident set size" = read_memory_bytes();
     });
     let registry = root.sub_registry_with_prefix("kuroshio");
+    register_health_metrics(registry, node);
     register_node_metrics(registry, node);
     register_latency_metrics(registry, node);
     register_shard_metrics(registry, node);
     register_network_metrics(registry, node);
     register_storage_metrics(registry, node);
+    encode_registry(&root)
+}
+
+pub(crate) fn render_health_metrics(node: &Node) -> String {
+    let mut registry = Registry::with_prefix("kuroshio");
+    register_health_metrics(&mut registry, node);
+    encode_registry(&registry)
+}
+
+fn encode_registry(registry: &Registry) -> String {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &root).expect("writing to a String cannot fail");
+    prometheus_client::encoding::text::encode(&mut text, registry).expect("writing to a String cannot fail");
     text
+}
+
+/// A token that the node cannot verify gets these too.
+fn register_health_metrics(registry: &mut Registry, node: &Node) {
+    register_metrics!(registry, [(Labels::new(), node)], |node| {
+        add_gauge "node_is_ready" "Whether /readyz succeeds" = u8::from(node.get_readiness().is_ok());
+    });
+    let reports = node.core.list_shard_reports().into_iter();
+    let reports: Vec<_> =
+        reports.map(|(shard, report)| (vec![("shard", shard.to_string())], report)).collect();
+    register_metrics!(registry, reports, |report| {
+        add_gauge "replica_is_leader" "Whether the replica leads its shard" = u8::from(report.status.role == Role::Leader);
+        add_gauge "replica_is_ready" "Whether the replica has caught up" = u8::from(report.status.is_ready);
+        add_gauge "replica_awaited_nodes" "Nodes whose answer a restarted replica needs" = report.status.waiting_for.len();
+    });
 }
 
 fn register_node_metrics(registry: &mut Registry, node: &Node) {
     let version_labels = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
     add_gauge(registry, "build_info", "Always 1", vec![(version_labels, 1.0)]);
     register_metrics!(registry, [(Labels::new(), node)], |node| {
-        add_gauge "node_is_ready" "Whether /readyz succeeds" = u8::from(node.get_readiness().is_ok());
         add_gauge "node_is_slow" "Whether its CPU or network is slower than those of its region" = u8::from(node.is_slow());
         add_gauge "node_uptime_seconds" "The time since the start" = node.clock.read_now().monotonic_us / 1_000_000;
         add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
@@ -121,8 +146,6 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "replica_lacks_failure_domains" "Whether the leader's voters are in too few zones or regions" = u8::from(deficit.as_ref().is_some_and(|report| !report.is_accepted));
     });
     register_metrics!(registry, &reports, |report| {
-        add_gauge "replica_is_leader" "Whether the replica leads its shard" = u8::from(report.status.role == Role::Leader);
-        add_gauge "replica_is_ready" "Whether the replica has caught up" = u8::from(report.status.is_ready);
         add_gauge "replica_term" "The Raft term" = report.status.term;
         add_gauge "replica_commit_index" "The highest committed log index" = report.status.commit_index;
         add_gauge "replica_applied_index" "The highest applied log index" = report.status.applied_index;
@@ -131,7 +154,6 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "replica_lag_entries" "Entries that the leader's slowest member lacks" = report.metrics.replication_lag_entry_count;
         add_gauge "replica_unhealthy_members" "Members that do not answer the leader or lag" = report.status.unhealthy_members.len();
         add_gauge "replica_voters" "Voters of the shard" = report.status.voters.len();
-        add_gauge "replica_awaited_nodes" "Nodes whose answer a restarted replica needs" = report.status.waiting_for.len();
         add_counter "pipeline_discards" "Epochs that ended and dropped their speculative state" = report.metrics.discard_count;
         add_counter "pipeline_discarded_bundles" "Speculated bundles that were dropped" = report.metrics.discarded_bundle_count;
         add_counter "replica_campaigns" "Elections started" = report.metrics.campaign_count;

@@ -218,6 +218,11 @@ impl NodeAnswer {
     pub fn new(name: String, region: String, result: Result<NodeStatus, String>) -> Self {
         Self { name, region, error: result.as_ref().err().cloned(), status: result.ok() }
     }
+
+    /// Returns whether the node runs without a quorum, and has refused its status for lack of a proof of its key.
+    pub fn lacks_proof(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| error.contains(crate::NODE_PROOF_HEADER))
+    }
 }
 
 /// The reply to `GET /v1/cluster/status`, and the output of `kuroshio status --json`.
@@ -310,7 +315,8 @@ impl ClusterStatus {
         let mut problems = list_history_conflicts(&nodes);
         problems.extend(list_control_problems(&regions, &nodes));
         problems.extend(nodes.iter().filter_map(|node| {
-            Some(format!("{}: the node is unreachable: {}", node.name, node.error.as_ref()?))
+            let state = if node.lacks_proof() { "not ready" } else { "unreachable" };
+            Some(format!("{}: the node is {state}: {}", node.name, node.error.as_ref()?))
         }));
         let unreachable_names: BTreeSet<_> =
             nodes.iter().filter(|node| node.status.is_none()).map(|node| &node.name).collect();

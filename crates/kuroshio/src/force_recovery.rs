@@ -7,15 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_node::files::read_text_file;
-use kuroshio_node::{
-    ForcedRecovery, MissingEvidence, NodeAnswer, NodeProofKey, OVERRIDE_LIFETIME, ReplicaReport,
-};
+use kuroshio_node::{ForcedRecovery, MissingEvidence, NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
 use kuroshio_proto::ShardId;
 
 use crate::admin_client::{AdminClient, block_on, load_cluster_file, require_no_refusal};
-use crate::founding::{NODE_KEY_FILE, get_node_directory};
 
 /// The time without a further shard's election after which the command fails.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -253,23 +249,19 @@ fn describe_unverified_shards(shards: &BTreeSet<String>) -> String {
 
 /// Sends `request` to `node`, with a proof if the directory of the cluster file has the node's key.
 async fn send_override(
-    arguments: &ForceRecoveryArguments,
     client: &AdminClient<'_>,
     (node, answer): (&ClusterNode, &NodeAnswer),
     request: ForcedRecovery,
 ) -> Result<()> {
-    let path = get_node_directory(&arguments.cluster.with_file_name(""), &node.name).join(NODE_KEY_FILE);
-    if !path.exists() {
+    let Some(key) = client.load_proof_key(&node.name)? else {
         return client.force_recovery(node, &request, None).await.with_context(|| {
             format!(
                 "the override of node {:?} had no proof, which it needs while it reaches no quorum; copy its key to {}",
                 node.name,
-                path.display()
+                client.get_key_path(&node.name).display()
             )
         });
-    }
-    let key = NodeProofKey::from_pem(&read_text_file(&path)?)
-        .with_context(|| format!("{} is invalid", path.display()))?;
+    };
     let proof_inputs = answer.status.as_ref().map(|status| (&key, &*status.override_nonce));
     client.force_recovery(node, &request, proof_inputs).await
 }
@@ -324,7 +316,7 @@ async fn resume_shards(
                         shards: Some(shards),
                         replace_voters,
                     };
-                    requests.push(send_override(arguments, client, (node, answer), request));
+                    requests.push(send_override(client, (node, answer), request));
                 }
                 (*sent_names, *sent_time) = (names, Some(Instant::now()));
             }
@@ -431,8 +423,14 @@ async fn wait_for_second_voters(client: &AdminClient<'_>, mut answers: Vec<NodeA
 
 async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let cluster = load_cluster_file(&arguments.cluster)?;
-    let client = AdminClient::new(&cluster)?;
+    let client = AdminClient::new(&cluster, &arguments.cluster.with_file_name(""))?;
     let answers = fetch_answers(&client).await;
+    // Such a node runs, and may have the newest log.
+    if let Some(NodeAnswer { name, error: Some(error), .. }) =
+        answers.iter().find(|answer| answer.lacks_proof())
+    {
+        bail!("node {name:?} has refused its status: {error}");
+    }
     for name in &arguments.absent {
         // A node with an old disk may wait for one that has left the cluster since.
         ensure!(

@@ -47,7 +47,8 @@ const SORT_KEYS: [&str; 7] = ["cpu", "size", "traffic", "commits", "reads", "rej
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
-    /// The cluster file that `init` or `dev` wrote.
+    /// The cluster file that `init` or `dev` wrote. A node without a quorum shows only its problems, unless its
+    /// nodes/NAME/node.key is beside it.
     #[arg(long, value_name = "FILE", env = "KUROSHIO_CLUSTER", default_value = ".kuroshio/cluster.json")]
     cluster: PathBuf,
     /// Print one JSON object instead of a table.
@@ -83,7 +84,9 @@ fn format_rate(rate: f64) -> String {
 
 fn build_row(node: &NodeAnswer) -> Vec<String> {
     let mut row = vec![node.name.clone(), node.region.clone()];
-    let Some(status) = &node.status else { return [row, vec!["unreachable".into()]].concat() };
+    let Some(status) = &node.status else {
+        return [row, vec![if node.lacks_proof() { "not ready" } else { "unreachable" }.into()]].concat();
+    };
     let state = match (status.problems.is_empty(), status.is_serving) {
         (true, _) => "ready",
         (false, true) => "serving",
@@ -186,7 +189,7 @@ fn format_status(StatusOutput { status, database_ranking }: &StatusOutput) -> St
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitCode> {
     let (cluster, start_time) = (load_cluster_file(&arguments.cluster)?, Instant::now());
     let output = block_on(async {
-        let client = AdminClient::new(&cluster)?;
+        let client = AdminClient::new(&cluster, &arguments.cluster.with_file_name(""))?;
         loop {
             let status = client.fetch_cluster_status().await;
             if status.problems.is_empty() || start_time.elapsed().as_secs() >= arguments.wait_s {

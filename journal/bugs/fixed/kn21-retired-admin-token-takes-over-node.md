@@ -7,4 +7,4 @@
 - **Rejected.** A file with a nonce in the data directory. It proves the same access, but needs a login on every waiting machine within the 7 s of an override.
 - **Cost.** `cluster.json` alone no longer recovers a node without a quorum. `restart_at_the_time_of_a_death_stops_until_the_operator_overrides` calls the route directly, and now sends the proof.
 - **Test.** `override_without_a_token_lease_needs_the_key_of_the_node`.
-- **Limit.** The retired token still gets the status and the metrics of such a node, which cannot tell it from the current one.
+- **Limit.** The retired token still got the status and the metrics of such a node, until [a later fix](isolated-image-serves-status-to-retired-token.md).

@@ -11,6 +11,6 @@
 - **Cost.** No new format: the mark is an empty `database_names`. More tokens are listed instead of kept: one that was rotated after the deletion, in another cluster; and, without a
   tombstone, one that is older than its database and got it by a recreation, or by a restore before cluster version 8.
 - **Limits, by reading.** The proofs compare clocks, and assume that two histories do not run at the same time. A token that was imported into a name's first database before cluster
-  version 8 has no time of that binding, so its issue time counts ([open in part](../open/imported-token-reaches-copy-of-lost-database.md)). A command line of an earlier release neither marks tokens nor follows these rules.
+  version 8 has no time of that binding, so its issue time counts ([fixed since](imported-token-reaches-copy-of-lost-database.md)). A command line of an earlier release neither marks tokens nor follows these rules.
 - **Tests.** `earlier_token_that_gets_a_repeated_incarnation_does_not_reach_the_copy`, `stored_token_of_a_repeated_incarnation_without_a_chain_does_not_reach_the_copy`,
   `token_follows_the_backup_of_a_deleted_copy_into_another_cluster` and `each_binding_has_a_time_of_its_own_database`.

@@ -6,6 +6,6 @@ Found by a model-run test of the operator's tools. They got 403 after an interru
 
 **Fix.** With that evidence, they are bound right after the creation too. Each then records its source.
 
-**Limit.** A run that is killed between the creation and that binding still loses the evidence. The next run names the tokens.
+**Replaced.** A run that was killed between the creation and that binding still lost the evidence. [The catalog now keeps it](imported-token-reaches-copy-of-lost-database.md), and the early binding is gone.
 
 **Test.** `repeated_restore_keeps_a_token_that_is_newer_than_the_backup`.

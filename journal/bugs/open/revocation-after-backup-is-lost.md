@@ -13,3 +13,5 @@ A second model-run reading checked this against `token_transfer.rs`. **The argum
 
 While the source runs, as in the test, the evidence exists, and only the command's inputs omit it. Extending the backup before the restore supplies it without new code. `restore` cannot do that unaided,
 because a backup holds no credential of its source, and must not. Storing revocations in every location would still miss a copy of the backup's files.
+
+`repeated_restore_of_an_extended_backup_revokes_a_token_of_a_complete_copy` shows that this also works after the restore: a second `restore --all --keep-tokens` skips the databases and applies the revocation.

@@ -5,6 +5,7 @@ mod changes;
 mod data;
 mod databases;
 mod extract;
+mod monitoring;
 mod page_text;
 mod read_text;
 mod reply;
@@ -16,18 +17,18 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, Uri};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
-use kuroshio_catalog::Access;
 use kuroshio_grpc::PENALTY_HEADER;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
 pub use self::extract::QueryParameters;
 use self::extract::require_empty_query;
+pub use self::monitoring::NODE_NONCE_HEADER;
+use self::monitoring::{is_monitoring_request, reply_with_metrics, run_monitoring_request};
 pub use self::reply::{HttpError, LINES_MEDIA_TYPE, reply_with_confirmation};
 use self::reply::{HttpResult, reply_with_object};
 use crate::readiness::NodeInspector;
@@ -37,7 +38,7 @@ use crate::service::{Service, Session};
 pub const FORCE_RECOVERY_PATH: &str = "/v1/node/force-recovery";
 /// Below the 5 s after which a command line without [`NODE_PROOF_HEADER`] gives up.
 const OVERRIDE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Proves that the sender of an override has the node's private key.
+/// Proves that the sender of an override, or of a request for a status, has the node's private key.
 pub const NODE_PROOF_HEADER: &str = "kuroshio-node-proof";
 const METRICS_PATH: &str = "/metrics";
 /// The only route of the node that has a query string.
@@ -97,36 +98,28 @@ pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
 
 async fn run_admin_request(
     State(service): State<Arc<Service>>,
-    session: Session,
+    session: Result<Session, HttpError>,
     request: Request,
     next: Next,
 ) -> HttpResult {
-    let path = request.uri().path();
-    let is_monitoring =
-        request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status"));
-    // An operator must be able to inspect and recover a node that reaches no quorum. The route verifies the proof.
-    let is_local = match path {
-        FORCE_RECOVERY_PATH => request.headers().contains_key(NODE_PROOF_HEADER),
-        _ => is_monitoring || path.starts_with("/v1/node/"),
-    };
-    let needs_lease = !is_local || session.authorize_cluster_admin().is_err();
-    if is_monitoring {
-        session.authorize_access("*", Access::Monitor)?;
-    } else {
-        session.authorize_cluster_admin()?;
+    if is_monitoring_request(&request) {
+        return run_monitoring_request(&service, session, request, next).await;
     }
+    let (session, path) = (session?, request.uri().path());
+    session.authorize_cluster_admin()?;
     if path != METRICS_PATH && path != DATABASE_RANKING_PATH {
         require_empty_query(request.uri())?;
     }
     if request.method().is_safe() {
         let response = next.run(request).await;
         service.verify_session(&session)?;
-        return Ok(if needs_lease {
-            service.authorize_result(&session, Ok(response)).await?
-        } else {
-            response
-        });
+        return Ok(service.authorize_result(&session, Ok(response)).await?);
     }
+    // An operator must be able to recover a node that reaches no quorum, and a test to heal it. The route verifies the proof.
+    let needs_lease = match path {
+        FORCE_RECOVERY_PATH => !request.headers().contains_key(NODE_PROOF_HEADER),
+        _ => !path.starts_with("/v1/node/"),
+    };
     if needs_lease && path == FORCE_RECOVERY_PATH {
         let lease = service.verify_leased_session(&session);
         tokio::time::timeout(OVERRIDE_LEASE_TIMEOUT, lease).await.unwrap_or_else(|_| {
@@ -167,5 +160,5 @@ async fn get_readiness(State(inspector): State<Arc<dyn NodeInspector>>) -> HttpR
 }
 
 async fn get_metrics(State(inspector): State<Arc<dyn NodeInspector>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], inspector.render_metrics())
+    reply_with_metrics(inspector.render_metrics())
 }

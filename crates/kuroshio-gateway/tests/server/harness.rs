@@ -37,6 +37,18 @@ impl NodeInspector for RecoveringNode {
     fn render_metrics(&self) -> String {
         String::new()
     }
+
+    fn render_health_metrics(&self) -> String {
+        String::new()
+    }
+
+    fn permits_inspection(&self, _proof: Option<&[u8]>) -> bool {
+        false
+    }
+
+    fn get_proof_nonce(&self) -> &str {
+        "nonce"
+    }
 }
 
 pub struct TestGateway {

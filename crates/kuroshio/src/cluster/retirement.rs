@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kuroshio_catalog::{MembershipChange, RegionDatabases, describe_running_region};
-use kuroshio_client::{Client, ClusterFile};
+use kuroshio_client::Client;
 use kuroshio_progress::print_message;
 
 use super::session::Session;
@@ -29,10 +29,10 @@ pub struct RetirementArguments {
 }
 
 /// Asks the nodes of `region` directly, because the other regions cannot tell a partition from a destruction.
-async fn require_stopped_nodes(cluster: &ClusterFile, region: &str) -> Result<()> {
-    let mut cluster = cluster.clone();
+async fn require_stopped_nodes(session: &Session, region: &str) -> Result<()> {
+    let mut cluster = session.cluster.clone();
     cluster.nodes.retain(|node| node.region == region);
-    let answers = AdminClient::new(&cluster)?.fetch_cluster_status().await.nodes;
+    let answers = AdminClient::new(&cluster, &session.directory)?.fetch_cluster_status().await.nodes;
     match answers.iter().find(|answer| answer.status.is_some()) {
         Some(answer) => bail!(describe_running_region(region, &answer.name)),
         None => answers.iter().try_for_each(require_no_refusal),
@@ -71,7 +71,7 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
     let RetirementArguments { name, new_home, accept_data_loss } = arguments;
     let regions = &session.cluster.regions;
     ensure!(regions.contains(name), "the region is {name:?}, expected one of {regions:?}");
-    require_stopped_nodes(&session.cluster, name).await?;
+    require_stopped_nodes(session, name).await?;
     // A request to a destroyed node would end only with a timeout.
     session.cluster.nodes.retain(|node| node.region != *name);
     ensure!(

@@ -116,7 +116,7 @@ pub async fn verify_nodes(session: &Session, cluster: &ClusterFile, absent_names
         "the latest `rotate` command was interrupted; repeat it, and distribute its files"
     );
     let mut causes = Vec::new();
-    for node in AdminClient::new(cluster)?.fetch_cluster_status().await.nodes {
+    for node in AdminClient::new(cluster, directory)?.fetch_cluster_status().await.nodes {
         match (node.status, node.error) {
             (Some(status), _)
                 if !founding.is_digest_current(directory, &node.name, &status.credentials_digest)? =>

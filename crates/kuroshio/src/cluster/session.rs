@@ -78,7 +78,7 @@ impl Session {
         let finished_hash = self.founding.hash_secrets()?;
         let finished_hash =
             Some(finished_hash).filter(|_| is_finish && self.founding.earlier_secret_hashes.is_empty());
-        let answers = AdminClient::new(&self.cluster)?.fetch_cluster_status().await.nodes;
+        let answers = AdminClient::new(&self.cluster, &self.directory)?.fetch_cluster_status().await.nodes;
         let mut refusals = vec![format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED)];
         if !matches!(self.founding.client_certificates, ClientCertificates::External { .. }) {
             refusals.push(rustls::Error::from(CertificateError::UnknownIssuer).to_string());

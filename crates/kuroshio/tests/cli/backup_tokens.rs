@@ -448,6 +448,22 @@ async fn token_revoked_after_the_end_of_the_backup_does_not_reach_the_copy_in_an
 }
 
 #[tokio::test]
+async fn repeated_restore_of_an_extended_backup_revokes_a_token_of_a_complete_copy() {
+    let (cluster, standby) = tokio::join!(start_cluster(), start_cluster());
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    cluster.create_database("game", REGION).await;
+    let issued = issue_token(&client, &["game"], Access::Read).await;
+    for is_revoked in [false, true] {
+        if is_revoked {
+            client.revoke_token(&issued.record.id).await.unwrap();
+        }
+        run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+        run_json_command(&standby, &format!("restore --all --keep-tokens --from {location}")).await;
+        assert_eq!(can_read(&standby, &issued, "game").await, !is_revoked);
+    }
+}
+
+#[tokio::test]
 async fn flag_is_refused_if_it_can_keep_no_token() {
     let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
     let location = build_path(&cluster, "backup");

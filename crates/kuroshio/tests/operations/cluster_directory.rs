@@ -381,7 +381,7 @@ async fn node_that_missed_the_rotation_does_not_verify_an_earlier_copy_of_the_di
 
 impl Deployment {
     /// Returns the answer of node `index` to a GET of `path` with `token`.
-    async fn send_request(&self, index: usize, path: &str, token: &str) -> Option<reqwest::Response> {
+    pub async fn send_request(&self, index: usize, path: &str, token: &str) -> Option<reqwest::Response> {
         let cluster = self.load_cluster_file();
         let authority = reqwest::Certificate::from_pem(cluster.authority_pem?.as_bytes()).unwrap();
         let http = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
@@ -403,10 +403,9 @@ async fn node_that_missed_a_removal_refuses_the_removed_node() {
     deployment.stop_node(1).await;
     deployment.start_node(2);
     deployment.start_node(3);
-    let token = deployment.load_cluster_file().admin_token;
     let is_connected = wait_until("the nodes have met", async || {
-        let status: serde_json::Value =
-            deployment.send_request(2, "/v1/node/status", &token).await?.json().await.ok()?;
+        let output = deployment.run_client_command(&["status", "--json"]);
+        let status = &serde_json::from_slice::<serde_json::Value>(&output.stdout).ok()?["nodes"][2]["status"];
         let is_connected = status["links"].as_array()?.iter().any(|link| link["is_connected"] == true);
         (is_connected || deployment.read_log(3).contains("was removed from the cluster"))
             .then_some(is_connected)
@@ -415,7 +414,6 @@ async fn node_that_missed_a_removal_refuses_the_removed_node() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the retired token gets the status")]
 async fn isolated_image_refuses_its_status_to_a_retired_admin_token() {
     let mut deployment = Deployment::found_cluster(&["east"; 3], "");
     deployment.start_cluster().await;

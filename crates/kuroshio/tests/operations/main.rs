@@ -15,6 +15,7 @@ mod legacy_admin_tokens;
 mod load;
 mod local_links;
 mod log_output;
+mod lost_quorum;
 mod memory;
 mod outcome_records;
 mod power_loss;
