@@ -344,9 +344,11 @@ impl KeptTokens {
             && !is_listed
             && binding_time_ms.is_none()
             && source.last_pass.is_some_and(|pass| time_ms < pass.catalog_time_ms);
-        // A time in the life of two databases proves nothing. A lost token is of the one that the backup saw first.
-        if let Some(other) = other_sources.iter().find(|other| other.times_ms.contains(&time_ms))
-            && !(is_listed && (!token.is_lost || source.last_pass < other.last_pass))
+        // Two histories can run at the same time, so no time outweighs a pass that had the source without the token, and a
+        // time in the life of two databases proves nothing.
+        let is_lost_before = |pass| self.binding_history.is_lost_by(&record.id, name, pass);
+        if !token.is_live && source.last_pass.is_some_and(is_lost_before)
+            || !is_listed && other_sources.iter().any(|other| other.times_ms.contains(&time_ms))
         {
             return false;
         }

@@ -397,22 +397,26 @@ async fn token_of_a_concurrent_history_does_not_reach_the_copy() {
 
 #[tokio::test]
 async fn stored_token_of_a_concurrent_history_does_not_reach_the_copy() {
-    let (mut cluster, standby) = tokio::join!(start_cluster(), start_cluster());
-    let location = build_path(&cluster, "backup");
-    let backup = format!("backup --all --to {location}");
-    restart_on_images(&mut cluster, "empty").await;
-    cluster.create_database("game", REGION).await;
-    let own_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
-    restart_on_images(&mut cluster, "first").await;
-    restart_on_images(&mut cluster, "empty").await;
-    push_value(&cluster.create_database("game", REGION).await).await;
-    let other_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
-    wait_for_later_extension(&cluster, &backup).await;
-    restart_on_images(&mut cluster, "first").await;
-    push_value(&cluster.connect_client(REGION).await.get_database("game")).await;
-    wait_for_later_extension(&cluster, &backup).await;
-    assert_token_is_listed(&standby, &location, &other_token).await;
-    assert!(can_read(&standby, &own_token, "game").await);
+    for has_chain in [true, false] {
+        let (mut cluster, standby) = tokio::join!(start_cluster(), start_cluster());
+        let location = build_path(&cluster, "backup");
+        let backup = format!("backup --all --to {location}");
+        restart_on_images(&mut cluster, "empty").await;
+        cluster.create_database("game", REGION).await;
+        let own_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+        restart_on_images(&mut cluster, "first").await;
+        restart_on_images(&mut cluster, "empty").await;
+        if has_chain {
+            push_value(&cluster.create_database("game", REGION).await).await;
+        }
+        let other_token = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+        run_json_command(&cluster, &backup).await;
+        restart_on_images(&mut cluster, "first").await;
+        push_value(&cluster.connect_client(REGION).await.get_database("game")).await;
+        wait_for_later_extension(&cluster, &backup).await;
+        assert_token_is_listed(&standby, &location, &other_token).await;
+        assert!(can_read(&standby, &own_token, "game").await);
+    }
 }
 
 #[tokio::test]
