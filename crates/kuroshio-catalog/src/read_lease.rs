@@ -35,10 +35,11 @@ pub(crate) struct ReadLeases {
 impl Catalog {
     /// Renews the lease that covers all databases, and the token lease. It never returns.
     pub async fn run_lease_renewal(&self) {
-        future::join3(
+        future::join4(
             self.run_read_lease_renewal(),
             self.run_token_lease_renewal(),
             self.run_fence_reconciliation(),
+            self.fetch_remote_fences(),
         )
         .await;
     }

@@ -13,7 +13,7 @@ use kuroshio_proto::{Authentication, FenceSet, FenceSubject, NodeId, Now, ShardI
 use parking_lot::RwLock;
 
 use crate::read_lease::{LEASE_DURATION, RENEWAL_INTERVAL};
-use crate::{Catalog, get_control_shard};
+use crate::{Catalog, Freshness, get_control_shard};
 
 /// [`LEASE_DURATION`], and a margin for clocks that run at different rates.
 pub(crate) const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
@@ -43,6 +43,26 @@ impl Catalog {
             {
                 tracing::debug!(%error, "cannot renew the token lease");
             }
+        }
+    }
+
+    /// Merges the fences of each other region once, unless the catalog verifies this node's copy first. All nodes of this region
+    /// may have started on machine images, and its shards then lack the later fences too.
+    pub(crate) async fn fetch_remote_fences(&self) {
+        let mut answered_shards = BTreeSet::from([get_control_shard(self.node.get_region())]);
+        loop {
+            self.client.cluster.sleep_for(RENEWAL_INTERVAL).await;
+            if self.get_freshness() == Freshness::Catalog {
+                return;
+            }
+            let shards = Vec::from_iter(self.get_topology().iter_founded_shards().filter(|shard| {
+                *shard == get_control_shard(shard.get_region()) && !answered_shards.contains(shard)
+            }));
+            let renewals = self
+                .client
+                .sample_values(shards, HEDGE_SHARD_COUNT)
+                .map(|shard| self.renew_at_shard(shard).map(move |result| result.ok().map(|()| shard)));
+            answered_shards.extend(future::join_all(renewals).await.into_iter().flatten());
         }
     }
 

@@ -13,7 +13,7 @@ const ZONES: [&str; 3] = ["zone-0", "zone-1", "zone-2"];
 type Images = Vec<(NodeId, DiskImage)>;
 
 /// Returns images of the stopped `nodes`. Their next term commits an entry that the images lack.
-fn take_images(simulation: &mut Simulation, nodes: &[NodeId]) -> Images {
+pub fn take_images(simulation: &mut Simulation, nodes: &[NodeId]) -> Images {
     kill_nodes(simulation, nodes);
     let images = nodes.iter().map(|&node| (node, simulation.take_disk_image(node))).collect();
     start_nodes(simulation, nodes);
@@ -21,7 +21,7 @@ fn take_images(simulation: &mut Simulation, nodes: &[NodeId]) -> Images {
     images
 }
 
-fn start_on_images(simulation: &mut Simulation, images: Images) {
+pub fn start_on_images(simulation: &mut Simulation, images: Images) {
     let nodes = Vec::from_iter(images.iter().map(|&(node, _)| node));
     simulation.roll_back_shards(images, RollbackScope::Directory);
     start_nodes(simulation, &nodes);

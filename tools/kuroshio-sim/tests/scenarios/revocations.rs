@@ -9,6 +9,7 @@ use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, Simulation};
 
 use crate::old_disks::{kill_nodes, start_managed_cluster, start_nodes};
+use crate::outdated_topologies::{start_on_images, take_images};
 use crate::scenario::*;
 
 const REGION: RegionId = RegionId(0);
@@ -16,6 +17,7 @@ const REMOTE_REGION: RegionId = RegionId(1);
 
 struct Token {
     id: String,
+    text: String,
     authentication: Authentication,
 }
 
@@ -27,7 +29,7 @@ impl Token {
             let issued = catalog.create_token(None, definition).await.unwrap();
             catalog.resolve_token(&issued.token).await.unwrap();
             let authentication = catalog.build_authentication(&Credential::from_token(&issued.token));
-            Self { id: issued.record.id.clone(), authentication }
+            Self { id: issued.record.id.clone(), text: issued.token, authentication }
         })
     }
 
@@ -104,6 +106,29 @@ fn assert_revocation_waits(set_fault: impl Fn(&mut Simulation, ShardId, NodeId, 
     set_fault(&mut simulation, route.shard, leader, false);
     assert_eq!(token.revoke_through(&mut simulation, A), [""; 0]);
     assert_eq!(read_gold(&mut simulation, leader, route, Consistency::Strong), 1);
+}
+
+#[test]
+fn region_on_images_has_the_fences_of_a_third_region_before_its_shards_resume() {
+    let (mut simulation, _, token) = start_cluster(&[6, 6, 3], REMOTE_REGION);
+    let imaged_nodes = list_remote_nodes(&simulation);
+    let images = take_images(&mut simulation, &imaged_nodes);
+    assert_eq!(token.revoke_through(&mut simulation, A), [""; 0]);
+    let nodes = simulation.list_nodes().into_iter().filter(|node| node.get_region() <= REMOTE_REGION);
+    kill_nodes(&mut simulation, &Vec::from_iter(nodes));
+    start_on_images(&mut simulation, images);
+    simulation.run_for(200 * MILLISECOND);
+    for &node in &imaged_nodes {
+        let catalog = simulation.get_catalog(node).unwrap();
+        catalog.authenticate_token(&token.text).unwrap();
+        simulation.spawn_task(Some(node), async move { catalog.run_lease_renewal().await });
+    }
+    // Without their remote watermarks, the shards wait for at least 3 s.
+    simulation.run_for(2500 * MILLISECOND);
+    for node in imaged_nodes {
+        let result = simulation.get_catalog(node).unwrap().authenticate_token(&token.text);
+        assert_eq!(result.map_err(|error| error.reason), Err(Unauthenticated), "{node}");
+    }
 }
 
 #[test]
