@@ -60,10 +60,6 @@ async fn retry_as_extension<Attempt: Future<Output = Result<Backup>>>(
     }
 }
 
-fn select_retry_timeout(connection: &Connection, will_follow: bool) -> Duration {
-    if will_follow { Duration::MAX } else { connection.get_request_timeout() }
-}
-
 impl Backup {
     /// Makes `location` hold a backup of the database of `connection`, with every commit that was acknowledged before the
     /// call. If `will_follow`, only the first scan is limited by the request timeout of `connection`.
@@ -72,16 +68,15 @@ impl Backup {
         location: Location,
         will_follow: bool,
     ) -> Result<Self> {
-        let retry_timeout = select_retry_timeout(&connection, will_follow);
         let open_backup = || async {
-            let (manifest, queue) = match open_manifest(&connection, &location, retry_timeout).await {
+            let (manifest, queue) = match open_manifest(&connection, &location, will_follow).await {
                 // The reader records the deletion, and then fails.
                 Err(error) if !is_retryable(&error) => {
                     (find_deleted_source(&connection, &location).await.ok_or(error)?, None)
                 }
                 result => result?,
             };
-            Self::open_backup(&connection, &location, retry_timeout, manifest, queue)
+            Self::open_backup(&connection, &location, will_follow, manifest, queue)
                 .await?
                 .finish_startup()
                 .await
@@ -105,7 +100,6 @@ impl Backup {
             );
         }
         let scope = Scope::All { cluster_id: { page }.cluster_id, partition, has_tokens };
-        let retry_timeout = select_retry_timeout(&connection, will_follow);
         let open_backup = || async {
             let manifest = Manifest::load_for_extension(&location)
                 .await?
@@ -115,7 +109,7 @@ impl Backup {
                 "{location} holds a backup of {}, expected {scope}; use a new location",
                 manifest.scope
             );
-            Self::open_backup(&connection, &location, retry_timeout, manifest, None).await
+            Self::open_backup(&connection, &location, will_follow, manifest, None).await
         };
         let backup = retry_as_extension(open_backup).await?;
         if will_follow { Ok(backup) } else { backup.finish_startup().await }
@@ -124,7 +118,7 @@ impl Backup {
     async fn open_backup(
         connection: &Connection,
         location: &Location,
-        retry_timeout: Duration,
+        will_follow: bool,
         mut manifest: Manifest,
         queue: Option<RecordQueue>,
     ) -> Result<Self> {
@@ -141,7 +135,7 @@ impl Backup {
             location.repair_subdirectory().await?;
         }
         let queue = queue
-            .unwrap_or_else(|| Reader::new(connection, &directory, &manifest, retry_timeout).spawn_reader());
+            .unwrap_or_else(|| Reader::new(connection, &directory, &manifest, will_follow).spawn_reader());
         let (object_names, checkpoint) =
             (manifest.iter_object_names().collect(), (Instant::now(), manifest.feed.object_count));
         let mut backup = Self {
@@ -289,7 +283,13 @@ impl Backup {
     }
 
     /// Returns [`Batch::current_at`], unless a part of the batch has become void.
-    async fn store_batch(&mut self, mut batch: Batch) -> Result<Option<Instant>> {
+    async fn store_batch(&mut self, batch: Batch) -> Result<Option<Instant>> {
+        let current_at = self.store_records(batch).await?;
+        current_at.inspect(|&time| self.queue.confirm_storage(time));
+        Ok(current_at)
+    }
+
+    async fn store_records(&mut self, mut batch: Batch) -> Result<Option<Instant>> {
         // The reader may wait for the scan of another process, and then has no object to store.
         if matches!(self.manifest.scope, Scope::All { .. })
             && self.manifest.chains.values().any(|chain| chain.state == ChainState::Scanning)

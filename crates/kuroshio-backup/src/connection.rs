@@ -119,15 +119,15 @@ async fn fetch_description(
     }
 }
 
-/// Sends `request`, and after a refusal again without `deletion_checksums`. A gateway of protocol version 7 does not know
-/// that field. Its page then lacks `has_deletions`, like that of any gateway before the finalization.
+/// Sends `request`, and after a refusal again without `deletion_checksums` and `pass`. A gateway of protocol version 7 does not know
+/// those fields. Its page then lacks `has_deletions`, like that of any gateway before the finalization.
 async fn send_listing<Call: Future<Output = Result<HeadPage, RequestError>>>(
     request: &ListHeadsRequest,
     send: impl Fn(ListHeadsRequest) -> Call,
 ) -> Result<HeadPage, RequestError> {
     match send(request.clone()).await {
         Err(RequestError::Invalid(_)) if !request.deletion_checksums.is_empty() => {
-            send(ListHeadsRequest { deletion_checksums: Bytes::new(), ..request.clone() }).await
+            send(ListHeadsRequest { deletion_checksums: Bytes::new(), pass: None, ..request.clone() }).await
         }
         result => result,
     }
@@ -400,6 +400,7 @@ impl Connection {
             partition_count: 1,
             token_checksum: None,
             deletion_checksums: DeletionChecksums::with_capacity(0).to_bytes(),
+            pass: None,
         };
         self.list_heads(&request).await
     }

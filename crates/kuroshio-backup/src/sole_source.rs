@@ -21,12 +21,12 @@ const PREFETCH_DELAY: Duration = Duration::from_millis(500);
 pub(crate) async fn open_manifest(
     connection: &Connection,
     location: &Location,
-    retry_timeout: Duration,
+    will_follow: bool,
 ) -> Result<(Manifest, Option<RecordQueue>)> {
     let (name, source) = (connection.get_name(), connection.describe_source().await?);
     ensure!(source.record.settings.load_id.is_none(), "database {name:?} is incomplete");
     let new_manifest = Manifest::new(Scope::Database(name.into()));
-    let reader = Reader::new(connection, &new_manifest.open_objects(location), &new_manifest, retry_timeout);
+    let reader = Reader::new(connection, &new_manifest.open_objects(location), &new_manifest, will_follow);
     let mut loading = pin!(Manifest::load_for_extension(location));
     let (manifest, prefetch) = tokio::select! {
         manifest = &mut loading => (manifest?, None),

@@ -52,7 +52,7 @@ impl Catalog {
     /// Describes the [deleted incarnation](DatabaseRecord::get_deleted_incarnation) of each of `records`, which have one shard.
     pub async fn fetch_deletions(&self, records: &[Arc<DatabaseRecord>]) -> Vec<DatabaseDeletion> {
         let is_lost = self.get_topology().is_shard_lost(records[0].route.shard);
-        let heads = if is_lost { None } else { self.list_shard_heads(records).await };
+        let heads = if is_lost { None } else { self.list_shard_heads(records, None).await.0 };
         let heads = heads.unwrap_or_else(|| vec![None; records.len()]);
         let fetch_evidence = async |(record, head): (&Arc<DatabaseRecord>, _)| {
             let count =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kuroshio_proto::{ChangesRequest, DatabaseHead, DatabaseId, Operation, Response, Route};
+use kuroshio_proto::{BackupPass, ChangesRequest, DatabaseHead, DatabaseId, Operation, Response, Route};
 
 use crate::{Catalog, DatabaseRecord, Grant, Incarnation};
 
@@ -35,22 +35,37 @@ impl Catalog {
         self.client.run_with_timeout(HEAD_TIMEOUT, synchronize).await.flatten()
     }
 
-    /// Returns the answer of the shard of `records` to `ListHeads`.
+    /// Returns the heads that the shard of `records` has, and the databases whose deletion waits for the backup of `pass`.
     pub(crate) async fn list_shard_heads(
         &self,
         records: &[Arc<DatabaseRecord>],
-    ) -> Option<Vec<Option<DatabaseHead>>> {
+        pass: Option<BackupPass>,
+    ) -> (Option<Vec<Option<DatabaseHead>>>, Vec<DatabaseId>) {
         let route = Route { shard: records[0].route.shard, database: DatabaseId::TOKEN_FENCES };
-        let operation = Operation::ListHeads(records.iter().map(|record| record.route.database).collect());
+        let databases = records.iter().map(|record| record.route.database).collect();
+        let operation = match pass {
+            Some(pass) => Operation::FollowHeads { databases, pass },
+            None => Operation::ListHeads(databases),
+        };
         match self.client.cluster.call_operation(route, &operation, HEAD_TIMEOUT).await {
-            Ok(Response::Heads(heads)) if heads.len() == records.len() => Some(heads),
-            _ => None,
+            Ok(Response::Heads(heads)) if heads.len() == records.len() => (Some(heads), Vec::new()),
+            Ok(Response::FollowedHeads { heads, closed_databases }) if heads.len() == records.len() => {
+                (Some(heads), closed_databases)
+            }
+            _ => (None, Vec::new()),
         }
     }
 
     /// Returns the head of each of `records`, which have one shard, or `None` unless a leader confirms its incarnation.
-    pub async fn fetch_heads(&self, records: &[Arc<DatabaseRecord>]) -> Vec<Option<DatabaseHead>> {
-        let Some(mut heads) = self.list_shard_heads(records).await else { return vec![None; records.len()] };
+    /// With `pass`, which needs cluster version 8, it renews that backup's leases, and also returns the databases whose deletion waits for it.
+    pub async fn fetch_heads(
+        &self,
+        records: &[Arc<DatabaseRecord>],
+        pass: Option<BackupPass>,
+    ) -> (Vec<Option<DatabaseHead>>, Vec<DatabaseId>) {
+        let (Some(mut heads), closed_databases) = self.list_shard_heads(records, pass).await else {
+            return (vec![None; records.len()], Vec::new());
+        };
         heads.iter_mut().for_each(|head| _ = head.take_if(|head| head.is_deleted()));
         let moved_records = records.iter().zip(&heads).filter(|(_, head)| head.is_none());
         let fetches: Vec<_> = moved_records.map(|(record, _)| self.fetch_moved_head(record)).collect();
@@ -59,7 +74,7 @@ impl Catalog {
             head.or_else(|| moved_heads.next()?)
                 .filter(|head| Incarnation::from_revision(head.revision) == record.get_incarnation())
         };
-        records.iter().zip(heads).map(select_head).collect()
+        (records.iter().zip(heads).map(select_head).collect(), closed_databases)
     }
 
     /// Uses operations that follow a move. The time bound is read first, so it also holds for the position.

@@ -6,6 +6,7 @@
 //! shards, peers, clocks and randomness only through `ClusterClient`, and the disk only through [`ControlStorage`].
 
 mod authentication;
+mod backup_leases;
 mod binding_check;
 mod bootstrap;
 mod cache;

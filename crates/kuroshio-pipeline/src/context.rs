@@ -7,6 +7,7 @@ use kuroshio_budget::{ByteBudget, DiskPriority, Reservation};
 use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
+use crate::backup_leases::BackupLeases;
 use crate::budget::BudgetShare;
 use crate::database::{ProgressClock, PurgeSchedule};
 use crate::disk_share::DiskShare;
@@ -61,6 +62,7 @@ pub(crate) struct Context {
     pub schedule: Schedule,
     pub purge_schedule: PurgeSchedule,
     pub early_trims: EarlyTrims,
+    pub backup_leases: BackupLeases,
     pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
     pub ready_jobs: VecDeque<PipelineJob>,
     /// The jobs that are ready or running.

@@ -14,7 +14,7 @@ use crate::format::descriptor::Header;
 use bytes::Bytes;
 use kuroshio_budget::{Reservation, ShareCharge, TokenCharge};
 use kuroshio_proto::{
-    Authentication, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
+    Authentication, BackupPass, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
     OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, SecretId, ShardId, ShardReply,
     Shortage, StateEvidence, Unknown, UnknownReason, codec,
 };
@@ -66,9 +66,9 @@ pub(crate) enum QueryKind {
     Describe {
         start_time_ms: u64,
     },
-    /// A `ListHeads`, which the pipeline answers. `start_time_ms` is as in `Describe`.
+    /// The pipeline answers it. `start_time_ms` is as in `Describe`.
     Heads {
-        databases: Vec<DatabaseId>,
+        request: Box<HeadRequest>,
         start_time_ms: u64,
         /// 0 once `start_time_ms` is set. See [`MAX_SPARE_BARRIER_COUNT`].
         spare_barrier_count: u8,
@@ -82,6 +82,12 @@ pub(crate) enum QueryKind {
     Decided(Bytes),
     /// The same for a step of a move, which is never forwarded.
     MoveReply(Bytes),
+}
+
+/// An operation on the heads of databases, which loads none of them.
+pub(crate) enum HeadRequest {
+    List(Vec<DatabaseId>, Option<BackupPass>),
+    Close { database: DatabaseId, name: String, revision: u64 },
 }
 
 struct WaiterState {
@@ -111,7 +117,7 @@ pub(crate) struct Gate {
 
 /// The quorum time at a request's arrival is that of the previous turn, which on an idle shard is long ago. So a `Heads` takes
 /// its start after one barrier, or after two if the first has yet to renew the clock readings.
-pub(crate) const MAX_SPARE_BARRIER_COUNT: u8 = 2;
+const MAX_SPARE_BARRIER_COUNT: u8 = 2;
 
 impl Gate {
     pub fn register_waiter(&mut self, address: ReplyAddress, route: FencedRoute, deadline_us: u64) -> Waiter {
@@ -230,6 +236,15 @@ impl Gate {
     /// Sends `reply`, which a newer leader could have contradicted, once the leadership is confirmed.
     pub fn hold_reply(&mut self, database: DatabaseId, waiter: Waiter, reply: Bytes) {
         let kind = QueryKind::Decided(reply);
+        self.hold_query(database, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
+    }
+
+    pub fn hold_head_request(&mut self, database: DatabaseId, waiter: Waiter, request: HeadRequest) {
+        let kind = QueryKind::Heads {
+            request: request.into(),
+            start_time_ms: 0,
+            spare_barrier_count: MAX_SPARE_BARRIER_COUNT,
+        };
         self.hold_query(database, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
     }
 

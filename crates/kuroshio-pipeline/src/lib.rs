@@ -14,6 +14,7 @@
 //! that may block is handed to the caller as a [`PipelineJob`].
 
 mod applier;
+mod backup_leases;
 mod budget;
 mod bundle_writes;
 mod commit_read;

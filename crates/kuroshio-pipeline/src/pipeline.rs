@@ -106,6 +106,7 @@ impl Pipeline {
             work: Default::default(),
             purge_schedule: Default::default(),
             early_trims: Default::default(),
+            backup_leases: Default::default(),
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),
             unfinished_job_count: 0,
@@ -346,7 +347,7 @@ impl Pipeline {
         while let Some((id, query)) = self.context.gate.release_query(barrier) {
             match query {
                 Query {
-                    kind: QueryKind::Heads { databases, spare_barrier_count: count @ 1.., .. },
+                    kind: QueryKind::Heads { request, spare_barrier_count: count @ 1.., .. },
                     waiter,
                     cost_bytes,
                     ..
@@ -354,11 +355,11 @@ impl Pipeline {
                     let time = self.context.quorum_time;
                     let spare_barrier_count = if time.is_current { 0 } else { count - 1 };
                     let kind =
-                        QueryKind::Heads { databases, start_time_ms: time.estimate_ms, spare_barrier_count };
+                        QueryKind::Heads { request, start_time_ms: time.estimate_ms, spare_barrier_count };
                     self.context.gate.hold_query(id, Query { waiter, kind, cost_bytes, is_confirmed: false });
                 }
-                Query { waiter, kind: QueryKind::Heads { databases, start_time_ms, .. }, .. } => {
-                    self.head_queries.push(HeadQuery { waiter, databases, start_time_ms })
+                Query { waiter, kind: QueryKind::Heads { request, start_time_ms, .. }, .. } => {
+                    self.head_queries.push(HeadQuery { waiter, request, start_time_ms })
                 }
                 query => self.wake_database(id).0.queue_query(query),
             }

@@ -97,6 +97,8 @@ pub(crate) enum GatedOutput {
 /// The reason that a request takes no sequence number and leaves no record.
 pub(crate) enum Refusal {
     DatabaseNotFound,
+    /// A deletion waits for a backup.
+    Closed,
     DiskFull {
         priority: DiskPriority,
         required_bytes: u64,

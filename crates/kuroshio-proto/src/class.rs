@@ -49,6 +49,8 @@ impl RequestClass {
             | Operation::MergeFences { .. }
             | Operation::ReadIndex { .. }
             | Operation::ListHeads(_)
+            | Operation::FollowHeads { .. }
+            | Operation::Close { .. }
             | Operation::Configure { .. }
             | Operation::Delete { .. }
             | Operation::Shard(_)

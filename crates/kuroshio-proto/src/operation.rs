@@ -81,6 +81,36 @@ pub enum Operation {
     /// Returns the [`DatabaseHead`] of each of these databases after one read barrier. The route's database is
     /// [`DatabaseId::TOKEN_FENCES`].
     ListHeads(Vec<DatabaseId>),
+    /// Like `ListHeads`, and renews the leases of a followed backup on these databases. From cluster version 8.
+    FollowHeads {
+        /// The databases.
+        databases: Vec<DatabaseId>,
+        /// The listing that it belongs to.
+        pass: BackupPass,
+    },
+    /// Precedes a deletion. If a backup has a lease on the database, that refuses new bundles for a few seconds. The route's
+    /// database is [`DatabaseId::TOKEN_FENCES`]. From cluster version 8.
+    Close {
+        /// The database.
+        database: DatabaseId,
+        /// Its name, which decides its partition.
+        name: String,
+        /// The catalog's revision of the database. The operation has no effect on a later one, or on another incarnation.
+        revision: u64,
+    },
+}
+
+/// One listing of a backup that follows its databases.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupPass {
+    /// A random id of the process.
+    pub backup_id: u64,
+    /// It increases with each listing.
+    pub number: u64,
+    /// The latest pass whose heads the backup has stored, or 0.
+    pub stored_number: u64,
+    /// Set if the backup will list every new database of this partition.
+    pub partition: Option<crate::transfer::Partition>,
 }
 
 impl Operation {
@@ -324,6 +354,18 @@ pub enum Response {
     Heads(Vec<Option<DatabaseHead>>),
     /// Answers [`MoveStep::Inspect`].
     Copy(Box<crate::CopyStatus>),
+    /// Answers `FollowHeads`.
+    FollowedHeads {
+        /// As in `Heads`.
+        heads: Vec<Option<DatabaseHead>>,
+        /// The databases whose deletion waits for this backup.
+        closed_databases: Vec<DatabaseId>,
+    },
+    /// Answers `Close`.
+    Closure {
+        /// Whether every backup with a lease has stored the database's last commit.
+        is_stored: bool,
+    },
 }
 
 /// The result of an [`Operation`].

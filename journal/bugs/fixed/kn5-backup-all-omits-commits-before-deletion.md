@@ -10,10 +10,7 @@ be restored at any time up to its deletion. The follower of one database records
 
 The request has one checksum per bucket of known deletions, so a pass lists only the buckets that have changed. A filter by the catalog's sequence number was rejected: a node's copy keeps none per record, and a rollback would hide deletions.
 
-| Not built | Reason |
-|---|---|
-| Keeping the feed after the deletion | A deletion promises that no node returns the rows afterwards, and it also removes the outcomes that the export needs |
-| Delaying the deletion until the follower has read the feed | It would store the commits. It needs a lease of followers on each shard, and a read path for a database that clients no longer see |
+A later fix makes [a deletion wait for its followers](deletion-discards-followed-commits.md).
 
 **Costs and limits.** Backup format 4, and about 200 bytes of the manifest per deletion. The commits are counted, not stored. The count is unknown if the name was created again with a higher `initial_sequence`, as by a restore,
 before the next pass. A cluster of version 7 lists no deletions, so a restore from its backups only warns.

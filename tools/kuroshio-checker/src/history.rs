@@ -61,6 +61,8 @@ impl Call {
             | Response::ResultTooLarge { .. }
             | Response::Fences(_)
             | Response::Heads(_)
+            | Response::FollowedHeads { .. }
+            | Response::Closure { .. }
             | Response::ReadIndex(_)
             | Response::Incarnation(_)
             | Response::ReadReplicas(_)

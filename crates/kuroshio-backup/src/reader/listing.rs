@@ -1,6 +1,6 @@
 //! The start of a pass: it compares the listed heads with the cursors.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ const REQUEST_COST: u64 = 20;
 const MAX_BACKLOG_COST: u64 = 10_000;
 
 impl Reader {
-    pub(super) fn start_listing(&mut self) {
+    pub(super) fn start_listing(&mut self, start_time: Instant) {
         let (name, Partition { number, count }, token_checksum) = match &self.scope {
             Scope::Database(name) => (Some(name.clone()), Partition { number: 1, count: 1 }, None),
             Scope::All { partition, .. } => (None, *partition, Some(self.token_checksum)),
@@ -40,9 +40,10 @@ impl Reader {
             partition_count: count,
             token_checksum,
             deletion_checksums,
+            pass: self.lease.as_mut().map(|lease| lease.start_renewal(start_time)),
         };
         let connection = self.connection.clone();
-        self.listing.spawn(async move { (Instant::now(), connection.list_heads(&request).await) });
+        self.listing.spawn(async move { (start_time, connection.list_heads(&request).await) });
     }
 
     pub(super) fn handle_listing(
@@ -101,6 +102,9 @@ impl Reader {
                 self.queue.send_record(Record::Token(id, token), None);
             }
         }
+        let closed_names: HashSet<String> = (databases.iter().filter(|database| database.is_closed))
+            .filter_map(|database| Some(database.definition.as_ref()?.name.clone()))
+            .collect();
         let incarnations: HashMap<_, _> = (databases.into_iter())
             .map(|database| self.update_cursor(database, start_time))
             .collect::<Result<_>>()?;
@@ -158,7 +162,7 @@ impl Reader {
         let duration = (interval * 7 / 8).min(MAX_FETCH_SPACING * backlogs.len() as u32);
         let mut due_time = Instant::now();
         for (event_count, name) in backlogs.iter().rev() {
-            self.advance_chain(name, due_time)?;
+            self.advance_chain(name, if closed_names.contains(&**name) { start_time } else { due_time })?;
             due_time += duration.mul_f64(estimate_cost(*event_count) / total_cost);
         }
         Ok(())

@@ -6,6 +6,7 @@
 
 mod cursor;
 mod deletions;
+mod lease;
 mod listing;
 mod overlap;
 mod queue;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::cursor::fetch_events;
 use self::cursor::{Cursor, OpenChain};
+use self::lease::Lease;
 use self::overlap::FIRST_FOREIGN_SCAN_TIMEOUT;
 pub(crate) use self::overlap::ForeignChanges;
 pub(crate) use self::queue::{Batch, RecordQueue};
@@ -54,11 +56,15 @@ pub(crate) struct Reader {
     directory: ObjectDirectory,
     /// The time for which a database or the listing may fail.
     retry_timeout: Duration,
+    /// Only a follower has one.
+    lease: Option<Lease>,
     queue: QueueSender,
     receiver: Option<mpsc::UnboundedReceiver<Batch>>,
     cursors: BTreeMap<Arc<str>, Cursor>,
     /// The call of the current pass, with its start.
     listing: JoinSet<(Instant, Result<HeadPage>)>,
+    /// Otherwise the call only renews the lease, and starts a pass only if a deletion waits.
+    is_listing_due: bool,
     listing_failing_since: Option<Instant>,
     tasks: JoinSet<(Arc<str>, TaskOutput)>,
     fetch_permits: Arc<Semaphore>,
@@ -101,7 +107,7 @@ impl Reader {
         connection: &Connection,
         directory: &ObjectDirectory,
         manifest: &Manifest,
-        retry_timeout: Duration,
+        will_follow: bool,
     ) -> Self {
         let names =
             manifest.chains.values().map(|chain| &chain.database).chain(&manifest.progress.lagging_names);
@@ -113,11 +119,13 @@ impl Reader {
             connection: connection.clone(),
             scope: manifest.scope.clone(),
             directory: directory.clone(),
-            retry_timeout,
+            retry_timeout: if will_follow { Duration::MAX } else { connection.get_request_timeout() },
+            lease: will_follow.then(Lease::new),
             queue,
             receiver: Some(receiver),
             cursors,
             listing: JoinSet::new(),
+            is_listing_due: true,
             listing_failing_since: None,
             tasks: JoinSet::new(),
             fetch_permits: Semaphore::new(FETCH_PERMIT_COUNT).into(),
@@ -201,20 +209,33 @@ impl Reader {
             Command::StartPass => {}
             Command::StartLastExtension(start_time) => self.last_extension_start = Some(start_time),
             Command::ReplaceCursors(cursors) => return self.replace_cursors(cursors),
+            Command::ConfirmStorage(time) => {
+                return self.lease.iter_mut().for_each(|lease| lease.confirm_storage(time));
+            }
         }
         (self.next_pass_time, self.clock_poll_count) = (Instant::now(), 0);
     }
 
     async fn handle_next_event(&mut self, commands: &mut mpsc::UnboundedReceiver<Command>) -> Result<()> {
         let interval = self.interval;
+        let renewal_time = self.lease.as_ref().map_or(self.next_pass_time, Lease::get_renewal_time);
         tokio::select! {
             Some(command) = commands.recv() => self.handle_command(command),
-            () = sleep_until(self.next_pass_time), if self.listing.is_empty() => {
-                self.next_pass_time = Instant::now() + interval;
-                self.start_listing();
+            () = sleep_until(self.next_pass_time.min(renewal_time)), if self.listing.is_empty() => {
+                let start_time = Instant::now();
+                self.is_listing_due = start_time >= self.next_pass_time;
+                if self.is_listing_due {
+                    self.next_pass_time = start_time + interval;
+                }
+                self.start_listing(start_time);
             }
             Some(result) = self.listing.join_next() => {
                 let (start_time, page) = result?;
+                if page.as_ref().is_ok_and(|page| page.databases.iter().any(|database| database.is_closed)) {
+                    self.next_pass_time = self.next_pass_time.min(lease::compute_confirmation_time(start_time));
+                } else if !self.is_listing_due {
+                    return Ok(());
+                }
                 self.report_progress();
                 self.handle_listing(start_time, page, interval)?;
                 self.report_failures()?;

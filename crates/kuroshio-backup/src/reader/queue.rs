@@ -26,12 +26,13 @@ pub(crate) struct Batch {
     replacement_count: usize,
 }
 
-/// A message to the reader. All but `ReplaceCursors` start the next pass without a delay.
+/// A message to the reader. All but `ReplaceCursors` and `ConfirmStorage` start the next pass without a delay.
 pub(super) enum Command {
     SetInterval(Duration),
     StartPass,
     StartLastExtension(Instant),
     ReplaceCursors(Vec<Replacement>),
+    ConfirmStorage(Instant),
 }
 
 #[derive(Clone)]
@@ -104,6 +105,11 @@ impl RecordQueue {
     /// Like [`Self::request_pass`]. The databases that appear after a complete listing from `start_time` on are omitted.
     pub fn request_last_extension(&self, start_time: Instant) {
         self.send_command(Command::StartLastExtension(start_time));
+    }
+
+    /// Reports that the batch with this [`Batch::current_at`] is stored.
+    pub fn confirm_storage(&self, current_at: Instant) {
+        self.send_command(Command::ConfirmStorage(current_at));
     }
 
     pub(super) fn send_command(&self, command: Command) {

@@ -14,7 +14,9 @@ use kuroshio_catalog::{
 };
 use kuroshio_grpc::{convert_to_status, v1};
 use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH, Partition};
-use kuroshio_proto::{DatabaseHead, DatabaseSettings, InvalidRequest, ProtocolVersion, RequestError};
+use kuroshio_proto::{
+    BackupPass, DatabaseHead, DatabaseSettings, InvalidRequest, ProtocolVersion, RequestError,
+};
 use prost::Message;
 use tonic::Status;
 
@@ -149,6 +151,7 @@ fn convert_head(
         position: head.map(|head| head.position.to_string()),
         min_next_time_ms: head.map_or(0, |head| head.min_next_time_ms),
         creation_time_ms: head.map_or(0, |head| head.creation_time_ms),
+        is_closed: false,
     }
 }
 
@@ -205,6 +208,17 @@ pub async fn list_heads(
         };
         convert_result(reservation.get_size_bytes(), select_groups).await
     };
+    let pass = request.pass.filter(|_| service.catalog.get_cluster_version() >= ProtocolVersion::V8).map(
+        |v1::BackupPass { backup_id, number, stored_number }| {
+            // Only the empty prefix contains the empty name.
+            let has_all_names = request.name.is_none() && session.grant.permits_access("", Access::Read);
+            BackupPass { backup_id, number, stored_number, partition: has_all_names.then_some(partition) }
+        },
+    );
+    if let Some(pass) = pass.filter(|pass| pass.partition.is_some()) {
+        // An unavailable shard without a listed database must not delay the listing.
+        tokio::spawn(service.catalog.renew_partition_leases(pass, &head_groups));
+    }
     let (mut token_checksum, mut last_pages) = (None, Vec::new());
     if let Some(known_checksum) = request.token_checksum.filter(|_| session.grant.is_cluster_admin()) {
         token_checksum = Some(known_checksum);
@@ -237,9 +251,12 @@ pub async fn list_heads(
                     deletions.flat_map(|(record, deletion)| convert_deletion(record, deletion)).collect();
                 return v1::HeadPage { deletions, ..v1::HeadPage::default() };
             }
-            let heads = catalog.fetch_heads(&records).await.into_iter().zip(&records);
-            let databases =
-                heads.map(|(head, record)| convert_head(&catalog, &cluster_id, record, head)).collect();
+            let (heads, closed_databases) = catalog.fetch_heads(&records, pass).await;
+            let build_head = |(head, record): (_, &Arc<DatabaseRecord>)| v1::DatabaseHead {
+                is_closed: closed_databases.contains(&record.route.database),
+                ..convert_head(&catalog, &cluster_id, record, head)
+            };
+            let databases = heads.into_iter().zip(&records).map(build_head).collect();
             v1::HeadPage { databases, ..v1::HeadPage::default() }
         }
     };

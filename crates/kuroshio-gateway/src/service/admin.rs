@@ -93,7 +93,10 @@ impl Service {
                  request cannot delete a later database of this name",
             )
         })?;
-        let deletion = self.catalog.delete_database_as(&session.grant, name, revision);
+        let deletion = async {
+            self.catalog.wait_for_backups(&session.grant, name, revision).await;
+            self.catalog.delete_database_as(&session.grant, name, revision).await
+        };
         self.change_databases(session, deletion).await
     }
 

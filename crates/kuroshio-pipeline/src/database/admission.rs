@@ -28,7 +28,7 @@ use crate::format::descriptor::DatabaseState;
 use crate::format::erasure::ErasureFilter;
 use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
-    MAX_SPARE_BARRIER_COUNT, Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy,
+    HeadRequest, Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy,
     encode_full_queue, encode_load_mismatch, encode_result, encode_unknown,
 };
 use crate::job::Task;
@@ -65,14 +65,21 @@ impl Database {
             }
             Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
             Operation::ListHeads(databases) => {
-                let kind = QueryKind::Heads {
-                    databases,
-                    start_time_ms: 0,
-                    spare_barrier_count: MAX_SPARE_BARRIER_COUNT,
-                };
-                return context
-                    .gate
-                    .hold_query(self.id, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
+                return context.gate.hold_head_request(self.id, waiter, HeadRequest::List(databases, None));
+            }
+            Operation::FollowHeads { databases, pass } => {
+                return context.gate.hold_head_request(
+                    self.id,
+                    waiter,
+                    HeadRequest::List(databases, Some(pass)),
+                );
+            }
+            Operation::Close { database, name, revision } => {
+                return context.gate.hold_head_request(
+                    self.id,
+                    waiter,
+                    HeadRequest::Close { database, name, revision },
+                );
             }
             Operation::MergeFences { fences, known_checksum } => {
                 context.gate.token_fences.merge_fences(&fences);
@@ -333,6 +340,10 @@ impl Database {
                 UnknownReason::Conflict,
                 "the restore would record a wrong outcome for a request id; upgrade the command line"
                     .to_owned(),
+            ),
+            Refusal::Closed => encode_unknown(
+                UnknownReason::Unavailable,
+                "the database takes no commit, because its deletion waits for a backup".to_owned(),
             ),
             Refusal::CatalogFull => encode_unknown(
                 UnknownReason::DiskFull,

@@ -218,7 +218,14 @@ impl Database {
     fn get_maintenance_time_ms(&self, context: &Context) -> Option<u64> {
         let retry_time_ms = context.quorum_time.estimate_ms + PAUSED_EXPIRY_INTERVAL_MS;
         let min_expiry_time_ms = if self.is_expiry_paused(context) { retry_time_ms } else { 0 };
-        self.applied.get_maintenance_time_ms(self.id, min_expiry_time_ms, self.get_purge_time_ms(context))
+        let time_ms = self.applied.get_maintenance_time_ms(
+            self.id,
+            min_expiry_time_ms,
+            self.get_purge_time_ms(context),
+        )?;
+        // A removal would take a sequence number, for which the deletion would wait again.
+        let is_closed = context.backup_leases.is_closed(self.id, context.now.monotonic_us);
+        Some(if is_closed { time_ms.max(retry_time_ms) } else { time_ms })
     }
 
     /// Returns whether a maintenance run can start now.

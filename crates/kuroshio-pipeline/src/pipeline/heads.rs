@@ -1,48 +1,81 @@
-//! Answers [`Operation::ListHeads`](kuroshio_proto::Operation::ListHeads) from memory, so an idle database is not loaded.
+//! Answers each [`HeadRequest`] from memory, so an idle database is not loaded.
 
-use bytes::Bytes;
-use kuroshio_proto::{DatabaseHead, DatabaseId, ProtocolVersion, Response, UnknownReason};
+use kuroshio_proto::{
+    BackupPass, DatabaseHead, DatabaseId, ProtocolVersion, REVISIONS_PER_INCARNATION, Response, UnknownReason,
+};
 
 use super::Pipeline;
-use crate::gate::{Waiter, encode_result, encode_unknown};
+use crate::gate::{HeadRequest, Waiter, encode_result, encode_unknown};
 
-/// A `ListHeads` that has passed its read barrier.
+/// A request that has passed its read barrier.
 pub(super) struct HeadQuery {
     pub waiter: Waiter,
-    pub databases: Vec<DatabaseId>,
+    pub request: Box<HeadRequest>,
     /// The quorum time before the barrier.
     pub start_time_ms: u64,
 }
 
 impl Pipeline {
     pub(super) fn answer_head_queries(&mut self) {
-        for query in std::mem::take(&mut self.head_queries) {
-            let reply = self.encode_heads(&query);
-            self.context.gate.send_reply(query.waiter, reply);
+        for HeadQuery { waiter, request, start_time_ms } in std::mem::take(&mut self.head_queries) {
+            let reply = match *request {
+                _ if !self.is_schedule_complete => encode_unknown(
+                    UnknownReason::Unavailable,
+                    "the leader has not read all descriptors".into(),
+                ),
+                HeadRequest::List(databases, pass) => {
+                    encode_result(&Ok(self.list_heads(&databases, pass, start_time_ms)))
+                }
+                HeadRequest::Close { database, name, revision } => encode_result(&Ok(Response::Closure {
+                    is_stored: self.close_database(database, &name, revision),
+                })),
+            };
+            self.context.gate.send_reply(waiter, reply);
         }
     }
 
-    fn encode_heads(&self, query: &HeadQuery) -> Bytes {
-        if !self.is_schedule_complete {
-            return encode_unknown(
-                UnknownReason::Unavailable,
-                "the leader has not read all descriptors".into(),
-            );
-        }
+    fn find_head(&self, id: DatabaseId) -> Option<DatabaseHead> {
+        let load = self.databases.get(&id).and_then(|database| database.get_load());
+        load.or_else(|| self.loads.get(&id).copied())?.head
+    }
+
+    fn list_heads(
+        &mut self,
+        databases: &[DatabaseId],
+        pass: Option<BackupPass>,
+        start_time_ms: u64,
+    ) -> Response {
         // A later commit time can be before an estimate, but not before a confirmed time.
-        let time_ms = self.context.quorum_time.confirmed_ms.min(query.start_time_ms);
-        let find_head = |id: &DatabaseId| {
-            let database = self.databases.get(id);
-            let load =
-                database.and_then(|database| database.get_load()).or_else(|| self.loads.get(id).copied());
-            let head = load?.head?;
+        let time_ms = self.context.quorum_time.confirmed_ms.min(start_time_ms);
+        let build_head = |id: &DatabaseId| {
+            let head = self.find_head(*id)?;
             if head.is_deleted() {
                 return (self.context.config.cluster_version >= ProtocolVersion::V8).then_some(head);
             }
-            let uncommitted_time_ms = database.and_then(|database| database.find_uncommitted_time_ms());
+            let uncommitted_time_ms =
+                self.databases.get(id).and_then(|database| database.find_uncommitted_time_ms());
             let min_next_time_ms = uncommitted_time_ms.unwrap_or(u64::MAX).min(time_ms);
             Some(DatabaseHead { min_next_time_ms, ..head })
         };
-        encode_result(&Ok(Response::Heads(query.databases.iter().map(find_head).collect())))
+        let heads: Vec<_> = databases.iter().map(build_head).collect();
+        let Some(pass) = pass else { return Response::Heads(heads) };
+        let sequences = (databases.iter().zip(&heads))
+            .filter_map(|(&id, head)| Some((id, head.filter(|head| !head.is_deleted())?.position.sequence)));
+        let closed_databases =
+            self.context.backup_leases.renew_leases(&pass, sequences, self.context.now.monotonic_us);
+        Response::FollowedHeads { heads, closed_databases }
+    }
+
+    /// Returns whether no backup with a lease lacks a commit of the database.
+    fn close_database(&mut self, id: DatabaseId, name: &str, revision: u64) -> bool {
+        let revisions = revision - revision % REVISIONS_PER_INCARNATION..=revision;
+        let Some(head) =
+            self.find_head(id).filter(|head| !head.is_deleted() && revisions.contains(&head.revision))
+        else {
+            return true;
+        };
+        let stamped_sequence = self.databases.get(&id).map_or(0, |database| database.get_stamped_sequence());
+        let last_sequence = head.position.sequence.max(stamped_sequence);
+        self.context.backup_leases.close_database(id, name, last_sequence, self.context.now.monotonic_us)
     }
 }

@@ -27,6 +27,9 @@ impl Sequencer {
             batch.outputs.push(GatedOutput::Status(control.2));
             return CutStep::Continue;
         }
+        if control.1.is_none() || !self.header.is_active() {
+            cut.context.backup_leases.remove_database(cut.database);
+        }
         // The shard has lost the deletion, because it resumed from old disks.
         if control.1.is_some() && self.header.is_active_predecessor(control.0) {
             batch.final_effect = self.change_state(self.header.revision + 1, None, batch.time, epoch_id);

@@ -50,6 +50,9 @@ impl Sequencer {
         if !self.header.is_active() {
             return Err(Refusal::DatabaseNotFound);
         }
+        if cut.context.backup_leases.is_closed(cut.database, cut.context.now.monotonic_us) {
+            return Err(Refusal::Closed);
+        }
         if let Some(shard) = self.header.conflicting_shard {
             return Err(Refusal::DivergedCopy(shard));
         }

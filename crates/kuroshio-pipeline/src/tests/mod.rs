@@ -3,6 +3,7 @@
 mod accepted_losses;
 mod allocations;
 mod backlog;
+mod backup_leases;
 mod bounded_memory;
 mod bounded_output;
 mod bounded_turns;

@@ -3,12 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kuroshio_client::{Client, Database, DatabaseDefinition, SettingsUpdate};
+use kuroshio_client::{BundleBuilder, Client, CommitOutcome, Database, DatabaseDefinition, SettingsUpdate};
+use kuroshio_proto::key;
 use rustix::process::Signal;
 use serde_json::Value as Json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::backup_locations::{push_value, restore_copy, start_follower};
+use crate::backup_locations::{push_value, restore_copy, start_follower, stop_follower};
 use crate::backup_points::create_database_at_sequence;
 use crate::common::{TestCluster, assert_failure, resolve_repository_path, send_signal, wait_until};
 use crate::model::*;
@@ -139,6 +140,56 @@ async fn follower_of_one_database_records_its_deletion() {
         assert_failure(&output, "lacks its last 2 commits");
     }
     run_json_command(&cluster, &format!("restore game --from {location} --sequence 1")).await;
+}
+
+/// Deletes the database `name` while a client commits to it, and returns the last acknowledged sequence number.
+async fn delete_during_commits(client: &Client, name: &str) -> u64 {
+    let database = client.get_database(name);
+    let mut last_sequence = push_value(&database).await;
+    let commit_until_refused = async {
+        let bundle = BundleBuilder::new().add_to_counter(key!["gold"], 1);
+        while let CommitOutcome::Committed(commit) = database.commit(bundle.clone()).await {
+            last_sequence = commit.versionstamp.sequence;
+        }
+    };
+    tokio::join!(client.delete_database(name), commit_until_refused).0.unwrap();
+    last_sequence
+}
+
+#[tokio::test]
+async fn followers_store_every_commit_before_a_deletion() {
+    let cluster = start_cluster().await;
+    let client = cluster.connect_client(REGION).await;
+    push_value(&cluster.create_database("game", REGION).await).await;
+    let [sole_location, all_location] = ["sole", "all"].map(|name| build_path(&cluster, name));
+    let mut followers = Vec::new();
+    for arguments in [format!("game --to {sole_location}"), format!("--all --to {all_location}")] {
+        let command_line = format!("backup {arguments} --follow --interval-ms 3600000 --json");
+        let mut follower = build_command(&cluster, &command_line).spawn().unwrap();
+        let mut reports = BufReader::new(follower.stdout.take().unwrap()).lines();
+        reports.next_line().await.unwrap().unwrap();
+        followers.push((follower, reports));
+    }
+    // No pass has listed it.
+    cluster.create_database("match", REGION).await;
+    let (game_sequence, match_sequence) =
+        tokio::join!(delete_during_commits(&client, "game"), delete_during_commits(&client, "match"));
+    let [(sole_follower, _sole_reports), (all_follower, _all_reports)] = followers.try_into().unwrap();
+    stop_follower(all_follower).await;
+    assert_failure(&wait_for_output(sole_follower).await, "was deleted");
+    for (index, (location, name, sequence)) in [
+        (&sole_location, "game", game_sequence),
+        (&all_location, "game", game_sequence),
+        (&all_location, "match", match_sequence),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let report =
+            run_json_command(&cluster, &format!("restore copy-{index} --source {name} --from {location}"))
+                .await;
+        assert_eq!(report["source_sequence"], sequence);
+    }
 }
 
 #[tokio::test]

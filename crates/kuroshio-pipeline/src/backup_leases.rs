@@ -1,0 +1,142 @@
+//! The leases through which a followed backup delays the deletion of a database until it has stored the last commit.
+//!
+//! Each listing of a backup renews its leases. A deletion first closes a leased database, which then refuses new bundles, so that
+//! its head stops changing. The state is in the leader's memory: a new leader has no lease until the next listing.
+
+use foldhash::HashMap;
+use kuroshio_proto::transfer::Partition;
+use kuroshio_proto::{BackupPass, DatabaseId};
+
+/// It outlasts one failed listing.
+const LEASE_US: u64 = 10_000_000;
+/// The time after a `Close` within which its deletion arrives. The database then takes bundles again.
+const CLOSURE_US: u64 = 5_000_000;
+/// A further backup gets no lease on the database.
+const MAX_DATABASE_LEASE_COUNT: usize = 8;
+const MAX_PARTITION_LEASE_COUNT: usize = 1024;
+
+struct DatabaseLease {
+    backup_id: u64,
+    expires_at_us: u64,
+    /// The latest listed head, and `latest_pass` when it was first listed.
+    sequence: u64,
+    changed_pass: u64,
+    latest_pass: u64,
+    stored_pass: u64,
+}
+
+impl DatabaseLease {
+    /// The backup may have used an earlier reply to a repeated listing, so only a pass after `changed_pass` proves the head.
+    fn has_stored_sequence(&self, sequence: u64) -> bool {
+        self.sequence == sequence && self.stored_pass > self.changed_pass
+    }
+}
+
+/// It covers the databases that the backup has not listed yet.
+struct PartitionLease {
+    partition: Partition,
+    expires_at_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct BackupLeases {
+    databases: HashMap<DatabaseId, Vec<DatabaseLease>>,
+    /// By the id of the backup.
+    partitions: HashMap<u64, PartitionLease>,
+    /// The time at which each closed database opens again.
+    closures: HashMap<DatabaseId, u64>,
+    next_sweep_us: u64,
+}
+
+impl BackupLeases {
+    /// Renews the leases of `pass`, which has listed `heads` with these sequence numbers. Returns the closed databases among them
+    /// that wait for this backup.
+    pub fn renew_leases(
+        &mut self,
+        pass: &BackupPass,
+        heads: impl Iterator<Item = (DatabaseId, u64)>,
+        now_us: u64,
+    ) -> Vec<DatabaseId> {
+        self.remove_expired_leases(now_us);
+        let (backup_id, expires_at_us, mut awaited_databases) =
+            (pass.backup_id, now_us + LEASE_US, Vec::new());
+        if let Some(partition) = pass.partition
+            && (self.partitions.len() < MAX_PARTITION_LEASE_COUNT || self.partitions.contains_key(&backup_id))
+        {
+            self.partitions.insert(backup_id, PartitionLease { partition, expires_at_us });
+        }
+        for (database, sequence) in heads {
+            let is_closed = self.is_closed(database, now_us);
+            let leases = self.databases.entry(database).or_default();
+            leases.retain(|lease| lease.backup_id == backup_id || lease.expires_at_us > now_us);
+            if leases.len() < MAX_DATABASE_LEASE_COUNT
+                && leases.iter().all(|lease| lease.backup_id != backup_id)
+            {
+                let (changed_pass, latest_pass, stored_pass) = (pass.number, pass.number, 0);
+                leases.reserve_exact(1);
+                leases.push(DatabaseLease {
+                    backup_id,
+                    expires_at_us,
+                    sequence,
+                    changed_pass,
+                    latest_pass,
+                    stored_pass,
+                });
+            }
+            let Some(lease) = leases.iter_mut().find(|lease| lease.backup_id == backup_id) else { continue };
+            lease.expires_at_us = expires_at_us;
+            lease.latest_pass = lease.latest_pass.max(pass.number);
+            lease.stored_pass = lease.stored_pass.max(pass.stored_number);
+            if lease.sequence != sequence {
+                (lease.sequence, lease.changed_pass) = (sequence, lease.latest_pass);
+            }
+            if is_closed && !lease.has_stored_sequence(sequence) {
+                awaited_databases.push(database);
+            }
+        }
+        awaited_databases
+    }
+
+    /// Closes `database`, which has `name`, if a backup has a lease on it. Returns whether each such backup has stored
+    /// `last_sequence`, the last number that the sequencer has issued.
+    pub fn close_database(
+        &mut self,
+        database: DatabaseId,
+        name: &str,
+        last_sequence: u64,
+        now_us: u64,
+    ) -> bool {
+        self.remove_expired_leases(now_us);
+        let leases = self.databases.get(&database).map_or(&[][..], Vec::as_slice);
+        let mut live_leases = leases.iter().filter(|lease| lease.expires_at_us > now_us).peekable();
+        let is_unlisted = self.partitions.iter().any(|(&backup_id, lease)| {
+            lease.expires_at_us > now_us
+                && lease.partition.contains_name(name)
+                && leases.iter().all(|lease| lease.backup_id != backup_id)
+        });
+        if is_unlisted || live_leases.peek().is_some() {
+            self.closures.insert(database, now_us + CLOSURE_US);
+        }
+        !is_unlisted && live_leases.all(|lease| lease.has_stored_sequence(last_sequence))
+    }
+
+    pub fn is_closed(&self, database: DatabaseId, now_us: u64) -> bool {
+        !self.closures.is_empty() && self.closures.get(&database).is_some_and(|&end_us| now_us < end_us)
+    }
+
+    /// The next database of the name has the same id.
+    pub fn remove_database(&mut self, database: DatabaseId) {
+        self.closures.remove(&database);
+        self.databases.remove(&database);
+    }
+
+    fn remove_expired_leases(&mut self, now_us: u64) {
+        if now_us < self.next_sweep_us {
+            return;
+        }
+        self.next_sweep_us = now_us + LEASE_US;
+        self.databases.retain(|_, leases| leases.iter().any(|lease| lease.expires_at_us > now_us));
+        self.partitions.retain(|_, lease| lease.expires_at_us > now_us);
+        self.closures.retain(|_, end_us| *end_us > now_us);
+    }
+}
