@@ -63,7 +63,7 @@ pub(crate) struct Reader {
     cursors: BTreeMap<Arc<str>, Cursor>,
     /// The call of the current pass, with its start.
     listing: JoinSet<(Instant, Result<HeadPage>)>,
-    /// Otherwise the call only renews the lease, and starts a pass only if a deletion waits.
+    /// Otherwise the call only renews the lease, and starts a pass only if it finds a waiting or a finished deletion.
     is_listing_due: bool,
     listing_failing_since: Option<Instant>,
     tasks: JoinSet<(Arc<str>, TaskOutput)>,
@@ -233,7 +233,7 @@ impl Reader {
                 let (start_time, page) = result?;
                 if page.as_ref().is_ok_and(|page| page.databases.iter().any(|database| database.is_closed)) {
                     self.next_pass_time = self.next_pass_time.min(lease::compute_confirmation_time(start_time));
-                } else if !self.is_listing_due {
+                } else if !self.is_listing_due && !page.as_ref().is_ok_and(|page| !page.deletions.is_empty()) {
                     return Ok(());
                 }
                 self.report_progress();
