@@ -31,6 +31,8 @@ const MAX_MANIFEST_INTERVAL: Duration = Duration::from_secs(60);
 const MANIFEST_INTERVAL_PER_CHAIN: Duration = Duration::from_millis(1);
 /// The longest time for which a followed backup of all databases delays its first report until every database is current.
 const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(16);
+/// The extensions after its first with which a run of all databases tries to reach a time that can be restored.
+const MAX_EXTRA_EXTENSION_COUNT: usize = 4;
 
 /// A backup, with the reader of its source.
 pub struct Backup {
@@ -155,6 +157,13 @@ impl Backup {
 
     async fn finish_startup(mut self) -> Result<Self> {
         self.extend_to_present().await?;
+        // The first point of a scan can be later than the creation of a database that the extension has omitted.
+        for _ in 0..MAX_EXTRA_EXTENSION_COUNT {
+            if self.manifest.get_sole_chain().is_some() || self.manifest.is_end_time_restorable() {
+                break;
+            }
+            self.extend_to_present().await?;
+        }
         self.warn_of_leading_horizons();
         Ok(self)
     }

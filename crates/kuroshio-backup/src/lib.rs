@@ -28,6 +28,7 @@ mod restore_group;
 mod selection;
 mod settings;
 mod snapshot;
+mod snapshot_memory;
 mod sole_source;
 mod stall;
 #[cfg(test)]

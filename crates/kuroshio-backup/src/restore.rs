@@ -5,7 +5,6 @@
 //! a purge in the feed is repeated before its window is written.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,18 +14,15 @@ use kuroshio_proto::transfer::{
     ExportedOutcome, HORIZON_MARGIN_MS, parse_erasure_change, parse_purge_change, parse_request_key,
 };
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
-use tokio::time::timeout;
+use tokio::sync::mpsc;
 
 use crate::chain::validate_succession;
 use crate::load::{Load, fetch_skipped_count};
 use crate::object::ObjectName;
 use crate::stall::{StallDetector, StallFlag};
-use crate::{Chain, Connection, FAILOVER_DELAY, Point, Restorer};
+use crate::{Chain, Point, Restorer};
 
 pub(crate) const PREFETCHED_OBJECT_COUNT: usize = 8;
-/// The memory that the prefetched pages and the bundles of a large snapshot take.
-const MAX_SNAPSHOT_MEMORY_BYTES: u64 = 48 << 20;
 /// The longest wait for the cluster's clock to pass [`HORIZON_MARGIN_MS`].
 pub(crate) const MAX_CLOCK_WAIT_MS: u64 = 60_000;
 
@@ -106,9 +102,11 @@ pub(crate) async fn restore_chain(
     .await?;
     let mut restore = Restore { load };
     let fill_database = async {
-        let memory = reserve_snapshot_memory(&restorer.snapshot_memory, &connection, &chain).await?;
+        let probe_database = || async { Ok(connection.describe_database().await.map(drop)?) };
+        let memory =
+            restorer.snapshot_memory.reserve_memory(chain.snapshot.size_bytes, probe_database).await?;
         let load_snapshot = restore.load_snapshot(&restorer, &chain);
-        stall_flag.run_with_permit(&restorer.snapshot_memory, memory, load_snapshot).await?;
+        restorer.snapshot_memory.run_with_memory(&stall_flag, memory, load_snapshot).await?;
         let (point, feed_horizon_ms) = restore.replay_feed(&chain, target, events, window_bytes).await?;
         let time_ms = match chain.leading_time_ms == Some(point.time_ms) && chain.snapshot_horizon_ms > 0 {
             true => point.time_ms.min(restore.load.get_start_time_ms()),
@@ -130,27 +128,6 @@ pub(crate) async fn restore_chain(
             Ok(()) => Err(error),
             Err(_) => Err(error.context(format!("database {:?} remains incomplete", definition.name))),
         },
-    }
-}
-
-/// A stalled database releases its memory, so one that has stalled while it waited must not read its pages.
-async fn reserve_snapshot_memory<'a>(
-    memory: &'a Semaphore,
-    connection: &Connection,
-    chain: &Chain,
-) -> Result<SemaphorePermit<'a>> {
-    let size_bytes = chain.snapshot.size_bytes.min(MAX_SNAPSHOT_MEMORY_BYTES) as u32;
-    loop {
-        if let Ok(permit) = memory.try_acquire_many(size_bytes) {
-            return Ok(permit);
-        }
-        let permit = memory.acquire_many(size_bytes).await?;
-        let mut describe_database = pin!(connection.describe_database());
-        if timeout(FAILOVER_DELAY, &mut describe_database).await.is_ok() {
-            return Ok(permit);
-        }
-        drop(permit);
-        describe_database.await?;
     }
 }
 

@@ -10,19 +10,18 @@ use futures::future::{join_all, select_all};
 use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::{print_notice, start_byte_progress};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::chain::ChainId;
 use crate::location::is_transient;
 use crate::object::ObjectDirectory;
 use crate::record::Record;
 use crate::restore::{Damage, FeedPart, PREFETCHED_OBJECT_COUNT, restore_chain};
+use crate::snapshot_memory::SnapshotMemory;
 use crate::stall::{StallDetector, StallFlag};
 use crate::tokens::import_tokens;
 use crate::{Chain, Connection, KeptTokens, Location, Manifest, Point, RestorePoint};
 
-/// The memory of the snapshot pages that all restores hold.
-const SNAPSHOT_MEMORY_BYTES: usize = 256 << 20;
 /// The memory of the merged changes of one group.
 const WINDOW_BYTES: usize = 64 << 20;
 
@@ -68,7 +67,7 @@ pub struct Restorer {
     /// `None` for the end of each chain.
     pub(crate) target: Option<RestorePoint>,
     pub(crate) tokens: Option<Arc<KeptTokens>>,
-    pub(crate) snapshot_memory: Arc<Semaphore>,
+    pub(crate) snapshot_memory: Arc<SnapshotMemory>,
     damage_warning: Arc<Once>,
 }
 
@@ -90,7 +89,7 @@ impl Restorer {
             directory: ObjectDirectory { progress, ..manifest.open_objects(location) },
             target,
             tokens: tokens.map(Arc::new),
-            snapshot_memory: Semaphore::new(SNAPSHOT_MEMORY_BYTES).into(),
+            snapshot_memory: SnapshotMemory::new().into(),
             damage_warning: Once::new().into(),
         }
     }

@@ -289,6 +289,13 @@ impl Manifest {
         .map_err(|error| self.add_damage(error))
     }
 
+    /// Returns whether every open chain has begun by [`Self::get_end_time_ms`], or is of a later database.
+    pub(crate) fn is_end_time_restorable(&self) -> bool {
+        let Some(end_time_ms) = self.get_end_time_ms() else { return true };
+        let target = Some(RestorePoint::TimeMs(end_time_ms.saturating_sub(1)));
+        self.iter_open_chains().all(|chain| self.find_chain(&chain.database, target).is_ok())
+    }
+
     /// Warns if the end of the last chain of `name` is not the state that a user may expect.
     pub fn warn_of_chain_end(&self, name: &str) {
         let Timeline { candidates, unfinished_absent_at_ms, .. } = Timeline::new(self, name);

@@ -55,6 +55,14 @@ pub(crate) struct Snapshot {
     pub end_time: Instant,
 }
 
+impl Snapshot {
+    /// Returns that of the first database of a name, which was created empty at `creation_time_ms`.
+    pub fn before_first_commit(creation_time_ms: u64) -> Self {
+        let (series, positions) = (ObjectSeries::default(), [FeedPosition::default()].into());
+        Self { series, positions, horizon_ms: creation_time_ms, end_time: Instant::now() }
+    }
+}
+
 /// Stores every key and exported request id as of `start_sequence` or later. Each page takes one of `page_permits`,
 /// except while `stall_flag` is set.
 pub(crate) async fn write_snapshot(
@@ -127,7 +135,7 @@ impl Scan {
             if !self.stall_flag.is_stalled() {
                 return self
                     .stall_flag
-                    .run_with_permit(&self.page_permits, permit, self.transfer_page(range))
+                    .run_with_permit(&self.page_permits, permit, || async {}, self.transfer_page(range))
                     .await;
             }
         }

@@ -31,18 +31,23 @@ impl StallFlag {
         _ = self.0.clone().wait_for(|state| *state == is_stalled).await;
     }
 
-    /// Runs `task`, and holds `permit` of `semaphore` only while the database is not stalled. The task continues while it waits for
-    /// the permit again, because it may hold other permits.
-    pub async fn run_with_permit<'a, T>(
+    /// Runs `task`, and releases `permit` of `semaphore` for the rest of each stall that outlasts `delay_release`. The task continues
+    /// while it waits for the permit again, because it may hold other permits.
+    pub async fn run_with_permit<'a, T, Delay: Future<Output = ()>>(
         &self,
         semaphore: &'a Semaphore,
         mut permit: SemaphorePermit<'a>,
+        delay_release: impl Fn() -> Delay,
         task: impl Future<Output = T>,
     ) -> T {
         let (mut receiver, permit_count) = (self.0.clone(), permit.num_permits() as u32);
         let hold_permit = pin!(async move {
-            while receiver.wait_for(|is_stalled| *is_stalled).await.is_ok() {
-                drop(permit);
+            while receiver.wait_for(|is_stalled| *is_stalled).await.is_ok() && receiver.has_changed().is_ok()
+            {
+                tokio::select! {
+                    () = delay_release() => drop(permit),
+                    () = self.wait_for_state(false) => continue,
+                }
                 if receiver.wait_for(|is_stalled| !is_stalled).await.is_err() {
                     return pending().await;
                 }
@@ -104,7 +109,7 @@ mod tests {
             assert_eq!(semaphore.available_permits(), 1);
         };
         tokio::select! {
-            () = flag.run_with_permit(&semaphore, semaphore.try_acquire_many(2).unwrap(), observe_permits) => {}
+            () = flag.run_with_permit(&semaphore, semaphore.try_acquire_many(2).unwrap(), || async {}, observe_permits) => {}
             () = detector.observe_request() => unreachable!(),
         }
         assert_eq!(semaphore.available_permits(), 3);

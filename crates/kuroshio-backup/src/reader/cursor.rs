@@ -46,7 +46,8 @@ pub(super) struct Cursor {
     pub settings: Option<SourceSettings>,
     /// See [`crate::Chain::absent_at_ms`].
     pub absent_at_ms: u64,
-    /// The start of the last complete listing that lacked the database. `None` for a cursor of another process's records.
+    /// The start of the last complete listing that lacked the database. For a cursor of another process's records, it is
+    /// set only by an [`ExtensionListing`](super::overlap::ExtensionListing).
     pub absent_at: Option<Instant>,
     /// The time at which it was built from the records of another process. A listing from before then may be of an earlier database.
     pub replaced_at: Option<Instant>,
@@ -59,6 +60,9 @@ pub(super) struct Cursor {
     /// A fetch of events, the confirmation of a deletion, or the wait for `foreign_scan`.
     pub task: Option<TaskGuard>,
     pub chain: Option<OpenChain>,
+    /// Whether its first chain starts before the first commit, with an empty snapshot. A scan would start after the creation of
+    /// further databases, which would need another extension.
+    pub starts_at_creation: bool,
     /// An unfinished chain of another process, until its scan is idle. A second `Begin` would remove it.
     pub foreign_scan: Option<ChainId>,
 }

@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kuroshio_grpc::v1::{DatabaseHead, HeadPage, ListHeadsRequest};
 use kuroshio_progress::print_notice;
+use kuroshio_proto::INCARNATIONS_PER_CATALOG_LOSS;
 use kuroshio_proto::transfer::Partition;
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::Reader;
 use super::cursor::{Cursor, Head};
+use super::overlap::ExtensionListing;
 use crate::Scope;
 use crate::connection::{RETRY_DELAY, is_retryable};
 use crate::record::Record;
@@ -26,6 +28,8 @@ const MAX_FETCH_SPACING: Duration = Duration::from_millis(1);
 const REQUEST_COST: u64 = 20;
 /// Keeps one database from compressing the fetches of all others into a burst.
 const MAX_BACKLOG_COST: u64 = 10_000;
+/// The age up to which a database may be copied from its feed alone. See [`Cursor::starts_at_creation`].
+const MAX_UNSCANNED_AGE_MS: u64 = 60_000;
 
 impl Reader {
     pub(super) fn start_listing(&mut self, start_time: Instant) {
@@ -111,7 +115,12 @@ impl Reader {
         self.report_unserved_database(catalog_time_ms.is_some());
         if catalog_time_ms.is_some() || self.is_sole() {
             if !self.omits_new_databases() {
-                self.listed_incarnations = incarnations;
+                (self.listed_incarnations, self.omission_time_ms) = (incarnations, None);
+                if has_deletions && self.last_extension_start.is_some_and(|start| start_time >= start) {
+                    let listing =
+                        ExtensionListing::new(start_time, &self.listed_incarnations, &self.deletions);
+                    self.extension_listing.send_replace(Some(listing));
+                }
             }
             (self.complete_listed_at, self.listing_failing_since) = (Some(start_time), None);
             self.catalog_time_ms =
@@ -240,8 +249,14 @@ impl Reader {
             self.omission_time_ms.get_or_insert(self.catalog_time_ms);
             return Ok(entry);
         }
+        let absent_at_ms = self.get_coverage_time_ms();
+        let has_whole_feed = record.settings.initial_sequence == 0
+            && settings.get_incarnation().is_some_and(|number| number % INCARNATIONS_PER_CATALOG_LOSS == 0)
+            && creation_time_ms > 0
+            && head.is_some_and(|head| head.min_next_time_ms < creation_time_ms + MAX_UNSCANNED_AGE_MS);
         let cursor = self.cursors.entry(name).or_insert_with(|| Cursor {
-            absent_at_ms: self.catalog_time_ms,
+            absent_at_ms,
+            starts_at_creation: self.is_extension_repeated && has_whole_feed,
             absent_at: self.complete_listed_at.filter(|_| is_new),
             ..Cursor::default()
         });

@@ -21,15 +21,15 @@ use kuroshio_grpc::v1::HeadPage;
 use kuroshio_progress::print_notice;
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{FeedEvent, FeedPosition};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::cursor::fetch_events;
 use self::cursor::{Cursor, OpenChain};
 use self::lease::Lease;
-use self::overlap::FIRST_FOREIGN_SCAN_TIMEOUT;
 pub(crate) use self::overlap::ForeignChanges;
+use self::overlap::{ExtensionListing, FIRST_FOREIGN_SCAN_TIMEOUT};
 pub(crate) use self::queue::{Batch, RecordQueue};
 use self::queue::{Command, QueueSender};
 use self::tasks::{FETCH_PERMIT_COUNT, MAX_SCAN_COUNT, TaskOutput};
@@ -80,6 +80,9 @@ pub(crate) struct Reader {
     catalog_time_ms: u64,
     /// Once a listing from this time on is complete, new databases are omitted.
     last_extension_start: Option<Instant>,
+    /// Whether the last extension is repeated, to add the databases that it has omitted.
+    is_extension_repeated: bool,
+    extension_listing: watch::Sender<Option<ExtensionListing>>,
     /// The names of the latest complete listing, up to the first one from `last_extension_start` on. Each has its incarnation if
     /// a leader has confirmed that. Unlike `cursors`, it is independent of other processes.
     listed_incarnations: HashMap<Arc<str>, Option<u64>>,
@@ -136,6 +139,8 @@ impl Reader {
             complete_listed_at: None,
             catalog_time_ms: manifest.progress.catalog_time_ms,
             last_extension_start: None,
+            is_extension_repeated: false,
+            extension_listing: watch::Sender::new(None),
             listed_incarnations: HashMap::new(),
             omission_time_ms: None,
             foreign_scan_timeout: FIRST_FOREIGN_SCAN_TIMEOUT,
@@ -174,6 +179,7 @@ impl Reader {
         let max_batch_bytes = if self.is_sole() { FEED_PAGE_BYTES } else { ALL_DATABASES_BATCH_BYTES };
         let (commands, mut command_receiver) = mpsc::unbounded_channel();
         let batches = self.receiver.take().expect("a reader is spawned once");
+        let extension_listing = self.extension_listing.subscribe();
         let run_passes = async move {
             loop {
                 if let Err(error) = self.handle_next_event(&mut command_receiver).await {
@@ -189,6 +195,7 @@ impl Reader {
             commands,
             filters: Default::default(),
             filter_count: 0,
+            extension_listing,
             reader_task,
         }
     }
@@ -207,7 +214,9 @@ impl Reader {
         match command {
             Command::SetInterval(interval) => self.interval = interval,
             Command::StartPass => {}
-            Command::StartLastExtension(start_time) => self.last_extension_start = Some(start_time),
+            Command::StartLastExtension(start_time) => {
+                self.is_extension_repeated = self.last_extension_start.replace(start_time).is_some()
+            }
             Command::ReplaceCursors(cursors) => return self.replace_cursors(cursors),
             Command::ConfirmStorage(time) => {
                 return self.lease.iter_mut().for_each(|lease| lease.confirm_storage(time));

@@ -3,7 +3,7 @@
 //! When another process has begun, completed or ended a chain, only the cursor of that name starts again from the manifest.
 //! The records that the reader has queued before that are filtered.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +50,34 @@ impl ForeignChanges {
     }
 }
 
+/// The first complete listing of a run's last extension. The run waits for no database that it proves to be later.
+pub(super) struct ExtensionListing {
+    listed_at: Instant,
+    /// The latest incarnation that each name had or had deleted, or `None` if no leader has confirmed it.
+    incarnations: HashMap<Arc<str>, Option<u64>>,
+}
+
+impl ExtensionListing {
+    /// `deletions` must have the latest one of every name.
+    pub fn new(
+        listed_at: Instant,
+        listed: &HashMap<Arc<str>, Option<u64>>,
+        deletions: &BTreeMap<String, Deletion>,
+    ) -> Self {
+        let deleted =
+            deletions.iter().map(|(name, deletion)| (name.as_str().into(), Some(deletion.incarnation)));
+        Self { listed_at, incarnations: deleted.chain(listed.clone()).collect() }
+    }
+
+    /// Returns the [`Cursor::absent_at`] of `cursor`, which reads `name`.
+    fn find_absence_time(&self, name: &str, cursor: &Cursor) -> Option<Instant> {
+        let incarnation = cursor.settings.as_ref()?.get_incarnation()?;
+        let is_later =
+            self.incarnations.get(name).is_none_or(|known| known.is_some_and(|known| incarnation > known));
+        is_later.then_some(self.listed_at)
+    }
+}
+
 /// The manifest's last deletion of a name.
 #[derive(Clone, Copy)]
 struct StoredDeletion {
@@ -89,6 +117,8 @@ pub(super) struct RecordFilter {
     changes: ForeignChanges,
     /// Those of the changed names that may have a database. No such record tells how far its chain reaches.
     lagging_names: BTreeSet<String>,
+    /// Those of `lagging_names` whose databases are later than the [`ExtensionListing`].
+    later_names: HashSet<String>,
     /// Those of the changed names.
     deletions: BTreeMap<String, StoredDeletion>,
     /// Whether the backup may lack a record: one that was removed, or the `End` of a chain that the reader did not know.
@@ -102,7 +132,7 @@ impl RecordFilter {
             Record::Begin(chain, start) if names.contains(&start.name) => {
                 ended_chains.insert(*chain);
                 self.lagging_names.insert(start.name.clone());
-                self.may_lack_record = true;
+                self.may_lack_record |= !self.later_names.contains(&start.name);
                 false
             }
             Record::End { name, .. } => !names.contains(name),
@@ -134,9 +164,13 @@ impl RecordQueue {
         if changes.names.is_empty() {
             return;
         }
+        let find_absence_time = |name: &str, cursor: &Cursor| {
+            self.extension_listing.borrow().as_ref()?.find_absence_time(name, cursor)
+        };
         let build_replacement = |name: &String| Replacement {
             name: name.as_str().into(),
-            cursor: Cursor::from_manifest(manifest, name),
+            cursor: Cursor::from_manifest(manifest, name)
+                .map(|cursor| Cursor { absent_at: find_absence_time(name, &cursor), ..cursor }),
             deletion: StoredDeletion::from_manifest(manifest, name),
         };
         let replacements = Vec::from_iter(changes.names.iter().map(build_replacement));
@@ -147,8 +181,14 @@ impl RecordQueue {
         let deletions = (replacements.iter())
             .filter_map(|replacement| Some((replacement.name.to_string(), replacement.deletion?)))
             .collect();
-        let may_lack_record = !lagging_names.is_empty();
-        let mut filter = RecordFilter { changes, lagging_names, deletions, may_lack_record };
+        let later_names: HashSet<_> = (replacements.iter())
+            .filter(|replacement| {
+                replacement.cursor.as_ref().is_some_and(|cursor| cursor.absent_at.is_some())
+            })
+            .map(|replacement| replacement.name.to_string())
+            .collect();
+        let may_lack_record = lagging_names.len() > later_names.len();
+        let mut filter = RecordFilter { changes, lagging_names, later_names, deletions, may_lack_record };
         filter.filter_batch(batch);
         filter.filter_batch(&mut self.next_batch);
         self.filters.push_back(filter);
@@ -198,9 +238,10 @@ impl Reader {
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_grpc::v1::DatabaseHead;
+    use kuroshio_grpc::v1::{DatabaseDeletion, DatabaseHead};
+    use kuroshio_proto::REVISIONS_PER_INCARNATION;
     use kuroshio_proto::transfer::Partition;
-    use tokio::sync::mpsc;
+    use tokio::sync::{mpsc, watch};
     use tokio::task::JoinSet;
 
     use super::*;
@@ -211,6 +252,14 @@ mod tests {
 
     /// Returns a current pass with `own_records`, after the adoption of `foreign_records`.
     fn filter_pass(foreign_records: Vec<Record>, own_records: Vec<Record>) -> Batch {
+        filter_extension_pass(None, foreign_records, own_records)
+    }
+
+    fn filter_extension_pass(
+        listing: Option<ExtensionListing>,
+        foreign_records: Vec<Record>,
+        own_records: Vec<Record>,
+    ) -> Batch {
         let partition = Partition { number: 1, count: 1 };
         let mut manifest =
             Manifest::new(Scope::All { cluster_id: String::new(), partition, has_tokens: false });
@@ -226,6 +275,7 @@ mod tests {
             commands: mpsc::unbounded_channel().0,
             filters: Default::default(),
             filter_count: 0,
+            extension_listing: watch::channel(listing).1,
             reader_task: JoinSet::new(),
         };
         let mut batch = Batch::default();
@@ -248,6 +298,51 @@ mod tests {
         };
         for own_records in [vec![], vec![Record::End { name: "game".into(), deleted_at_ms: Some(5) }]] {
             assert_eq!(filter_pass(vec![build_begin()], own_records).current_at, None);
+        }
+    }
+
+    #[test]
+    fn last_extension_waits_for_the_chain_of_another_process_unless_its_database_is_later() {
+        let head = DatabaseHead {
+            instance_id: "cluster-2".into(),
+            revision: 2 * REVISIONS_PER_INCARNATION + 1,
+            ..DatabaseHead::default()
+        };
+        // The listed incarnation, the deleted one, and whether the incarnation 2 is later.
+        for (listed, deleted, is_later) in [
+            (None, None, true),
+            (None, Some(1), true),
+            (Some(Some(1)), Some(0), true),
+            (None, Some(2), false),
+            (Some(Some(2)), Some(1), false),
+            (Some(Some(3)), Some(2), false),
+            (Some(None), Some(1), false),
+        ] {
+            let build_deletion = |incarnation| {
+                Deletion::from_listing(&DatabaseDeletion { incarnation, ..Default::default() }, None, 0, 0)
+            };
+            let listing = ExtensionListing::new(
+                Instant::now(),
+                &HashMap::from_iter(listed.map(|incarnation| ("game".into(), incarnation))),
+                &BTreeMap::from_iter(deleted.map(|incarnation| ("game".into(), build_deletion(incarnation)))),
+            );
+            let start = ChainStart {
+                name: "game".into(),
+                settings: SourceSettings::from_head(head.clone()).1,
+                position: Default::default(),
+                absent_at_ms: 0,
+                leading_time_ms: None,
+            };
+            let begin = Record::Begin(ChainId::generate_id("game"), start.into());
+            let batch = filter_extension_pass(
+                Some(listing),
+                vec![begin],
+                vec![Record::Progress(Progress::default())],
+            );
+            assert_eq!(batch.current_at.is_some(), is_later, "{listed:?}, {deleted:?}");
+            assert!(
+                matches!(&batch.records[..], [Record::Progress(progress)] if progress.lagging_names == ["game"])
+            );
         }
     }
 
@@ -303,6 +398,7 @@ mod tests {
             let mut filter = RecordFilter {
                 changes,
                 lagging_names: ["replaced".into()].into(),
+                later_names: HashSet::new(),
                 deletions: BTreeMap::new(),
                 may_lack_record: false,
             };

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::overlap::{RecordFilter, Replacement};
+use super::overlap::{ExtensionListing, RecordFilter, Replacement};
 use crate::record::Record;
 
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -87,6 +87,7 @@ pub(crate) struct RecordQueue {
     pub(super) filters: VecDeque<RecordFilter>,
     /// It includes the removed ones.
     pub(super) filter_count: usize,
+    pub(super) extension_listing: watch::Receiver<Option<ExtensionListing>>,
     /// Dropping the set aborts the reader.
     pub(super) reader_task: JoinSet<anyhow::Error>,
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use kuroshio_progress::print_notice;
 use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
-use kuroshio_proto::{FeedEvent, RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{FeedEvent, FeedPosition, RequestError, Unknown, UnknownReason};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reader;
-use super::cursor::{Cursor, Head, OpenChain, ScanState, TaskGuard, fetch_page, take_task};
+use super::cursor::{Cursor, Head, OpenChain, ScanState, TaskGuard, fetch_events, fetch_page, take_task};
 use crate::chain::ChainId;
 use crate::connection::{get_unknown_reason, is_retryable};
 use crate::record::{ChainStart, Record, measure_events};
@@ -115,6 +115,7 @@ impl Reader {
                 settings: Some(ref settings),
                 absent_at_ms,
                 foreign_scan,
+                starts_at_creation,
                 ref task,
                 ..
             }) = self.cursors.get(&name)
@@ -130,7 +131,8 @@ impl Reader {
                 continue;
             }
             let id = if self.is_sole() { ChainId::SOLE } else { ChainId::generate_id(&name) };
-            let (position, time_ms) = (head.position, head.position.history_id.time_ms);
+            let position = if starts_at_creation { FeedPosition::default() } else { head.position };
+            let time_ms = position.history_id.time_ms;
             let leading_time_ms = (time_ms > head.min_next_time_ms + HORIZON_MARGIN_MS).then_some(time_ms);
             let start = ChainStart {
                 name: name.to_string(),
@@ -146,6 +148,11 @@ impl Reader {
             let (is_stalled, stall_flag) = StallFlag::new();
             let task = self.spawn_task(&name, async move {
                 let connection = connection.route_through(&home_region).await;
+                if starts_at_creation {
+                    // It fails if the feed was trimmed.
+                    let result = fetch_events(&connection, position, 1).await.map_err(Into::into);
+                    return TaskOutput::Scan(result.map(|_| Snapshot::before_first_commit(absent_at_ms + 1)));
+                }
                 TaskOutput::Scan(
                     write_snapshot(connection, directory, id, position.sequence, page_permits, stall_flag)
                         .await,
@@ -153,8 +160,9 @@ impl Reader {
             });
             let mut scan = Box::new(ScanState::new(position, Some(task)));
             (scan.permit, scan.is_stalled) = (Some(permit), is_stalled);
-            self.get_cursor(&name).chain =
-                Some(OpenChain { scan: Some(scan), ..OpenChain::new(id, position) });
+            let cursor = self.get_cursor(&name);
+            cursor.chain = Some(OpenChain { scan: Some(scan), ..OpenChain::new(id, position) });
+            cursor.starts_at_creation = false;
         }
     }
 

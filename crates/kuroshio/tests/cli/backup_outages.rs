@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use futures::StreamExt;
-use kuroshio_client::{Access, BundleBuilder, ChangesRequest, key};
+use futures::future::join_all;
+use kuroshio_client::{Access, BundleBuilder, ChangesRequest, DatabaseDefinition, key};
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
@@ -151,6 +152,40 @@ pub async fn wait_for_lines(
         }
     };
     tokio::time::timeout(crate::common::WAIT_TIMEOUT, read_lines).await.expect(text);
+}
+
+#[tokio::test]
+async fn reported_time_of_a_first_backup_is_restored_although_databases_keep_appearing() {
+    let (cluster, new_cluster, store) =
+        tokio::join!(start_cluster(), start_cluster(), MockStore::start_server());
+    let client = cluster.connect_client(REGION).await;
+    // The last ones wait for a permit of the scans, and so have first points after the first creations.
+    let names = Vec::from_iter((0..70).map(|index| format!("game-{index}")));
+    client
+        .create_databases(names.iter().map(|name| DatabaseDefinition::new(name, REGION)).collect())
+        .await
+        .unwrap();
+    let push_values =
+        async || join_all(names.iter().map(async |name| push_value(&client.get_database(name)).await)).await;
+    push_values().await;
+    store.bucket.lock().unwrap().write_delay = Some(("/snapshot-", Duration::from_secs(5)));
+    let backup =
+        wait_for_output(store.spawn_command(&cluster, &format!("backup --all --to {LOCATION} --json")));
+    let add_databases = async {
+        for index in 0.. {
+            push_value(&cluster.create_database(&format!("match-{index}"), REGION).await).await;
+            push_values().await;
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let output = tokio::select! { output = backup => output, () = add_databases => unreachable!() };
+    let time_ms = &parse_lines(&output, 0)[0]["last_time_ms"];
+    let restore = format!("restore --all --from {LOCATION} --time {time_ms}");
+    expect_exit_code(&wait_for_output(store.spawn_command(&new_cluster, &restore)).await, 0);
+    for name in ["match-0", "match-3"] {
+        let restored = read_state(&open_database(&new_cluster, name).await).await;
+        assert_equal_states(&restored, &read_state(&client.get_database(name)).await);
+    }
 }
 
 #[tokio::test]
