@@ -11,21 +11,19 @@ use kuroshio_proto::limits::{MAX_MUTATION_COUNT, MAX_PURGE_BYTES, MAX_PURGE_COUN
 use kuroshio_proto::transfer::{ExportedOutcome, LoadEnd, build_bundle_count_key, build_load_key};
 use kuroshio_proto::{
     Commit, DatabaseSettings, Erasure, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
-    RequestError, RequestId, SEQUENCES_PER_ACCEPTED_LOSS, UnknownReason, Value, codec,
+    RequestError, RequestId, UnknownReason, Value, codec,
 };
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::bundle_sender::{BundleSender, ClusterClock};
 use crate::connection::is_retryable;
 use crate::{Connection, Point};
 
 /// The unit by which sequence numbers lead the clock if the source's do: 8.9 years in microseconds.
-const SEQUENCE_LEAD_UNIT: u64 = 1 << 48;
+pub(crate) const SEQUENCE_LEAD_UNIT: u64 = 1 << 48;
 /// The longest wait for the shard's clock to reach the catalog's, from which the sequence numbers were taken.
 const MAX_CLOCK_SKEW_US: u64 = 2_000_000;
-/// The wait for a description of the source, which may be unavailable.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a load whose request is unanswered checks that the database is still its own.
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// With one more mutation, a bundle stays below the protocol's limit.
@@ -149,16 +147,6 @@ fn compute_initial_sequence(source_point: Point, last_sequence: u64, time_us: u6
     time_us.saturating_add(unit_count.saturating_mul(SEQUENCE_LEAD_UNIT))
 }
 
-/// Returns the numbers that the database of `source` has skipped after accepted losses since its own load, by which it may
-/// lead the clock. It is 0 if this cluster does not describe such a database in time.
-pub(crate) async fn fetch_skipped_count(source: &Connection) -> u64 {
-    let Ok(Ok(description)) = timeout(SOURCE_TIMEOUT, source.describe_database()).await else { return 0 };
-    let initial_sequence = description.record.settings.initial_sequence;
-    let issued_count = description.sequence.unwrap_or(0).saturating_sub(initial_sequence);
-    let is_loaded = initial_sequence >= SEQUENCE_LEAD_UNIT;
-    if is_loaded { issued_count - issued_count % SEQUENCES_PER_ACCEPTED_LOSS } else { 0 }
-}
-
 impl Load {
     fn new(
         connection: &Connection,
@@ -228,7 +216,7 @@ impl Load {
     }
 
     /// Creates the database, in place of an incomplete one. See [`compute_initial_sequence`] for its sequence numbers,
-    /// which are higher by the result of [`fetch_skipped_count`].
+    /// which are higher by `skipped_count`.
     pub async fn begin_load(
         connection: &Connection,
         definition: &DatabaseDefinition,

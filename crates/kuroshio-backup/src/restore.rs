@@ -17,8 +17,9 @@ use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 use tokio::sync::mpsc;
 
 use crate::chain::validate_succession;
-use crate::load::{Load, fetch_skipped_count};
+use crate::load::Load;
 use crate::object::ObjectName;
+use crate::restore_queue::RestoreTicket;
 use crate::stall::{StallDetector, StallFlag};
 use crate::{Chain, Point, Restorer};
 
@@ -69,6 +70,7 @@ pub(crate) async fn restore_chain(
     restorer: Restorer,
     chain: Chain,
     definition: DatabaseDefinition,
+    ticket: Option<RestoreTicket>,
     events: mpsc::Receiver<Result<FeedPart>>,
     window_bytes: usize,
     (stall_detector, stall_flag): (StallDetector, StallFlag),
@@ -82,24 +84,23 @@ pub(crate) async fn restore_chain(
     let connection =
         restorer.connection.with_name(definition.name.as_str()).route_through(&definition.home_region).await;
     let connection = connection.with_stall_detector(stall_detector);
-    // Under the name of the source, the shard continues above the source's numbers.
-    let skipped_count = match definition.name == chain.database {
-        true => 0,
-        false => fetch_skipped_count(&restorer.connection.with_name(chain.database.as_str())).await,
+    let skipped_count = restorer.fetch_skipped_count(&chain, &definition.name).await;
+    let load_id = ticket.as_ref().map_or_else(rand::random, |ticket| ticket.load_id);
+    let (first_state, last_sequence) = (chain.get_first_state(), chain.last_point.sequence);
+    let is_congested = async {
+        stall_flag.wait_for_state(true).await;
+        ticket.as_ref().is_some_and(RestoreTicket::is_placement_congested)
     };
-    let tokens = match &restorer.tokens {
-        Some(tokens) => Some((tokens, tokens.identify_source(&connection, &chain).await?)),
-        None => None,
+    let begin_load = async {
+        let tokens = match &restorer.tokens {
+            Some(tokens) => Some((tokens, tokens.identify_source(&connection, &chain).await?)),
+            None => None,
+        };
+        let load = Load::begin_load(&connection, &definition, load_id, first_state, last_sequence, skipped_count).await?;
+        anyhow::Ok((tokens, load))
     };
-    let load = Load::begin_load(
-        &connection,
-        &definition,
-        rand::random(),
-        chain.get_first_state(),
-        chain.last_point.sequence,
-        skipped_count,
-    )
-    .await?;
+    let beginning = tokio::select! { result = begin_load => Some(result?), true = is_congested => None };
+    let Some((tokens, load)) = beginning else { return Err(ticket.expect("only a ticket is congested").defer_restore()) };
     let mut restore = Restore { load };
     let fill_database = async {
         let probe_database = || async { Ok(connection.describe_database().await.map(drop)?) };

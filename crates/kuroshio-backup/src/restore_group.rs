@@ -1,7 +1,7 @@
 //! Restores several chains together, so that each feed object is read once for all of them. A stalled database leaves
 //! that pass over the objects, and continues in a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Once};
 
@@ -17,6 +17,7 @@ use crate::location::is_transient;
 use crate::object::ObjectDirectory;
 use crate::record::Record;
 use crate::restore::{Damage, FeedPart, PREFETCHED_OBJECT_COUNT, restore_chain};
+use crate::restore_queue::RestoreTicket;
 use crate::snapshot_memory::SnapshotMemory;
 use crate::stall::{StallDetector, StallFlag};
 use crate::tokens::import_tokens;
@@ -29,8 +30,8 @@ const WINDOW_BYTES: usize = 64 << 20;
 pub(crate) struct GroupMember<'a> {
     pub chain: &'a Chain,
     pub definition: DatabaseDefinition,
-    /// It is held until the restore of the database ends.
-    pub permit: Option<OwnedSemaphorePermit>,
+    /// Only a restore of all databases has one.
+    pub ticket: Option<RestoreTicket>,
 }
 
 /// The channel to the restore of one chain.
@@ -68,6 +69,8 @@ pub struct Restorer {
     pub(crate) target: Option<RestorePoint>,
     pub(crate) tokens: Option<Arc<KeptTokens>>,
     pub(crate) snapshot_memory: Arc<SnapshotMemory>,
+    /// See [`Manifest::find_later_sequences`].
+    pub(crate) later_sequences: Arc<HashMap<ChainId, u64>>,
     damage_warning: Arc<Once>,
 }
 
@@ -90,6 +93,7 @@ impl Restorer {
             target,
             tokens: tokens.map(Arc::new),
             snapshot_memory: SnapshotMemory::new().into(),
+            later_sequences: manifest.find_later_sequences().into(),
             damage_warning: Once::new().into(),
         }
     }
@@ -98,7 +102,7 @@ impl Restorer {
     /// or incomplete.
     pub async fn restore_database(&self, chain: &Chain, definition: DatabaseDefinition) -> Result<Point> {
         self.import_invalidations().await?;
-        self.restore_group(vec![GroupMember { chain, definition, permit: None }], None).await.remove(0)
+        self.restore_group(vec![GroupMember { chain, definition, ticket: None }], None).await.remove(0)
     }
 
     /// Ends the secrets that must not read restored data.
@@ -116,7 +120,7 @@ impl Restorer {
     ) -> Vec<Result<Point>> {
         let (mut senders, mut tasks, mut stall_flags) = (BTreeMap::new(), Vec::new(), Vec::new());
         let window_bytes = WINDOW_BYTES / members.len();
-        for GroupMember { chain, definition, permit } in members {
+        for GroupMember { chain, definition, ticket } in members {
             let ((parts, receiver), stall) = (mpsc::channel(1), StallDetector::new());
             let (stall_flag, next_position) = (stall.1.clone(), (chain.feed_indexes.start, 0));
             stall_flags.push(stall_flag.clone());
@@ -125,11 +129,8 @@ impl Restorer {
                 EventSender { chain, parts, stall_flag, next_position, is_deferred: false },
             );
             let restore =
-                restore_chain(self.clone(), chain.clone(), definition, receiver, window_bytes, stall);
-            let task = tokio::spawn(async move {
-                let _permit = permit;
-                restore.await
-            });
+                restore_chain(self.clone(), chain.clone(), definition, ticket, receiver, window_bytes, stall);
+            let task = tokio::spawn(restore);
             tasks.push(async { task.await? });
         }
         let release_permit = async {

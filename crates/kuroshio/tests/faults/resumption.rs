@@ -538,6 +538,54 @@ async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
     }
 }
 
+/// Lets a restored database skip numbers after its backup, deletes it, and checks that a restore of that backup starts higher.
+/// With `is_other_cluster` the restore goes to a new cluster, and with `is_extended` the backup has seen the skip.
+async fn check_restore_after_skip(is_other_cluster: bool, is_extended: bool) {
+    let mut scenario = Scenario::start(1, 0).await;
+    let [first_location, location] =
+        ["original", "all"].map(|name| scenario.cluster.directory.path().join(name).display().to_string());
+    scenario.create_database("original", 0);
+    scenario.expect_success(&format!("backup original --to {first_location}"));
+    scenario.expect_success(&format!("restore game --from {first_location}"));
+    scenario.expect_success(&format!("backup --all --to {location}"));
+    let backup_sequence = scenario.fetch_feed_starts("game").await[0].clone();
+    scenario.save_images().await;
+    scenario.write_value("game", "lost").await;
+    scenario.accept_loss_since_images().await;
+    scenario.write_value("game", "new").await;
+    let source_sequence: u64 = scenario.fetch_feed_starts("game").await[0].parse().unwrap();
+    if is_extended {
+        scenario.expect_success(&format!("backup --all --to {location}"));
+    }
+    scenario.expect_success("db delete game --yes");
+    let other_scenario = if is_other_cluster { Some(Scenario::start(1, 0).await) } else { None };
+    let target = other_scenario.as_ref().unwrap_or(&scenario);
+    target.expect_success(&format!(
+        "restore copy --source game --from {location} --sequence {backup_sequence}"
+    ));
+    let sequence: u64 = target.fetch_feed_starts("copy").await[0].parse().unwrap();
+    assert!(
+        sequence > source_sequence,
+        "the restore starts below its source: {sequence}, expected above {source_sequence}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_starts_above_a_deleted_source_that_has_skipped_numbers() {
+    check_restore_after_skip(false, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_in_another_cluster_starts_above_the_skip_that_its_backup_has_seen() {
+    check_restore_after_skip(true, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restore starts below its source")]
+async fn restore_in_another_cluster_starts_above_a_skip_after_its_backup() {
+    check_restore_after_skip(true, false).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn id_of_a_node_that_the_catalog_has_lost_is_not_issued_again() {
     let mut scenario = Scenario::start(1, 0).await;
