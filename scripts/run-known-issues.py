@@ -4,7 +4,7 @@
 A test exits with 1 if its bug shows, with 0 if it does not, and with 2 if its setup failed. Many depend on timing, so
 scripts/test.sh runs only --check-list. Run `cargo build --release`, scripts/install-test-tools.sh, and
 `npm ci && npm run build` in sdk/typescript first. KUROSHIO_BINARY overrides the program.
-Some tests need builds of earlier releases in KUROSHIO_3FEA47D4_BINARY and KUROSHIO_08BA9A9B_BINARY.
+Some tests need builds of earlier releases in KUROSHIO_3FEA47D4_BINARY, KUROSHIO_08BA9A9B_BINARY and KUROSHIO_RELEASED_BINARY (26ebd78).
 """
 
 import argparse

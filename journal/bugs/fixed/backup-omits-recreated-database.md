@@ -11,7 +11,7 @@ And a pass stayed current after another run had stored a chain that the pass did
 **Fix.** The reader keeps the names and confirmed incarnations of the listing, and omits only what that listing proves to be later. A pass is not current
 if another run has meanwhile changed a name whose records do not end with a deletion, and the run waits for every such name.
 
-**Cost.** [A run beside a follower waits for new databases again](../open/follower-keeps-backup-running.md).
+**Cost.** A run beside a follower waited for new databases again, until [a later fix](follower-keeps-backup-running.md).
 
 **Tests.** `backup_has_a_recreated_database_although_another_run_stores_its_predecessor`, `backup_ends_the_chain_that_another_run_stores_for_a_deleted_database`,
 `pass_is_not_current_after_another_process_has_begun_a_chain`. The case of the earlier cluster was checked only with a script.

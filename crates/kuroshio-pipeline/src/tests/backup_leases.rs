@@ -92,3 +92,14 @@ fn unlisted_database_waits_only_for_a_backup_of_its_partition() {
         assert_eq!(host.close_revision(1), !partition.contains_name(NAME));
     }
 }
+
+#[test]
+#[should_panic(expected = "the new leader has no lease")]
+fn deletion_waits_for_a_backup_after_a_change_of_the_leader() {
+    let mut host = start_default_host();
+    host.follow_head(1, 10, 0);
+    assert_eq!(host.try_commit(build_add()), None);
+    host.change_epoch(0);
+    host.run_until_idle();
+    assert!(!host.close_revision(1), "the new leader has no lease");
+}

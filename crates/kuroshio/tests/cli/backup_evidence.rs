@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use serde_json::Value as Json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::backup_locations::{push_value, restore_copy, start_follower, stop_follower};
+use crate::backup_locations::{is_trimmed, push_value, restore_copy, start_follower, stop_follower};
 use crate::backup_points::create_database_at_sequence;
 use crate::common::{TestCluster, assert_failure, resolve_repository_path, send_signal, wait_until};
 use crate::model::*;
@@ -190,6 +190,32 @@ async fn followers_store_every_commit_before_a_deletion() {
                 .await;
         assert_eq!(report["source_sequence"], sequence);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the backup lacks the trimmed point")]
+async fn follower_has_the_points_of_a_feed_that_is_trimmed_between_its_passes() {
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let settings = SettingsUpdate { feed_retention_ms: Some(1), ..SettingsUpdate::default() };
+    client
+        .create_database(DatabaseDefinition { settings, ..DatabaseDefinition::new("game", REGION) })
+        .await
+        .unwrap();
+    let database = client.get_database("game");
+    let command_line = format!("backup --all --to {location} --follow --interval-ms 3600000 --json");
+    let mut follower = build_command(&cluster, &command_line).spawn().unwrap();
+    let mut reports = BufReader::new(follower.stdout.take().unwrap()).lines();
+    reports.next_line().await.unwrap().unwrap();
+    send_signal(follower.id().unwrap(), Signal::STOP);
+    let (sequence, last_sequence) = (push_value(&database).await, push_value(&database).await);
+    wait_until("the feed is trimmed", async || is_trimmed(&database, last_sequence).await).await;
+    send_signal(follower.id().unwrap(), Signal::CONT);
+    stop_follower(follower).await;
+    let output =
+        run_command(&cluster, &format!("restore copy --source game --from {location} --sequence {sequence}"))
+            .await;
+    assert!(output.status.success(), "the backup lacks the trimmed point: {output:?}");
 }
 
 #[tokio::test]

@@ -118,3 +118,19 @@ async fn every_restore_returns_the_original_outcomes_up_to_its_point() {
         assert_eq!(run_json_command(&cluster, &format!("db show {name}")).await["size_bytes"], size_bytes);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "RequestIdExpired")]
+async fn uuid_within_its_retention_keeps_its_outcome_after_a_restore() {
+    let cluster = start_cluster().await;
+    let (database, location) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    let time_ms = cluster.connect_client(REGION).await.get_cluster_time_ms().await.unwrap();
+    let (id, bundle) =
+        (RequestId::from_time(time_ms, &[7; 10]), BundleBuilder::new().add_to_counter(key!["gold"], 1));
+    let outcome = database.commit_with_id(id.clone(), bundle.clone()).await;
+    assert!(matches!(outcome, CommitOutcome::Committed(_)));
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    run_json_command(&cluster, &format!("restore copy --from {location}")).await;
+    assert_eq!(open_database(&cluster, "copy").await.commit_with_id(id, bundle).await, outcome);
+}
