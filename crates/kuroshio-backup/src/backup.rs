@@ -163,6 +163,10 @@ impl Backup {
                 break;
             }
             self.extend_to_present().await?;
+            // Another process scans the new databases first, so each repetition would need a further one.
+            if self.queue.has_foreign_changes() {
+                break;
+            }
         }
         self.warn_of_leading_horizons();
         Ok(self)

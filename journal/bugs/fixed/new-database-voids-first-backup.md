@@ -9,6 +9,6 @@ It copies the first database of a name from its feed alone, if that is under a m
 
 **Rejected.** Omitting databases only after the first scans: under constant creations, each added scan starts after the next creation.
 
-**Costs and limits.** One more pass, and the scans of the added databases. A run gives up after 4 repetitions. That needs wrong clocks, or active databases that need a scan and appear during every repetition.
+**Costs and limits.** One more pass, and the scans of the added databases. Beside another run that begins chains, it repeats only once. A run gives up after 4 repetitions. That needs wrong clocks, or active databases that need a scan and appear during every repetition.
 
 **Test.** `reported_time_of_a_first_backup_is_restored_although_databases_keep_appearing`.

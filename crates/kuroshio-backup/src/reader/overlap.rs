@@ -159,6 +159,11 @@ impl RecordFilter {
 }
 
 impl RecordQueue {
+    /// Returns whether another process has begun, completed or ended a chain during this run.
+    pub fn has_foreign_changes(&self) -> bool {
+        self.filter_count > 0
+    }
+
     /// Continues after `changes`, which `manifest` has. `batch` was taken, and is not stored yet.
     pub fn adopt_changes(&mut self, changes: ForeignChanges, manifest: &Manifest, batch: &mut Batch) {
         if changes.names.is_empty() {
