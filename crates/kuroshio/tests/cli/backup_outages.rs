@@ -168,7 +168,7 @@ async fn reported_time_of_a_first_backup_is_restored_although_databases_keep_app
     let push_values =
         async || join_all(names.iter().map(async |name| push_value(&client.get_database(name)).await)).await;
     push_values().await;
-    store.bucket.lock().unwrap().write_delay = Some(("/snapshot-", Duration::from_secs(5)));
+    store.bucket.lock().unwrap().write_delay = Some(("/snapshot-", Duration::from_secs(2)));
     let backup =
         wait_for_output(store.spawn_command(&cluster, &format!("backup --all --to {LOCATION} --json")));
     let add_databases = async {
@@ -180,8 +180,18 @@ async fn reported_time_of_a_first_backup_is_restored_although_databases_keep_app
     };
     let output = tokio::select! { output = backup => output, () = add_databases => unreachable!() };
     let time_ms = &parse_lines(&output, 0)[0]["last_time_ms"];
-    let restore = format!("restore --all --from {LOCATION} --time {time_ms}");
-    expect_exit_code(&wait_for_output(store.spawn_command(&new_cluster, &restore)).await, 0);
+    // The store serves no ranges, which this restore needs.
+    let directory = build_path(&cluster, "bucket");
+    for (path, content) in &store.bucket.lock().unwrap().objects {
+        let path = std::path::PathBuf::from(format!("{directory}{path}"));
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, content).unwrap();
+    }
+    run_json_command(
+        &new_cluster,
+        &format!("restore --all --from {directory}/backups/game --time {time_ms}"),
+    )
+    .await;
     for name in ["match-0", "match-3"] {
         let restored = read_state(&open_database(&new_cluster, name).await).await;
         assert_equal_states(&restored, &read_state(&client.get_database(name)).await);
