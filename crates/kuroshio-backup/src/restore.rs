@@ -96,11 +96,15 @@ pub(crate) async fn restore_chain(
             Some(tokens) => Some((tokens, tokens.identify_source(&connection, &chain).await?)),
             None => None,
         };
-        let load = Load::begin_load(&connection, &definition, load_id, first_state, last_sequence, skipped_count).await?;
+        let load =
+            Load::begin_load(&connection, &definition, load_id, first_state, last_sequence, skipped_count)
+                .await?;
         anyhow::Ok((tokens, load))
     };
     let beginning = tokio::select! { result = begin_load => Some(result?), true = is_congested => None };
-    let Some((tokens, load)) = beginning else { return Err(ticket.expect("only a ticket is congested").defer_restore()) };
+    let Some((tokens, load)) = beginning else {
+        return Err(ticket.expect("only a ticket is congested").defer_restore());
+    };
     let mut restore = Restore { load };
     let fill_database = async {
         let probe_database = || async { Ok(connection.describe_database().await.map(drop)?) };

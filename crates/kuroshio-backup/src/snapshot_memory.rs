@@ -90,10 +90,10 @@ mod tests {
     const CAPACITY: usize = TOTAL_BYTES / MAX_SNAPSHOT_BYTES as usize;
 
     /// Loads 100 large snapshots through 10 outages of those whose index `is_affected`. Returns the peak number of loads that
-    /// hold pages, and the number of loads that have begun during an outage.
+    /// hold pages, and the number of unaffected loads that have finished before the last outage has ended.
     async fn measure_loads(is_affected: impl Fn(usize) -> bool) -> (usize, usize) {
         let (memory, outage) = (SnapshotMemory::new(), watch::Sender::new(false));
-        let (load_count, peak_count, outage_count) = (Cell::new(0), Cell::new(0), Cell::new(0));
+        let (load_count, peak_count, finished_count) = (Cell::new(0), Cell::new(0), Cell::new(0));
         let load_snapshot = async |index| {
             let (is_stalled, stall_flag) = StallFlag::new();
             let wait_for_service =
@@ -105,7 +105,6 @@ mod tests {
             let permit = memory.reserve_memory(u64::MAX, probe_database).await.unwrap();
             load_count.update(|count| count + 1);
             peak_count.update(|count| count.max(load_count.get()));
-            outage_count.update(|count| count + usize::from(*outage.borrow()));
             let send_bundles = async {
                 for _ in 0..10 {
                     sleep(Duration::from_secs(1)).await;
@@ -118,6 +117,7 @@ mod tests {
                     }
                 }
                 load_count.update(|count| count - 1);
+                finished_count.update(|count| count + usize::from(!is_affected(index)));
             };
             memory.run_with_memory(&stall_flag, permit, send_bundles).await;
         };
@@ -128,9 +128,10 @@ mod tests {
                 sleep(Duration::from_secs(22)).await;
                 outage.send_replace(false);
             }
+            finished_count.get()
         };
-        tokio::join!(join_all((0..100).map(load_snapshot)), inject_outages);
-        (peak_count.get(), outage_count.get())
+        let (_, unaffected_count) = tokio::join!(join_all((0..100).map(load_snapshot)), inject_outages);
+        (peak_count.get(), unaffected_count)
     }
 
     #[tokio::test(start_paused = true)]
@@ -140,7 +141,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn outages_of_some_databases_admit_the_others_without_accumulating_snapshots() {
-        let (peak_count, outage_count) = measure_loads(|index| index < 50).await;
-        assert!(peak_count <= 2 * CAPACITY && outage_count >= 50 - CAPACITY, "{peak_count}, {outage_count}");
+        let (peak_count, unaffected_count) = measure_loads(|index| index < 50).await;
+        assert!(peak_count <= 2 * CAPACITY && unaffected_count == 50, "{peak_count}, {unaffected_count}");
     }
 }
