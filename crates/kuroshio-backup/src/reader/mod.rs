@@ -211,6 +211,10 @@ impl Reader {
     }
 
     fn handle_command(&mut self, command: Command) {
+        // An awaited extension can take several passes.
+        if matches!(command, Command::StartPass | Command::StartLastExtension(_)) {
+            self.interval = self.interval.min(ALL_DATABASES_INTERVAL);
+        }
         match command {
             Command::SetInterval(interval) => self.interval = interval,
             Command::StartPass => {}
