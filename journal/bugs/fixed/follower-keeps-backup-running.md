@@ -8,6 +8,6 @@ Found while fixing [an omitted database](backup-omits-recreated-database.md), wh
 
 **Failed attempt.** Not waiting for any chain of another run revived deleted databases.
 
-**Limit.** A cluster of version 7 lists no deletions, so there the run still waits.
+**Limit.** A cluster of version 7 lists no deletions, so there the run still waits. `tests/known-issues/follower-keeps-earlier-backup-running.py` shows that.
 
 **Test.** `last_extension_waits_for_the_chain_of_another_process_unless_its_database_is_later`.
