@@ -126,7 +126,7 @@ impl Model {
         let mut served_count = 0;
         while served_count < self.service_per_ms
             && let Some((address, decision)) = match &mut self.fair_queue {
-                Some(queue) => queue.pop_item(self.time_ms * 1000, |_| true),
+                Some(queue) => queue.pop_item(self.time_ms * 1000, |_, _| true),
                 None => self.queue.pop_front().map(|address| (address, DequeueDecision::Serve)),
             }
         {
@@ -155,6 +155,7 @@ impl Model {
                             deadline_us: u64::MAX,
                             is_refusable: true,
                             holder: request.get_holder(),
+                            source: 0,
                         };
                         queue.push_item(self.time_ms * 1000, request.get_flow(), address, limits);
                     }
@@ -662,6 +663,41 @@ fn limit_ends_soon_if_a_stall_leaves_a_longer_path() {
 }
 
 #[test]
+fn refused_request_keeps_its_position_in_a_constant_backlog() {
+    let mut model = Model::new(1, 10);
+    model.run_callers(12_000, 20_000);
+    let (start_ms, token) = (model.time_ms, model.queue.back().unwrap().token);
+    for refusal_count in 0..20 {
+        while !model.queue.iter().any(|address| address.token == token) {
+            model.run_callers(1, 20_000);
+            assert!(model.time_ms < start_ms + 1000, "refusal_count is {refusal_count}");
+        }
+        let index = model.queue.iter().position(|address| address.token == token).unwrap();
+        let address = model.queue.remove(index).unwrap();
+        model.replies.push_front((model.time_ms, address, DequeueDecision::Refuse));
+    }
+    model.run_callers(1000, 20_000);
+    assert_eq!(model.count_refusals(&(0..model.time_ms)), 0);
+}
+
+#[test]
+fn backlog_does_not_keep_a_limit_on_a_longer_path() {
+    for (caller_count, latency_ms) in [(2000, 45), (2000, 80), (5000, 60), (5000, 120), (20_000, 120)] {
+        let mut model = Model::new(1, 10);
+        model.run_callers(8000, caller_count);
+        model.latency_ms = latency_ms;
+        model.run_callers(4000, caller_count);
+        let start_ms = model.time_ms;
+        model.run_callers(2000, caller_count);
+        let goodput_percent = model.compute_goodput_percent(&(start_ms..model.time_ms));
+        assert!(
+            goodput_percent >= 85,
+            "goodput_percent is {goodput_percent} with caller_count {caller_count}, latency_ms {latency_ms}"
+        );
+    }
+}
+
+#[test]
 fn low_load_database_waits_for_the_region_window_that_a_high_load_database_fills() {
     let mut model = Model::new(1, 300);
     // The results arrive in batches, like those behind a slow link, so the window has no credit for most of the time.
@@ -680,4 +716,13 @@ fn low_load_database_waits_for_the_region_window_that_a_high_load_database_fills
     };
     assert!(count_refusals(HIGH_LOAD_DATABASE) > 10_000);
     assert_eq!(count_refusals(LOW_LOAD_DATABASE), 0);
+}
+
+#[test]
+fn growth_before_the_limit_counts_toward_an_overload() {
+    let mut model = Model::new(1, 10);
+    let interval_ms = model.run_load(1000, 5 * CAPACITY_PER_MS);
+    let refusal = model.iter_completions(&interval_ms).find(|completion| completion.is_refused).unwrap();
+    let refusal_ms = refusal.end_ms - interval_ms.start;
+    assert!(refusal_ms < 550, "refusal_ms is {refusal_ms}");
 }

@@ -153,7 +153,55 @@ fn relayed_reads_stay_within_the_share_of_their_gateway() {
     assert_eq!(budget.create_reservation(Some(LEADER.0.into())).add_bulk_bytes(1 << 20), Ok(()));
     assert!(relay_request(&read, 10_000).len() > 10_000);
     let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
-    assert!(relay_request(&commit, 1 << 20).len() > 1 << 20);
     drop(messages);
+    assert!(relay_request(&commit, 1 << 20).len() > 1 << 20);
     assert_eq!(budget.get_reserved_bytes(), 0);
+}
+
+/// Relays a commit whose first result exceeds the gateway's share, and returns the results for its `second_reply`.
+fn repeat_discarded_commit(second_reply: ShardReply) -> Vec<Bytes> {
+    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
+    ingress.set_result_budget(budget.clone());
+    let remote_node = NodeId::new(RegionId(1), 0);
+    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
+    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    let mut unsent_results = budget.create_reservation(Some(remote_node.0.into()));
+    unsent_results.force_bytes(unsent_results.get_free_bulk_bytes());
+    // Returns the size of the ingress's last message, and the results of the gateway.
+    let mut relay_commit = |gateway: &mut Router<bool>, reply: ShardReply| {
+        take_messages(gateway).iter().for_each(|message| deliver_message(&mut ingress, remote_node, message));
+        let address = ingress.take_outputs().into_iter().find_map(|output| match output {
+            RouterOutput::Request(address, _) => Some(address),
+            _ => None,
+        });
+        ingress.handle_local_reply(Now::default(), address.expect("an execution").token, reply);
+        let message = take_messages(&mut ingress).pop().unwrap();
+        deliver_message(gateway, LEADER, &message);
+        let results = gateway.take_outputs().into_iter().filter_map(|output| match output {
+            RouterOutput::Result(_, result, _) => Some(result),
+            _ => None,
+        });
+        (message.len(), Vec::from_iter(results))
+    };
+    let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
+    let request = ShardRequest::new(Route { shard: SHARD, database: DatabaseId::FIRST_TENANT }, &commit);
+    gateway.submit_request(Now::default(), false, request, TIMEOUT_US);
+    let (message_bytes, results) = relay_commit(&mut gateway, ShardReply::Done(vec![0; 1 << 20].into()));
+    assert!(message_bytes < 1000 && results.is_empty(), "message_bytes is {message_bytes}");
+    drop(unsent_results);
+    gateway.handle_timeout(Now { monotonic_us: 30_000, ..Now::default() });
+    relay_commit(&mut gateway, second_reply).1
+}
+
+#[test]
+fn gateway_repeats_a_commit_whose_result_exceeded_its_share_at_the_ingress() {
+    let outcome = Bytes::from(vec![0; 1 << 20]);
+    assert!(repeat_discarded_commit(ShardReply::Done(outcome.clone())) == [outcome]);
+}
+
+#[test]
+fn refusal_after_a_discarded_result_excludes_no_effect() {
+    let refusal = Unknown::new(UnknownReason::Overloaded, "from the test");
+    let results = repeat_discarded_commit(ShardReply::from_result(&Err(refusal.into())));
+    assert_eq!(decode_result(&results[0]).unwrap_err().into_unknown().reason, UnknownReason::Unavailable);
 }

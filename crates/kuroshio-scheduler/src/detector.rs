@@ -119,12 +119,16 @@ fn has_grown(backlog_count: usize, reference_count: usize) -> bool {
 pub struct GrowthTracker {
     /// The backlog at the latest growth, or after most of it has drained.
     reference_count: usize,
+    growth_start_us: u64,
     growth_end_us: u64,
 }
 
 impl GrowthTracker {
-    /// Records that `backlog_count` requests are unfinished.
-    pub fn record_backlog(&mut self, now_us: u64, backlog_count: usize) {
+    /// Records that `backlog_count` requests are unfinished. Unless the backlog `is_served`, its growth is that of a stall.
+    pub fn record_backlog(&mut self, now_us: u64, backlog_count: usize, is_served: bool) {
+        if !is_served || !self.is_growing(now_us) {
+            self.growth_start_us = now_us;
+        }
         if self.reference_count == 0 || backlog_count < self.reference_count / 4 {
             self.reference_count = backlog_count;
         } else if has_grown(backlog_count, self.reference_count) {
@@ -135,6 +139,13 @@ impl GrowthTracker {
     /// Returns whether the backlog has exceeded its maximum by an eighth within the last interval.
     pub fn is_growing(&self, now_us: u64) -> bool {
         now_us < self.growth_end_us
+    }
+
+    /// Returns whether the backlog has grown, while it was served, in as many intervals as start an overload.
+    pub fn has_lasting_growth(&self, now_us: u64) -> bool {
+        self.is_growing(now_us)
+            && self.growth_end_us
+                > self.growth_start_us + u64::from(GROWTH_INTERVAL_COUNT + 1) * GROWTH_INTERVAL_US
     }
 }
 

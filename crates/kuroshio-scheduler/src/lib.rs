@@ -8,6 +8,7 @@
 
 mod bulk_rate;
 mod detector;
+mod lanes;
 mod queue;
 mod refusal_queue;
 mod turn_budget;

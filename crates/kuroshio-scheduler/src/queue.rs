@@ -1,6 +1,6 @@
 //! A deficit round-robin queue with deadlines and delay-based refusal.
 //!
-//! Each flow is first in, first out. A flow's turn lasts until it has spent a quantum of cost, and an excess counts against
+//! Within a flow the sources take turns, and each is first in, first out. A flow's turn lasts until it has spent a quantum of cost, and an excess counts against
 //! its next turns. Items are refused at the head of their flow, so an overloaded server works at its capacity and
 //! refuses exactly the excess. A token with many flows takes many turns, so a much lighter token has longer turns, and is not refused.
 
@@ -9,6 +9,7 @@ use std::hash::Hash;
 
 use kuroshio_budget::{compute_free_bytes, compute_holder_bytes};
 
+use crate::lanes::Lanes;
 use crate::{DeterministicMap, MIN_START_DELAY_US, OverloadDetector, TARGET_DELAY_US};
 
 /// The cost that a flow spends in one turn.
@@ -29,6 +30,8 @@ pub struct ItemLimits {
     pub is_refusable: bool,
     /// Identifies the token of its client, if it has one.
     pub holder: Option<u64>,
+    /// Identifies the node that sent it. Each gateway's window then measures its own backlog, and not that of the others.
+    pub source: u64,
 }
 
 /// What the caller does with an item that leaves the queue.
@@ -50,7 +53,7 @@ struct Entry<T> {
 
 struct Flow<T> {
     /// Never empty.
-    entries: VecDeque<Entry<T>>,
+    entries: Lanes<Entry<T>>,
     size_bytes: usize,
     /// The cost that the flow may still spend. It is at most `QUANTUM_US`, and gains that with each round.
     balance_us: i64,
@@ -116,9 +119,14 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         self.turns.iter().copied()
     }
 
+    /// Returns the next item of each flow, in the order of their turns.
+    pub fn iter_heads(&self) -> impl Iterator<Item = &T> {
+        self.turns.iter().map(|key| &self.flows[key].entries.get_head(0).item)
+    }
+
     /// Returns the item at `index` in the flow whose turn it is.
     pub fn peek_item(&self, index: usize) -> Option<&T> {
-        Some(&self.flows[self.turns.front()?].entries.get(index)?.item)
+        Some(&self.flows[self.turns.front()?].entries.peek_item(index)?.item)
     }
 
     /// Returns whether the flow of `key` may grow. It may hold twice what is free of `max_bytes`, so that it leaves a third
@@ -141,7 +149,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
 
     /// Returns the number of items that wait in the flow of `key`.
     pub fn count_flow_items(&self, key: K) -> usize {
-        self.flows.get(&key).map_or(0, |flow| flow.entries.len())
+        self.flows.get(&key).map_or(0, |flow| flow.entries.count_items())
     }
 
     /// Returns `false` during an overload in which the flow of `key` has a waiting item. That counts as a refusal.
@@ -153,13 +161,14 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         !is_refused
     }
 
-    /// Appends `item` to the flow of `key`.
-    pub fn push_item(&mut self, now_us: u64, key: K, item: T, limits: ItemLimits) {
+    /// Adds `item` to the flow of `key`, in the order of `arrival_us`. That is the current time, unless the item returns.
+    pub fn push_item(&mut self, arrival_us: u64, key: K, item: T, limits: ItemLimits) {
         let flow = self.flows.entry(key).or_insert_with(|| {
             self.turns.push_back(key);
-            Flow { entries: VecDeque::new(), size_bytes: 0, balance_us: QUANTUM_US }
+            Flow { entries: Lanes::default(), size_bytes: 0, balance_us: QUANTUM_US }
         });
-        flow.entries.push_back(Entry { item, limits, arrival_us: now_us });
+        let is_older = |entry: &Entry<T>| entry.arrival_us <= arrival_us;
+        flow.entries.insert_item(limits.source, Entry { item, limits, arrival_us }, is_older);
         flow.size_bytes += limits.size_bytes;
         self.size_bytes += limits.size_bytes;
         self.item_count += 1;
@@ -168,21 +177,21 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         load.size_bytes += limits.size_bytes;
     }
 
-    /// Removes the next item of the flows that satisfy `is_ready`.
+    /// Removes the next item of the flows whose key and next item satisfy `is_ready`.
     pub fn pop_item(
         &mut self,
         now_us: u64,
-        mut is_ready: impl FnMut(K) -> bool,
+        mut is_ready: impl FnMut(K, &T) -> bool,
     ) -> Option<(T, DequeueDecision)> {
         loop {
             // The highest balance of a ready flow, if none was positive.
             let mut max_balance_us = None;
             for _ in 0..self.turns.len() {
                 let key = self.turns[0];
-                if is_ready(key) {
-                    let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
+                let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
+                if is_ready(key, &flow.entries.get_head(0).item) {
                     if flow.balance_us > 0 {
-                        return Some(self.remove_head(now_us));
+                        return Some(self.remove_head(now_us, 0));
                     }
                     flow.balance_us += QUANTUM_US;
                     max_balance_us = max_balance_us.max(Some(flow.balance_us));
@@ -227,11 +236,12 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         for _ in 0..self.turns.len() {
             let key = self.turns[0];
             while let Some(flow) = self.flows.get(&key) {
-                if self.choose_decision(now_us, &flow.entries[0]) == DequeueDecision::Serve {
+                let is_unserved = |entry: &_| self.choose_decision(now_us, entry) != DequeueDecision::Serve;
+                let Some(lane_index) = flow.entries.find_lane(is_unserved) else {
                     self.turns.rotate_left(1);
                     break;
-                }
-                items.push(self.remove_head(now_us));
+                };
+                items.push(self.remove_head(now_us, lane_index));
             }
         }
         items
@@ -251,16 +261,16 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     pub fn drain_items(&mut self) -> impl Iterator<Item = T> + use<K, T> {
         let Self { mut flows, turns, .. } = std::mem::take(self);
         let flows = turns.into_iter().filter_map(move |key| flows.remove(&key));
-        flows.flat_map(|flow| flow.entries).map(|entry| entry.item)
+        flows.flat_map(|flow| flow.entries.into_items()).map(|entry| entry.item)
     }
 
-    /// Removes the oldest item of the flow whose turn it is.
-    fn remove_head(&mut self, now_us: u64) -> (T, DequeueDecision) {
+    /// Removes the oldest item of the lane at `lane_index`, in the flow whose turn it is.
+    fn remove_head(&mut self, now_us: u64, lane_index: usize) -> (T, DequeueDecision) {
         let key = self.turns[0];
-        let head = &self.flows[&key].entries[0];
+        let head = self.flows[&key].entries.get_head(lane_index);
         let (decision, cost_us) = (self.choose_decision(now_us, head), self.compute_cost_us(&head.limits));
         let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
-        let entry = flow.entries.pop_front().expect("no flow is empty");
+        let entry = flow.entries.pop_item(lane_index, decision == DequeueDecision::Serve);
         let load = self.holders.get_mut(&entry.limits.holder).expect("each item counts toward its holder");
         load.item_count -= 1;
         load.size_bytes -= entry.limits.size_bytes;
@@ -273,7 +283,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         if decision == DequeueDecision::Serve {
             flow.balance_us -= cost_us;
         }
-        if flow.entries.is_empty() {
+        if flow.entries.count_items() == 0 {
             self.flows.remove(&key);
             self.turns.pop_front();
         } else if flow.balance_us <= 0 && decision == DequeueDecision::Serve {

@@ -12,11 +12,13 @@
 //! - **Size.** The size is the requests in flight plus the credits. By Little's law the latency is proportional to it, which gives
 //!   the size that has the target delay. A delay that does not respond to the size is no queue of these requests, and becomes
 //!   part of the baseline.
+//! - **Shares.** The windows behind one queue see the same delay, so small errors would make their shares drift apart. The aim
+//!   therefore rises with the wait in front of the window, which is longest where the share is too small. An overload has no such wait.
 //! - **End.** The limit ends after one to two seconds without a delay above the target and without a refusal. It also ends if the
 //!   answer rate collapses without a refusal. A latency that varies between rounds, such as that of a contended disk, is above
 //!   the target too briefly to enter the baseline, and would otherwise shrink the size to a few requests for as long as it varies.
 
-use crate::OVERLOAD_TIMEOUT_US;
+use crate::{OVERLOAD_TIMEOUT_US, TARGET_DELAY_US};
 
 /// A round lasts until it has the first duration and this many answers, or the second duration.
 const MIN_ROUND_US: u64 = 25_000;
@@ -27,6 +29,9 @@ const RISE_COUNT: u32 = 3;
 const MIN_RISE_US: f64 = 5_000.0;
 /// The part of the added start delay that the target gains.
 const TARGET_SCALING_FRACTION: f64 = 0.06;
+/// The part of the wait in front of the window that the aim gains, and the bound of that gain.
+const BACKLOG_DELAY_FRACTION: f64 = 0.125;
+const MAX_BACKLOG_AIM_US: f64 = 200_000.0;
 /// The weight of a lower latency in the baseline, and the time in which a higher one is adopted without a limit.
 const FALLING_WEIGHT: f64 = 0.25;
 const RISING_TIME_US: f64 = 10_000_000.0;
@@ -51,6 +56,8 @@ const HIGHER_RATE_WEIGHT: f64 = 0.25;
 /// The part of that rate which a short queue restores at once, and that below which a long queue is none of these requests.
 const RESTORED_RATE_FRACTION: f64 = 0.9;
 const INEFFECTIVE_RATE_FRACTION: f64 = 0.65;
+/// Replaces the latter while a backlog raises the aim, because the size then stops shrinking before the rate has fallen far.
+const BACKLOG_RATE_FRACTION: f64 = 0.85;
 /// The most that the latency of an earlier round adds to the peak. That of a stall would let the size shrink for three times as long.
 const MAX_RETAINED_LATENCY_US: u64 = 1_000_000;
 /// The requests that every size has in addition, so that large windows behind one bottleneck yield to small ones.
@@ -157,6 +164,8 @@ pub struct RequestWindow {
     in_flight_count: u32,
     round: Round,
     baseline_us: Option<f64>,
+    /// Whether the delay has exceeded the target since a stall, which may have changed the path.
+    is_baseline_stale: bool,
     mean_delay_us: u64,
     /// The highest delay since the queue was last short, and the rounds that raised it.
     peak_delay_us: f64,
@@ -164,6 +173,8 @@ pub struct RequestWindow {
     last_rise_us: u64,
     /// The decaying maximum of the delays that were no lasting queue of these requests.
     variation_us: f64,
+    /// The time for which the latest request waited in front of the window, beyond the wait of an overload.
+    backlog_delay_us: u64,
     limit: Option<Limit>,
 }
 
@@ -175,11 +186,13 @@ impl RequestWindow {
             in_flight_count: 0,
             round: Round::default(),
             baseline_us: None,
+            is_baseline_stale: false,
             mean_delay_us: 0,
             peak_delay_us: 0.0,
             rise_count: 0,
             last_rise_us: 0,
             variation_us: 0.0,
+            backlog_delay_us: 0,
             limit: None,
         }
     }
@@ -233,6 +246,11 @@ impl RequestWindow {
             limit.credit_count
         });
         Permit { start_us: now_us, window_size: self.in_flight_count + credit_count }
+    }
+
+    /// Records that the latest request waited for `delay_us` in front of the window.
+    pub fn record_backlog_delay(&mut self, delay_us: u64) {
+        self.backlog_delay_us = delay_us.saturating_sub(TARGET_DELAY_US);
     }
 
     /// Records the result of a request. Returns the credits that it earns, or `None` if requests need none.
@@ -308,8 +326,12 @@ impl RequestWindow {
                 (self.peak_delay_us, self.rise_count) = (delay_us, 0);
             }
         }
+        self.is_baseline_stale =
+            round_us >= OVERLOAD_TIMEOUT_US || (self.is_baseline_stale && delay_us > target_delay_us);
+        // With a baseline that is too low, a higher aim would keep the size from shrinking until that is corrected.
+        let backlog_delay_us = if self.is_baseline_stale { 0 } else { self.backlog_delay_us };
         let Some(limit) = &mut self.limit else { return };
-        if !limit.record_round(now_us, round, *baseline_us, target_delay_us) {
+        if !limit.record_round(now_us, round, *baseline_us, target_delay_us, backlog_delay_us) {
             (*baseline_us, self.variation_us) = (min_latency_us, self.variation_us.max(delay_us));
         }
         // If the capacity has really fallen, the rising delay starts a new limit, which has a lower peak rate.
@@ -332,7 +354,14 @@ impl Limit {
     }
 
     /// Sets the goal. Returns `false` if a smaller size has lowered the answer rate and not the delay.
-    fn record_round(&mut self, now_us: u64, round: &Round, baseline_us: f64, target_delay_us: f64) -> bool {
+    fn record_round(
+        &mut self,
+        now_us: u64,
+        round: &Round,
+        baseline_us: f64,
+        target_delay_us: f64,
+        backlog_delay_us: u64,
+    ) -> bool {
         let (answer_count, round_us) = (f64::from(round.answer_count), (now_us - round.start_us) as f64);
         let delay_us = (round.min_latency_us as f64 - baseline_us).max(0.0);
         // Little's law overestimates the rate during refusals, and a count does if answers arrive in bursts.
@@ -346,7 +375,8 @@ impl Limit {
         } else {
             (self.last_effective_us, self.peak_latency_us) = (now_us, 0);
         }
-        let mut change_us = AIM_FRACTION * target_delay_us - delay_us;
+        let added_aim_us = (BACKLOG_DELAY_FRACTION * backlog_delay_us as f64).min(MAX_BACKLOG_AIM_US);
+        let mut change_us = AIM_FRACTION * target_delay_us + added_aim_us - delay_us;
         if self
             .last_refusal_us
             .is_some_and(|refusal_us| refusal_us + round.min_latency_us + MAX_ROUND_US >= now_us)
@@ -366,7 +396,9 @@ impl Limit {
             answers_per_us * (round.total_latency_us as f64 / answer_count + change_us) + SPARE_REQUEST_COUNT;
         // Clients that have become idle never spend their credits.
         self.credit_count = self.credit_count.min(round.peak_in_flight_count);
-        answers_per_us >= INEFFECTIVE_RATE_FRACTION * *sustained_per_us
+        let min_rate_fraction =
+            if added_aim_us > MIN_RISE_US { BACKLOG_RATE_FRACTION } else { INEFFECTIVE_RATE_FRACTION };
+        answers_per_us >= min_rate_fraction * *sustained_per_us
             || now_us <= self.last_effective_us + 3 * self.peak_latency_us + MAX_ROUND_US
     }
 

@@ -10,8 +10,14 @@ use kuroshio_scheduler::{
 const HIGH_LOAD_KEY: u32 = 0;
 const LOW_LOAD_KEY: u32 = 1;
 const CAPACITY_PER_MS: u64 = 20;
-const ITEM_LIMITS: ItemLimits =
-    ItemLimits { cost_us: 50, size_bytes: 100, deadline_us: u64::MAX, is_refusable: true, holder: None };
+const ITEM_LIMITS: ItemLimits = ItemLimits {
+    cost_us: 50,
+    size_bytes: 100,
+    deadline_us: u64::MAX,
+    is_refusable: true,
+    holder: None,
+    source: 0,
+};
 
 struct Completion {
     key: u32,
@@ -42,7 +48,7 @@ impl Server {
             self.submit_requests(LOW_LOAD_KEY, 1, ITEM_LIMITS);
             let (mut items, mut served_count) = (self.queue.sweep_items(time_ms * 1000), 0);
             while served_count < CAPACITY_PER_MS
-                && let Some(item) = self.queue.pop_item(time_ms * 1000, |_| !self.is_stalled)
+                && let Some(item) = self.queue.pop_item(time_ms * 1000, |_, _| !self.is_stalled)
             {
                 served_count += u64::from(item.1 == DequeueDecision::Serve);
                 items.push(item);
@@ -162,7 +168,7 @@ fn flows_get_equal_shares_of_expected_and_of_measured_cost() {
     }
     let mut served_counts = [0u32; 3];
     while served_counts[0] < 5000 {
-        let (key, _) = queue.pop_item(0, |_| true).unwrap();
+        let (key, _) = queue.pop_item(0, |_, _| true).unwrap();
         queue.charge_cost(key, if key == 2 { 490 } else { 0 });
         served_counts[key] += 1;
     }
@@ -260,4 +266,20 @@ fn long_waits_are_no_stalls_only_while_they_are_consecutive() {
     assert_eq!(stall_flags, [true, false, false]);
     (6_010_000..=6_600_000).step_by(10_000).for_each(|now_us| detector.record_progress(now_us));
     assert!(detector.is_stalled(7_000_000));
+}
+
+#[test]
+fn sources_of_a_flow_take_turns_and_only_the_late_one_is_refused() {
+    let mut queue = FairQueue::default();
+    let push_items = |queue: &mut FairQueue<(), u64>, now_us, source, item_count| {
+        (0..item_count)
+            .for_each(|_| queue.push_item(now_us, (), source, ItemLimits { source, ..ITEM_LIMITS }));
+    };
+    push_items(&mut queue, 0, 1, 100);
+    push_items(&mut queue, TARGET_DELAY_US, 2, 5);
+    let sources = [(); 5].map(|()| queue.pop_item(TARGET_DELAY_US, |_, _| true).unwrap().0);
+    assert_eq!(sources, [1, 2, 1, 2, 1]);
+    queue.record_overload(TARGET_DELAY_US);
+    assert_eq!(queue.sweep_items(TARGET_DELAY_US + 1), [(1, DequeueDecision::Refuse); 97]);
+    assert_eq!(Vec::from_iter(queue.drain_items()), [2; 3]);
 }

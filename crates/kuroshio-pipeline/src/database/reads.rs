@@ -101,6 +101,7 @@ impl Database {
             deadline_us,
             is_refusable: !self.id.is_system(),
             holder: None,
+            source: context.gate.get_requester(&query.waiter).0.into(),
         };
         self.waiting_reads.queued.get_or_insert_default().push_item(
             context.now.monotonic_us,
@@ -116,7 +117,7 @@ impl Database {
         let (now_us, has_capacity) = (context.now.monotonic_us, self.has_read_capacity(context));
         loop {
             let (query, decision) =
-                self.waiting_reads.queued.as_mut()?.pop_item(now_us, |()| has_capacity)?;
+                self.waiting_reads.queued.as_mut()?.pop_item(now_us, |(), _| has_capacity)?;
             let reply = match decision {
                 DequeueDecision::Serve => return Some(query),
                 DequeueDecision::Refuse => encode_unknown(

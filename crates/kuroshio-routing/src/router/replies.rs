@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
-    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestError, ShardReply, ShardRequest,
-    Unknown, codec,
+    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply,
+    ShardRequest, Shortage, Unknown, codec,
 };
 
 use super::scheduling::classify_result;
@@ -211,8 +211,9 @@ impl<C> Router<C> {
         }
     }
 
-    /// Returns the message with `result`, or with a refusal if that of a read exceeds the share of `gateway`. The replica's
+    /// Returns the message with `result`, or with a refusal if that exceeds the share of `gateway`. The replica's
     /// reservation ended on arrival here, so it does not bound the results that wait for a slow link.
+    /// The gateway holds and repeats a write whose result was discarded, which returns the recorded outcome.
     fn build_relayed_result(
         &self,
         gateway: NodeId,
@@ -223,7 +224,7 @@ impl<C> Router<C> {
         let build_message =
             |result| OutgoingMessage::from_result(request.route.shard, header.prepend_to(result));
         let is_refusable = result.len() > UNRESERVED_RESULT_BYTES
-            && !request.class.can_have_effect()
+            && request.class != RequestClass::Control
             && !request.route.database.is_system();
         let message = build_message(result);
         let Some(budget) = self.result_budget.as_ref().filter(|_| is_refusable) else { return message };
@@ -234,7 +235,13 @@ impl<C> Router<C> {
                 content: reservation.attach_to(message.content),
                 ..message
             },
-            Err(refusal) => build_message(codec::encode::<OperationResult>(&Err(refusal.into()))),
+            Err(mut refusal) => {
+                if request.class.can_have_effect() {
+                    let cause = "the request may have taken effect, and a relay discarded its result";
+                    refusal = refusal.mark_possible_effect(cause).mark_shortage(Shortage::Queue);
+                }
+                build_message(codec::encode::<OperationResult>(&Err(refusal.into())))
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ const HIGH_LOAD_REQUEST_COUNT: usize = 32;
 const HIGH_LOAD_SHARE_DIVISOR: usize = 4;
 /// While fewer flows wait for a region's window, its overload is not the sum of light flows.
 const MANY_FLOWS_COUNT: usize = 8;
-/// The transmissions after which the refusal of a later stage is final.
+/// The transmissions after which the refusal of a later stage is final, unless that stage answers other requests of the flow.
 const MAX_REFUSED_SEND_COUNT: u32 = 8;
 /// The time after an answer to an expired request for which the timeouts of its flow count as refusals.
 const LATE_ANSWER_EFFECT_US: u64 = 2_000_000;
@@ -243,7 +243,7 @@ impl<C> Router<C> {
         }
         let has_stage = self.stages.stages.contains_key(&StageKey::Flow(flow));
         let key = if has_stage { StageKey::Flow(flow) } else { StageKey::Region(region) };
-        self.enter_stage(now_us, key, token, target);
+        self.enter_stage(now_us, now_us, key, token, target);
     }
 
     fn has_large_share(&self, request: &ShardRequest) -> bool {
@@ -268,12 +268,14 @@ impl<C> Router<C> {
         self.paths.get_peer(peer).is_link_full()
     }
 
-    fn enter_stage(&mut self, now_us: u64, key: StageKey, token: u64, target: Target) {
+    /// A wait in the queue counts from `arrival_us`.
+    fn enter_stage(&mut self, now_us: u64, arrival_us: u64, key: StageKey, token: u64, target: Target) {
         let is_link_full = self.is_link_full(key, target);
         let pending = self.pending.get_mut(&token).expect("only a pending request is scheduled");
         let stage = self.stages.open_stage(key, pending.request.route.shard.get_region());
-        stage.growth.record_backlog(now_us, stage.count_requests());
+        stage.growth.record_backlog(now_us, stage.count_requests(), stage.window.has_recent_answer(now_us));
         if stage.queue.is_empty() && stage.window.has_capacity(now_us) && !is_link_full {
+            stage.window.record_backlog_delay(0);
             let permit = stage.add_request(now_us);
             return self.leave_stage(now_us, key, token, target, permit);
         }
@@ -291,8 +293,9 @@ impl<C> Router<C> {
             deadline_us: pending.deadline_us,
             is_refusable,
             holder: pending.request.get_holder(),
+            source: 0,
         };
-        stage.queue.push_item(now_us, pending.request.get_flow(), token, limits);
+        stage.queue.push_item(arrival_us, pending.request.get_flow(), token, limits);
         let sweep_us = stage.queue.get_sweep_deadline_us();
         self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);
         self.stages.backlogged_keys.insert(key);
@@ -308,7 +311,7 @@ impl<C> Router<C> {
             StageKey::Flow(flow) => {
                 pending.permits.flow = Some((flow, permit));
                 let region = pending.request.route.shard.get_region();
-                self.enter_stage(now_us, StageKey::Region(region), token, target);
+                self.enter_stage(now_us, now_us, StageKey::Region(region), token, target);
             }
             StageKey::Region(region) => {
                 pending.permits.region = Some((region, permit));
@@ -338,7 +341,7 @@ impl<C> Router<C> {
                 .stages
                 .get_stage(key)
                 .prepare_queue()
-                .pop_item(now_us, |_| true)
+                .pop_item(now_us, |_, _| true)
                 .expect("an item was peeked");
             self.apply_decision(now_us, key, token, decision);
         }
@@ -376,7 +379,17 @@ impl<C> Router<C> {
         if decision == DequeueDecision::Expire {
             self.expire_request(now_us, token);
         } else if decision == DequeueDecision::Serve {
-            let permit = self.stages.get_stage(key).add_request(now_us);
+            let stage = self.stages.get_stage(key);
+            let wait_us = now_us.saturating_sub(self.pending[&token].arrival_us);
+            stage.window.record_backlog_delay(wait_us);
+            // The queue's own detector misses the growth before the limit began.
+            if matches!(key, StageKey::Flow(_))
+                && wait_us >= MIN_START_DELAY_US
+                && stage.growth.has_lasting_growth(now_us)
+            {
+                stage.queue.record_overload(now_us);
+            }
+            let permit = stage.add_request(now_us);
             self.leave_stage(now_us, key, token, target, permit);
         } else {
             self.metrics.shed_count += 1;
@@ -458,7 +471,8 @@ impl<C> Router<C> {
         {
             return false;
         }
-        if send_count >= MAX_REFUSED_SEND_COUNT || stage.count_requests() == 1 {
+        let is_served = !is_queue_full && stage.window.has_recent_answer(now_us);
+        if (send_count >= MAX_REFUSED_SEND_COUNT && !is_served) || stage.count_requests() == 1 {
             return is_queue_full && self.defer_request(now_us, token);
         }
         for (key, permit) in permits.iter_permits() {
@@ -469,7 +483,9 @@ impl<C> Router<C> {
         pending.permits = Permits::default();
         self.outputs.extend(pending.withdraw_request(token));
         let target = self.choose_first_target(now_us, token).expect("found above");
-        self.enter_stage(now_us, StageKey::Flow(flow), token, target);
+        // Behind the later requests, it would wait for the whole backlog again after each refusal.
+        let arrival_us = if is_queue_full { now_us } else { arrival_us };
+        self.enter_stage(now_us, arrival_us, StageKey::Flow(flow), token, target);
         true
     }
 }

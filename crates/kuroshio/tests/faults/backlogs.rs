@@ -108,3 +108,33 @@ async fn burst_of_large_http_commits_in_a_pause_is_not_overloaded() {
     let (statuses, ()) = tokio::join!(join_all((0..40).map(send_commit)), end_pause);
     assert!(statuses.contains(&200) && !statuses.contains(&429), "statuses is {statuses:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn burst_beyond_the_memory_of_a_gateway_in_a_pause_completes_whole() {
+    let cluster = TestCluster::start(&["--regions=1", "--set=memory_mib=512"]).await;
+    let (names, region) = (cluster.list_node_names(), &cluster.file.regions[0]);
+    cluster.create_database(DATABASE_NAME, region).await;
+    let mut config = ClientConfig { total_timeout: WAIT_TIMEOUT, ..cluster.file.build_client_config(region) };
+    config.gateway_urls.truncate(1);
+    let client = Client::connect(config).await.unwrap();
+    let database = client.get_database(DATABASE_NAME);
+    let stall_disks = async |fsync_stall_ms| {
+        let faults = Faults { fsync_stall_ms, ..Faults::default() };
+        join_all(names.iter().map(|name| cluster.inject_faults(name, faults.clone()))).await;
+    };
+    for (commit_count, value_count, value_bytes) in [(100, 15, 60_000), (5000, 1, 15_000), (50_000, 1, 800)] {
+        let send_commit = async |_| {
+            let add_value =
+                |bundle: BundleBuilder, index| bundle.set_value(key![index], vec![7_u8; value_bytes]);
+            expect_commit(database.commit((0..value_count).fold(BundleBuilder::new(), add_value)).await);
+        };
+        let refusal_count = client.get_metrics().refusal_count;
+        stall_disks(2000).await;
+        let end_pause = async {
+            sleep(Duration::from_secs(2)).await;
+            stall_disks(0).await;
+        };
+        tokio::join!(join_all((0..commit_count).map(send_commit)), end_pause);
+        assert!(client.get_metrics().refusal_count > refusal_count, "{commit_count} commits fit the memory");
+    }
+}

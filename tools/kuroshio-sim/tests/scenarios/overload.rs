@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kuroshio_proto::{
-    DatabaseId, DatabaseSettings, KeyRange, Mutation, Operation, RangeRead, ReadRequest, RequestError, Route,
-    Value, key,
+    Bundle, DatabaseId, DatabaseSettings, KeyRange, Mutation, Operation, RangeRead, ReadRequest,
+    RequestError, RequestId, Route, Value, key,
 };
 use kuroshio_sim::{DatabaseClient, FixedRateLoad, FixedRateOptions, LoadStatistics, OperationKind};
 
@@ -101,7 +101,7 @@ fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() 
     }
 }
 
-/// A known issue: see `journal/bugs/open/saturated-gateway-refuses-late.md`. About one seed in four fails.
+/// A known issue: see `journal/bugs/open/saturated-gateway-refuses-late.md`. About one seed in seven fails.
 #[test]
 #[should_panic(expected = "was late")]
 fn saturated_gateways_refuse_within_a_second_with_every_seed() {
@@ -125,8 +125,16 @@ fn overloaded_database_keeps_its_goodput_and_short_queues() {
     }
 }
 
-/// Runs `caller_count` callers on three gateways for 15 s, each until its first error. Returns the reads of each gateway, and the errors.
-fn run_bounded_callers(caller_count: usize, seed: u64) -> ([u64; 3], Vec<RequestError>) {
+/// Returns the commit number `call_index` of one caller, which adds to 50 counters that do not exist at first.
+fn build_additions(wall_ms: u64, caller_index: usize, call_index: u64) -> Operation {
+    let number = (caller_index as u128) << 24 | u128::from(call_index);
+    let request_id = RequestId::from_time(wall_ms, number.to_be_bytes().last_chunk().unwrap());
+    let mutations = (0..50).map(|index| build_add(key!["c", index], 1)).collect();
+    Operation::new_commit(request_id, Bundle { checks: Vec::new(), mutations })
+}
+
+/// Runs `caller_count` callers on three gateways for 15 s, each until its first error. Returns the calls of each gateway, and the errors.
+fn run_bounded_callers(kind: OperationKind, caller_count: usize, seed: u64) -> ([u64; 3], Vec<RequestError>) {
     let mut scenario = start_seeded_scenario(seed);
     scenario.commit_mutations((0..100).map(|index| build_add(key!["row", index], 1)).collect());
     let range = KeyRange::from_prefix(&key!["row"]);
@@ -136,51 +144,79 @@ fn run_bounded_callers(caller_count: usize, seed: u64) -> ([u64; 3], Vec<Request
     for gateway in gateways.repeat(100) {
         expect_read(scenario.call_operation(gateway, &count));
     }
-    let end_us = scenario.simulation.get_time_us() + 15_000_000;
-    let callers = gateways.repeat(caller_count / gateways.len()).into_iter().map(|gateway| {
-        let (client, handle, count) =
-            (scenario.client.clone(), scenario.simulation.get_handle(), count.clone());
-        async move {
-            let mut read_count = 0;
-            while handle.get_time_us() < end_us {
-                match client.clone().call_operation(gateway, count.clone(), 10 * SECOND).await {
-                    Err(error) => return (read_count, Some(error)),
-                    result => _ = expect_read(result),
+    let (end_us, is_commit) = (scenario.simulation.get_time_us() + 15_000_000, kind == OperationKind::Commit);
+    let callers = gateways.repeat(caller_count / gateways.len()).into_iter().enumerate().map(
+        |(caller_index, gateway)| {
+            let (client, handle, count) =
+                (scenario.client.clone(), scenario.simulation.get_handle(), count.clone());
+            async move {
+                let mut call_count = 0;
+                while handle.get_time_us() < end_us {
+                    // The commits stay outside the history, whose check would take minutes.
+                    let result = if is_commit {
+                        let commit = build_additions(handle.get_wall_ms(), caller_index, call_count);
+                        handle
+                            .connect_gateway(gateway)
+                            .call_operation(client.get_route(), &commit, 10 * SECOND)
+                            .await
+                    } else {
+                        client.clone().call_operation(gateway, count.clone(), 10 * SECOND).await
+                    };
+                    match result {
+                        Err(error) => return (call_count, Some(error)),
+                        result if is_commit => _ = expect_commit(result),
+                        result => _ = expect_read(result),
+                    }
+                    call_count += 1;
                 }
-                read_count += 1;
+                (call_count, None)
             }
-            (read_count, None)
-        }
-    });
+        },
+    );
     let callers = futures::future::join_all(callers);
-    let (mut read_counts, mut errors) = ([0; 3], Vec::new());
-    for (index, (read_count, error)) in scenario.simulation.block_on(callers).into_iter().enumerate() {
-        read_counts[index % gateways.len()] += read_count;
+    let (mut call_counts, mut errors) = ([0; 3], Vec::new());
+    for (index, (call_count, error)) in scenario.simulation.block_on(callers).into_iter().enumerate() {
+        call_counts[index % gateways.len()] += call_count;
         errors.extend(error);
     }
-    scenario.finish();
-    (read_counts, errors)
+    if !is_commit {
+        scenario.finish();
+    }
+    (call_counts, errors)
 }
 
 #[test]
 fn callers_with_a_fixed_concurrency_on_several_gateways_are_not_refused() {
-    for caller_count in [60, 240, 750] {
-        assert_eq!(run_bounded_callers(caller_count, 0).1.first(), None, "caller_count is {caller_count}");
+    for (caller_count, seeds) in [(60, 0..1), (240, 0..1), (750, 0..24), (1200, 0..1), (3000, 0..1)] {
+        for seed in seeds {
+            let (_, errors) = run_bounded_callers(OperationKind::Scan, caller_count, seed);
+            assert_eq!(errors.first(), None, "caller_count is {caller_count}, seed {seed}");
+        }
     }
 }
 
-/// A known issue: see `journal/bugs/open/gateways-get-unequal-shares.md`. Most seeds show it, but none at every commit.
-#[test]
-#[should_panic(expected = "the shares are unequal")]
-fn gateways_with_equal_callers_get_similar_shares() {
+fn assert_similar_shares(kind: OperationKind) {
     for seed in 0..8 {
-        let (mut read_counts, _) = run_bounded_callers(750, seed);
-        read_counts.sort_unstable();
+        let (mut call_counts, errors) = run_bounded_callers(kind, 750, seed);
+        assert_eq!(errors.first(), None, "seed {seed}");
+        call_counts.sort_unstable();
         assert!(
-            2 * read_counts[2] <= 3 * read_counts[0],
-            "the shares are unequal: {read_counts:?}, seed {seed}"
+            2 * call_counts[2] <= 3 * call_counts[0],
+            "the shares are unequal: {call_counts:?}, seed {seed}"
         );
     }
+}
+
+#[test]
+fn gateways_with_equal_callers_get_similar_shares() {
+    assert_similar_shares(OperationKind::Scan);
+}
+
+/// A known issue: see `journal/bugs/open/leader-gateway-gets-more-commits.md`. About four seeds in five show it.
+#[test]
+#[should_panic(expected = "the shares are unequal")]
+fn gateways_with_equal_callers_get_similar_shares_of_commits() {
+    assert_similar_shares(OperationKind::Commit);
 }
 
 #[test]
