@@ -294,7 +294,7 @@ impl DiskBudget {
         space.pinned_bytes > space.get_floor_bytes() / 8 && self.is_full()
     }
 
-    /// Returns `false` if something else has taken the space of the next flush, which would then end the process.
+    /// Returns `false` if something else has taken the space of the next flush, which would then stall the store.
     pub fn can_flush(&self) -> bool {
         self.get_space().can_flush()
     }

@@ -90,8 +90,8 @@ impl Node {
                 self.stop_on_storage_error(&error);
             }
         };
-        run_step(RocksStore::finish_upgrade).await;
         loop {
+            run_step(RocksStore::finish_upgrade).await;
             tokio::time::sleep(RECLAMATION_INTERVAL).await;
             run_step(RocksStore::reclaim_garbage).await;
         }

@@ -66,6 +66,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     let stop_signal = listen_for_stop_signal()?;
     let mut reload_signal = signal(SignalKind::hangup())?;
     let (node, recovered_shards) = Node::open(config, ticker)?;
+    kuroshio_storage::enable_space_waits();
     tokio::spawn(node.ticker.clone().run_phases(node.log_writer.clone()));
     let config = &node.config;
     let listener = TcpListener::bind(config.client_listen_address).await.with_context(|| {

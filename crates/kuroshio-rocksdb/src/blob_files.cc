@@ -149,7 +149,7 @@ extern "C" size_t kuroshio_list_blob_files(rocksdb_t* database, rocksdb_column_f
 }
 
 // Compacts all tables of `family`, and moves the live blobs of the oldest `file_fraction` of its blob files to new
-// ones. After a failure RocksDB refuses writes, which report it.
+// ones. After a failure other than a full disk, RocksDB refuses writes, which report it.
 extern "C" void kuroshio_rewrite_blob_files(rocksdb_t* database, rocksdb_column_family_handle_t* family,
                                             double file_fraction) {
   CompactRangeOptions options;

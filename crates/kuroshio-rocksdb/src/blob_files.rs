@@ -257,10 +257,11 @@ impl RocksStore {
         // RocksDB rounds the number of files down.
         let file_fraction = f64::min(1.0, (file_count as f64 + 0.5) / files.len() as f64);
         // SAFETY: The handles are valid during the call.
-        unsafe { kuroshio_rewrite_blob_files(database, family, file_fraction) };
+        if !self.try_compaction(|| unsafe { kuroshio_rewrite_blob_files(database, family, file_fraction) })? {
+            return Ok(());
+        }
         let freed_bytes = sum_garbage_bytes(&files[..file_count]);
         self.reclamation.deleted_blob_bytes.fetch_sub(deleted_bytes.min(freed_bytes), Ordering::Relaxed);
-        self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
 }

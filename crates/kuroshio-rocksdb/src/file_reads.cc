@@ -1,5 +1,6 @@
 // A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`, and reports the syncs of
-// manifests to `manifest.rs` and finished table files to `hot_rows.rs`. The C API has no such extension point.
+// manifests to `manifest.rs` and finished table files to `hot_rows.rs`. It also keeps a full disk from failing the
+// database. The C API has no such extension point.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -27,6 +28,8 @@ struct FileCallbacks {
   // Returns 0 or an error number.
   int (*handle_manifest_sync)(const char* path);
   void (*handle_table_close)(const char* path);
+  // Blocks, and returns whether to repeat the write that failed with `error`.
+  bool (*wait_for_space)(const char* error);
 };
 
 namespace {
@@ -76,6 +79,67 @@ class TableFile final : public FSRandomAccessFile {
  private:
   const std::string path_;
   const int descriptor_;
+  const FileCallbacks callbacks_;
+};
+
+template <typename Write>
+IOStatus RetryOnFullDisk(const FileCallbacks& callbacks, Write write) {
+  IOStatus status;
+  do {
+    status = write();
+  } while (status.IsNoSpace() && callbacks.wait_for_space(status.ToString().c_str()));
+  return status;
+}
+
+// After `NoSpace`, RocksDB refuses all writes. So the write of a flush or of a manifest waits for space, and a compaction
+// is abandoned, which frees its output.
+class RetryingFile final : public FSWritableFileOwnerWrapper {
+ public:
+  RetryingFile(std::unique_ptr<FSWritableFile> file, bool has_rows, FileCallbacks callbacks)
+      : FSWritableFileOwnerWrapper(std::move(file)), has_rows_(has_rows), callbacks_(callbacks) {}
+
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* context) override {
+    return PerformWrite(options, context, [&] {
+      const uint64_t size_bytes = target()->GetFileSize(options, context);
+      IOStatus status = target()->Append(data, options, context);
+      if (!status.IsNoSpace()) return status;
+      // It removes the part of `data` that was written, and moves the file offset back.
+      IOStatus truncation_status = target()->Truncate(size_bytes, options, context);
+      return truncation_status.ok() ? status : IOStatus::IOError(truncation_status.ToString());
+    });
+  }
+
+  IOStatus Append(const Slice& data, const IOOptions& options, const DataVerificationInfo&,
+                  IODebugContext* context) override {
+    return Append(data, options, context);
+  }
+
+  IOStatus PositionedAppend(const Slice& data, uint64_t offset, const IOOptions& options,
+                            IODebugContext* context) override {
+    return PerformWrite(options, context, [&] { return target()->PositionedAppend(data, offset, options, context); });
+  }
+
+  IOStatus PositionedAppend(const Slice& data, uint64_t offset, const IOOptions& options, const DataVerificationInfo&,
+                            IODebugContext* context) override {
+    return PositionedAppend(data, offset, options, context);
+  }
+
+ private:
+  template <typename Write>
+  IOStatus PerformWrite(const IOOptions& options, IODebugContext* context, Write write) {
+    if (!has_rows_ || options.io_activity != Env::IOActivity::kCompaction) return RetryOnFullDisk(callbacks_, write);
+    IOStatus status = write();
+    if (!status.IsNoSpace()) return status;
+    // RocksDB removes the file only after a delay, and after every flush that began earlier.
+    target()->Truncate(0, options, context).PermitUncheckedError();
+    // A compaction that fails with a retryable error of another kind leaves the database writable.
+    status = IOStatus::IOError(status.ToString());
+    status.SetRetryable(true);
+    return status;
+  }
+
+  // Whether it is a table or blob file.
+  const bool has_rows_;
   const FileCallbacks callbacks_;
 };
 
@@ -137,10 +201,17 @@ class TableFileSystem final : public FileSystemWrapper {
 
   IOStatus NewWritableFile(const std::string& path, const FileOptions& options, std::unique_ptr<FSWritableFile>* file,
                            IODebugContext* context) override {
-    IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok() && path.substr(path.rfind('/') + 1).starts_with("MANIFEST-")) {
+    const auto create_file = [&] { return target()->NewWritableFile(path, options, file, context); };
+    const std::string name = path.substr(path.rfind('/') + 1);
+    // The thread that measures the disk writes the options, and tolerates a failure.
+    if (name.starts_with("OPTIONS-")) return create_file();
+    IOStatus status = RetryOnFullDisk(callbacks_, create_file);
+    if (!status.ok()) return status;
+    const bool is_table = name.ends_with(".sst");
+    *file = std::make_unique<RetryingFile>(std::move(*file), is_table || name.ends_with(".blob"), callbacks_);
+    if (name.starts_with("MANIFEST-")) {
       *file = std::make_unique<ManifestFile>(path, std::move(*file), callbacks_);
-    } else if (status.ok() && path.ends_with(".sst")) {
+    } else if (is_table) {
       *file = std::make_unique<OutputTableFile>(path, std::move(*file), callbacks_);
     }
     return status;

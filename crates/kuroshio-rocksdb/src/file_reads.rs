@@ -7,7 +7,7 @@
 //! RocksDB reads each blob by itself. A blob file is in key order, so [`handle_blob_read`] reads ahead for long scans.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int};
+use std::ffi::{CStr, c_char, c_int};
 use std::io;
 
 use kuroshio_storage::{LookupStep, perform_file_read};
@@ -46,6 +46,7 @@ struct FileCallbacks {
     read_ahead: extern "C" fn(c_int, usize, u64),
     handle_manifest_sync: unsafe extern "C" fn(*const c_char) -> c_int,
     handle_table_close: unsafe extern "C" fn(*const c_char),
+    wait_for_space: unsafe extern "C" fn(*const c_char) -> bool,
 }
 
 unsafe extern "C" {
@@ -63,8 +64,16 @@ pub(crate) fn get_environment() -> Env {
             read_ahead,
             handle_manifest_sync,
             handle_table_close,
+            wait_for_space,
         }))
     }
+}
+
+/// # Safety
+/// `error` must be a valid C string.
+unsafe extern "C" fn wait_for_space(error: *const c_char) -> bool {
+    // SAFETY: the caller guarantees it.
+    kuroshio_storage::wait_for_space(unsafe { CStr::from_ptr(error) }.to_string_lossy())
 }
 
 /// Returns the result of `lookup`, or `None` if it has started a disk read.

@@ -43,8 +43,11 @@ impl GarbageList {
         source.0.drain(..).for_each(|range| self.add_range(&range.start, &range.end, range.benefit_bytes));
     }
 
-    pub fn remove_covered_ranges(&mut self, compacted: &GarbageRange) {
-        self.0.retain(|range| range.start < compacted.start || range.end > compacted.end);
+    /// Returns the removed ranges.
+    pub fn remove_covered_ranges(&mut self, compacted: &GarbageRange) -> Self {
+        let is_covered =
+            |range: &mut GarbageRange| compacted.start <= range.start && range.end <= compacted.end;
+        Self(self.0.extract_if(.., is_covered).collect())
     }
 }
 

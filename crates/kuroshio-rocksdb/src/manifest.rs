@@ -8,11 +8,12 @@
 
 use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use kuroshio_storage::StorageError;
+use kuroshio_storage::{StorageError, retry_on_full_disk};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
@@ -56,12 +57,13 @@ fn remove_obsolete_lengths(directory: &Path) -> io::Result<()> {
 
 /// RocksDB syncs the directory before it appends to a new manifest, which makes the name of a new length file durable.
 fn store_synced_length(manifest_path: &Path) -> io::Result<()> {
-    let mut file =
-        File::options().write(true).create(true).truncate(false).open(get_length_path(manifest_path))?;
+    let path = get_length_path(manifest_path);
+    let file = retry_on_full_disk(|| File::options().write(true).create(true).truncate(false).open(&path))?;
     if file.metadata()?.len() == 0 {
         manifest_path.parent().map_or(Ok(()), remove_obsolete_lengths)?;
     }
-    file.write_all(&encode_length(manifest_path.metadata()?.len()))?;
+    let content = encode_length(manifest_path.metadata()?.len());
+    retry_on_full_disk(|| file.write_all_at(&content, 0))?;
     file.sync_data()
 }
 

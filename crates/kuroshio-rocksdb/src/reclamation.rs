@@ -116,9 +116,10 @@ impl TableGarbage {
         Some((span, output_bytes))
     }
 
-    fn begin_compaction(&mut self, span: &GarbageRange) {
-        self.deleted_ranges.remove_covered_ranges(span);
+    /// Returns the deleted ranges that `span` replaces.
+    fn begin_compaction(&mut self, span: &GarbageRange) -> GarbageList {
         self.running_span = Some(span.clone());
+        self.deleted_ranges.remove_covered_ranges(span)
     }
 }
 
@@ -235,6 +236,18 @@ impl RocksStore {
         ranges.map(|range| range.benefit_bytes / DELETED_RANGE_REWRITE_RATIO).sum()
     }
 
+    /// Runs the manual compaction `compact`, which reports no error itself. Returns `false` if it may have been abandoned for
+    /// lack of space. After any other failure RocksDB refuses writes, which report it.
+    pub(crate) fn try_compaction(&self, compact: impl FnOnce()) -> Result<bool, StorageError> {
+        let count_errors =
+            || self.database.property_int_value(properties::BACKGROUND_ERRORS).map_err(convert_error);
+        let error_count = count_errors()?;
+        compact();
+        let is_complete = count_errors()? == error_count;
+        self.reclamation.compaction_count.fetch_add(is_complete.into(), Ordering::Relaxed);
+        Ok(is_complete)
+    }
+
     /// Performs one round, which compacts at most one span per table, and only if one was already due at the previous
     /// round. Call it every few seconds: the delay lets the snapshots end that still see the deleted data. It blocks.
     pub fn reclaim_garbage(&self) -> Result<(), StorageError> {
@@ -262,14 +275,20 @@ impl RocksStore {
             if let Some((span, output_bytes)) = span
                 && let Some(_reservation) = self.try_reserve_copy(table, output_bytes)
             {
-                self.reclamation.tables.lock()[table as usize].begin_compaction(&span);
+                let mut covered_ranges =
+                    self.reclamation.tables.lock()[table as usize].begin_compaction(&span);
                 let family = get_family(&self.database, table);
-                self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options);
+                let is_complete = self.try_compaction(|| {
+                    self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options)
+                })?;
                 let garbage = &mut self.reclamation.tables.lock()[table as usize];
                 garbage.running_span = None;
-                // Scans passed the tombstones until the compaction ended.
-                garbage.scanned_ranges.remove_covered_ranges(&span);
-                self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
+                if is_complete {
+                    // Scans passed the tombstones until the compaction ended.
+                    garbage.scanned_ranges.remove_covered_ranges(&span);
+                } else {
+                    garbage.deleted_ranges.take_ranges(&mut covered_ranges);
+                }
             }
         }
         self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?)?;

@@ -11,6 +11,7 @@ mod memory_store;
 mod prefetch;
 mod read_limiter;
 mod read_window;
+mod space_wait;
 mod state_store;
 mod write_pacer;
 
@@ -25,5 +26,6 @@ pub use memory_store::*;
 pub use prefetch::Prefetch;
 pub use read_limiter::*;
 pub use read_window::*;
+pub use space_wait::*;
 pub use state_store::*;
 pub use write_pacer::*;

@@ -66,7 +66,8 @@ impl RocksStore {
         Ok(self.database.get(PENDING_COMPACTION_KEY).map_err(convert_error)?.is_some())
     }
 
-    /// Frees the space of the migrated history, once per upgrade. Call it after the migration. It blocks.
+    /// Frees the space of the migrated history, once per upgrade. Call it after the migration, and repeatedly, because a
+    /// full disk defers it. It blocks.
     ///
     /// The later writes to these tables are too small to cause a compaction of the old files.
     pub fn finish_upgrade(&self) -> Result<(), StorageError> {
@@ -74,8 +75,10 @@ impl RocksStore {
             return Ok(());
         }
         for table in MIGRATED_TABLES {
-            self.database.compact_range_cf::<&[u8], &[u8]>(get_family(&self.database, table), None, None);
-            self.reclamation.compaction_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            let family = get_family(&self.database, table);
+            if !self.try_compaction(|| self.database.compact_range_cf::<&[u8], &[u8]>(family, None, None))? {
+                return Ok(());
+            }
         }
         let mut batch = rocksdb::WriteBatch::default();
         batch.delete(PENDING_COMPACTION_KEY);

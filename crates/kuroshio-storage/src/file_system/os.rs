@@ -12,7 +12,7 @@ use kuroshio_budget::DiskBudget;
 use rustix::fs::FallocateFlags;
 
 use super::{File, FileSystem};
-use crate::{PACED_WRITE_BYTES, StorageError, WritePacer, perform_file_read};
+use crate::{PACED_WRITE_BYTES, StorageError, WritePacer, perform_file_read, retry_on_full_disk};
 
 /// The unit of deallocation. A part of a block would be overwritten with zeros, which frees nothing.
 const BLOCK_BYTES: u64 = 4096;
@@ -89,7 +89,8 @@ impl OsFileSystem {
 
     fn open_handle(&self, name: &str, is_new: bool) -> Result<Arc<dyn File>, StorageError> {
         let path = self.path.join(name);
-        let file = OpenOptions::new().read(true).write(true).create_new(is_new).open(&path);
+        let file =
+            retry_on_full_disk(|| OpenOptions::new().read(true).write(true).create_new(is_new).open(&path));
         Ok(Arc::new(OsFile {
             file: file.map_err(describe_error("open", &path))?,
             path,
@@ -119,7 +120,8 @@ impl FileSystem for OsFileSystem {
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> Result<(), StorageError> {
         let old_path = self.path.join(old_name);
-        fs::rename(&old_path, self.path.join(new_name)).map_err(describe_error("rename", &old_path))
+        retry_on_full_disk(|| fs::rename(&old_path, self.path.join(new_name)))
+            .map_err(describe_error("rename", &old_path))
     }
 
     fn remove_file(&self, name: &str) -> Result<(), StorageError> {
@@ -165,7 +167,8 @@ impl File for OsFile {
     }
 
     fn write_range(&self, offset: u64, data: &[u8]) -> Result<(), StorageError> {
-        self.file.write_all_at(data, offset).map_err(describe_error("write", &self.path))
+        retry_on_full_disk(|| self.file.write_all_at(data, offset))
+            .map_err(describe_error("write", &self.path))
     }
 
     fn write_range_gradually(&self, offset: u64, data: &[u8]) -> Result<(), StorageError> {

@@ -1,5 +1,6 @@
 //! A node on a small file system that really fills.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
 use std::time::Duration;
@@ -195,4 +196,57 @@ async fn flush_waits_while_a_foreign_file_has_taken_its_space() {
     drop(filler);
     fs::remove_file(filler_path).unwrap();
     assert_committed(write_values(&archive, 0).await);
+}
+
+#[tokio::test]
+async fn node_whose_disk_fills_during_a_flush_waits_and_loses_nothing() {
+    let (file_system, mut deployment) = deploy_on_small_file_system();
+    deployment.start_cluster().await;
+    let archive = deployment.create_database("archive").await;
+    let is_writing_segment = || {
+        let mut entries = fs::read_dir(file_system.path.join("store/history")).unwrap();
+        entries.any(|entry| entry.unwrap().path().extension().is_some_and(|extension| extension == "tmp"))
+    };
+    let (is_finished, bundle_count) = (Cell::new(false), Cell::new(0));
+    let write_bundles = async {
+        while !is_finished.get() {
+            match write_values(&archive, bundle_count.get()).await {
+                CommitOutcome::Unknown { .. } => {}
+                outcome => {
+                    assert_committed(outcome);
+                    bundle_count.set(bundle_count.get() + 1);
+                }
+            }
+        }
+    };
+    let fill_disk = async {
+        // The last write of the segment may precede the signal.
+        while !deployment.read_log(0).contains("No space left on device") {
+            _ = fs::remove_file(file_system.path.join("foreign"));
+            while bundle_count.get() < 10 || !is_writing_segment() {
+                assert!(bundle_count.get() < FILE_SYSTEM_MIB / 4, "the disk never filled during a write");
+                tokio::task::yield_now().await;
+            }
+            deployment.signal_node(0, Signal::STOP);
+            file_system.fill_completely();
+            deployment.signal_node(0, Signal::CONT);
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+        deployment.wait_for_problem("its shards refuse writes that grow a database").await;
+        file_system.remove_foreign_file();
+        assert_committed(increment_counter(&archive).await);
+        is_finished.set(true);
+    };
+    tokio::join!(write_bundles, fill_disk);
+
+    // Only the first process reports success.
+    deployment.stop_node(0).await;
+    deployment.start_cluster().await;
+    assert_eq!(read_counter(&archive).await, Value::Int(1));
+    for bundle_index in 0..bundle_count.get() {
+        for index in 0..VALUES_PER_BUNDLE {
+            assert!(archive.get_entry(key!["blob", bundle_index, index]).await.unwrap().is_some());
+        }
+    }
+    assert!(!deployment.read_log(0).contains("corrupt"));
 }
