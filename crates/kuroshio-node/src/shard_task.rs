@@ -15,7 +15,7 @@ use crate::cpu_time::charge_turn;
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 use crate::tick::record_requests;
-use crate::watchdog::TurnMonitor;
+use crate::watchdog::{MAX_IDLE_INTERVAL, TurnMonitor};
 
 /// With fewer event loops, a dedicated thread takes the core of the loops that perform its outputs.
 const MIN_DEDICATED_LOOP_COUNT: usize = 3;
@@ -91,7 +91,9 @@ async fn run_turns(
             continue;
         }
         // A timer that fires early costs one turn, which is cheaper than moving it on every turn.
-        let deadline = node.clock.convert_deadline(now, deadline_us);
+        let deadline = node
+            .clock
+            .convert_deadline(now, deadline_us.min(now.monotonic_us + MAX_IDLE_INTERVAL.as_micros() as u64));
         if deadline < timer.deadline() || timer.is_elapsed() {
             timer.as_mut().reset(deadline);
         }

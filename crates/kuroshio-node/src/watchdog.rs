@@ -20,6 +20,9 @@ const MAX_MISSED_CHECK_COUNT: u32 = 8;
 const MAX_EVENT_LOOP_CHECK_COUNT: u32 = 30;
 /// A job may wait for a stalled disk, which other replicas bypass without a restart.
 const MAX_JOB_CHECK_COUNT: u32 = 300;
+/// The loop of an idle shard runs a turn at this interval, so that one that is never woken does not look idle.
+pub(crate) const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_IDLE_CHECK_COUNT: u32 = 60;
 
 static TURN_MONITORS: Mutex<Vec<Weak<TurnMonitor>>> = Mutex::new(Vec::new());
 
@@ -38,6 +41,8 @@ pub(crate) struct TurnMonitor {
     shard: Option<ShardId>,
     /// 0 between turns, and otherwise 1 plus the checks since the start of the turn.
     check_count: AtomicU32,
+    /// The checks since the start of the last turn of a shard.
+    idle_check_count: AtomicU32,
 }
 
 impl TurnMonitor {
@@ -46,7 +51,8 @@ impl TurnMonitor {
     }
 
     fn register_monitor(shard: Option<ShardId>) -> Arc<Self> {
-        let monitor = Arc::new(Self { shard, check_count: AtomicU32::new(0) });
+        let monitor =
+            Arc::new(Self { shard, check_count: AtomicU32::new(0), idle_check_count: AtomicU32::new(0) });
         TURN_MONITORS.lock().push(Arc::downgrade(&monitor));
         monitor
     }
@@ -54,6 +60,7 @@ impl TurnMonitor {
     /// Calls `run_turn`. The watchdog ends the process if it does not return.
     pub fn monitor_turn<T>(&self, run_turn: impl FnOnce() -> T) -> T {
         self.check_count.store(1, Ordering::Relaxed);
+        self.idle_check_count.store(0, Ordering::Relaxed);
         self.shard.inspect(|_| set_turn_running(true));
         let result = run_turn();
         self.shard.inspect(|_| set_turn_running(false));
@@ -61,8 +68,13 @@ impl TurnMonitor {
         result
     }
 
-    /// Counts a check, and returns whether the turn is blocked.
+    /// Counts a check, and returns whether the turn is blocked, or the next turn of a shard is overdue.
     fn check_turn(&self) -> bool {
+        if self.shard.is_some()
+            && self.idle_check_count.fetch_add(1, Ordering::Relaxed) >= MAX_IDLE_CHECK_COUNT
+        {
+            return true;
+        }
         let max_count = self.shard.map_or(MAX_JOB_CHECK_COUNT, |_| MAX_MISSED_CHECK_COUNT);
         self.check_count
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| (count > 0).then_some(count + 1))
@@ -122,9 +134,12 @@ pub(crate) fn start_watchdog() -> io::Result<()> {
     let mut event_loops = EventLoopMonitor::new(Handle::current().metrics());
     thread::Builder::new().name("watchdog".into()).spawn(move || {
         while missed_count.fetch_add(1, Ordering::Relaxed) < MAX_MISSED_CHECK_COUNT {
-            match find_blocked_turn().map(|monitor| monitor.shard) {
-                Some(None) => stop_blocked_node("a job", None, MAX_JOB_CHECK_COUNT),
-                Some(shard) => stop_blocked_node("a shard's loop", shard, MAX_MISSED_CHECK_COUNT),
+            match find_blocked_turn()
+                .map(|monitor| (monitor.shard, monitor.check_count.load(Ordering::Relaxed)))
+            {
+                Some((None, _)) => stop_blocked_node("a job", None, MAX_JOB_CHECK_COUNT),
+                Some((shard, 0)) => stop_blocked_node("the task of a shard", shard, MAX_IDLE_CHECK_COUNT),
+                Some((shard, _)) => stop_blocked_node("a shard's loop", shard, MAX_MISSED_CHECK_COUNT),
                 None if event_loops.check_event_loops() => {
                     stop_blocked_node("an event loop", None, MAX_EVENT_LOOP_CHECK_COUNT)
                 }
@@ -148,6 +163,16 @@ mod tests {
             || (1..=2 * MAX_JOB_CHECK_COUNT).find(|_| JOB_MONITOR.with(|monitor| monitor.check_turn()));
         assert_eq!(monitor_job(count_checks), Some(MAX_JOB_CHECK_COUNT + 1));
         assert_eq!(count_checks(), None);
+    }
+
+    #[test]
+    fn shard_whose_task_is_never_woken_is_blocked() {
+        let monitor = TurnMonitor::register_shard(ShardId(1));
+        for _ in 0..2 {
+            let check_count = (1..=2 * MAX_IDLE_CHECK_COUNT).find(|_| monitor.check_turn());
+            assert_eq!(check_count, Some(MAX_IDLE_CHECK_COUNT + 1));
+            monitor.monitor_turn(|| ());
+        }
     }
 
     #[test]
