@@ -97,6 +97,7 @@ pub(crate) struct Database {
 
     ready_queries: VecDeque<Query>,
     waiting_reads: WaitingReads,
+    /// It also holds the reads of expired keys that a full disk delays.
     long_polls: BTreeMap<PollKey, Query>,
     tasks: TaskState,
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not

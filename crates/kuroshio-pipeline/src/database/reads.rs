@@ -23,6 +23,8 @@ use crate::work::OPERATION_NS;
 /// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
 /// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.
 const MAX_PASSED_SLICE_COUNT: usize = 4;
+/// The interval between the bundles that reads of expired keys write to a disk on which expiry is paused.
+const FULL_DISK_BUNDLE_INTERVAL_US: u64 = 125_000;
 
 #[derive(Default)]
 pub(super) struct WaitingReads {
@@ -38,6 +40,8 @@ pub(super) struct WaitingReads {
     /// The rows of the overlay that reads passed while the applied `batch_count` was `passed_batch_count`.
     passed_row_count: usize,
     passed_batch_count: u64,
+    /// The monotonic time at which a read last requested a bundle while expiry was paused.
+    last_bundle_us: Option<u64>,
 }
 
 impl WaitingReads {
@@ -234,6 +238,10 @@ impl Database {
                     .to_owned();
             context.metrics.refused_count += 1;
             self.answer_query(query, encode_unknown(UnknownReason::DiskFull, message), context);
+        } else if let Some(deadline_us) = self.throttle_read_bundle(context) {
+            let key = (deadline_us, context.gate.get_arrival_number(&query.waiter));
+            context.poll_timers.insert((key, self.id));
+            self.long_polls.insert(key, query);
         } else {
             // The commit time of the system bundle decides, so the read waits for only one even if the estimate was ahead.
             if let QueryKind::Read { start_time_ms, .. } = &mut query.kind {
@@ -247,6 +255,22 @@ impl Database {
             };
             self.sequencer.push_overdue_read(keys, query, context);
         }
+    }
+
+    /// Returns the monotonic time until which a read of an expired key must wait, so that reads do not take the space of
+    /// deletions. Without one, the read may request a bundle, which the reads of the same turn share.
+    fn throttle_read_bundle(&mut self, context: &Context) -> Option<u64> {
+        if context.has_disk_space(self.id, DiskPriority::Expiry) {
+            return None;
+        }
+        let (now_us, last_bundle_us) = (context.now.monotonic_us, &mut self.waiting_reads.last_bundle_us);
+        let deadline_us = (last_bundle_us.filter(|&last_us| last_us != now_us))
+            .map(|last_us| last_us + FULL_DISK_BUNDLE_INTERVAL_US)
+            .filter(|&deadline_us| now_us < deadline_us);
+        if deadline_us.is_none() {
+            *last_bundle_us = Some(now_us);
+        }
+        deadline_us
     }
 
     pub(super) fn do_reads_need_apply(&self, context: &Context) -> bool {

@@ -180,6 +180,60 @@ fn strong_read_writes_nothing_to_a_disk_without_space_for_requests() {
 }
 
 #[test]
+fn strong_reads_of_expiring_keys_share_few_bundles_on_an_exhausted_disk() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    let mutations = (1..=500u32).map(|index| build_set(key![index], 1, Some(Expiry::AfterMs(index.into()))));
+    host.execute_mutations(mutations.collect()).unwrap();
+    host.replies.clear();
+    host.set_free_disk_bytes(16 << 20, true);
+    let initial_record_count = host.replica.list_records(Table::History).len();
+    for index in 1..=500u32 {
+        host.advance_time(1);
+        let read = ReadRequest { keys: vec![key![index]], ..ReadRequest::default() };
+        host.send_request(DATABASE, Operation::Read(read));
+        host.run_until_idle();
+    }
+    host.advance_time(125);
+    host.run_until_idle();
+    let is_absent =
+        |reply: &&OperationResult| matches!(reply, Ok(Response::Read(read)) if read.entries == [None]);
+    assert_eq!(host.replies.values().filter(is_absent).count(), 500);
+    let record_count = host.replica.list_records(Table::History).len() - initial_record_count;
+    assert!(record_count <= 6, "record_count is {record_count}, expected at most 6");
+}
+
+/// An open bug: see `journal/bugs/open/full-disk-refuses-removals.md`.
+#[test]
+#[should_panic(expected = "3 of 3 requests were refused")]
+fn nearly_full_disk_accepts_a_pop_a_deletion_and_a_read_of_an_expired_key() {
+    let mut host = start_host_with_overdue_keys(NO_REQUEST_BYTES);
+    host.send_mutations(DATABASE, vec![build_pop(1, None)]);
+    host.send_mutations(DATABASE, vec![Mutation::Delete { key: key!["queue", 1] }]);
+    let read = ReadRequest { keys: vec![key!["queue", 2]], ..ReadRequest::default() };
+    host.send_request(DATABASE, Operation::Read(read));
+    host.run_until_idle();
+    let refused_count = host.count_replies(UnknownReason::DiskFull);
+    assert!(refused_count == 0, "{refused_count} of 3 requests were refused");
+}
+
+/// An open bug: see `journal/bugs/open/scores-reserve-worst-case.md`.
+#[test]
+#[should_panic(expected = "the bundle may need")]
+fn bundle_of_1000_scores_fits_in_the_space_above_the_reserve() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    host.set_free_disk_bytes(NO_GROWTH_BYTES + (8 << 20), false);
+    let build_score = |index: u32| Mutation::SetScore {
+        prefix: key!["top"],
+        member: Member::new(index),
+        score: 1,
+        mode: ScoreMode::Set,
+    };
+    let token = host.send_mutations(DATABASE, (0..1000).map(build_score).collect());
+    host.run_until_idle();
+    assert!(matches!(host.replies[&token], Ok(Response::Outcome(_))), "{:?}", host.replies[&token]);
+}
+
+#[test]
 fn strong_read_writes_only_while_the_free_space_permits_a_deletion() {
     for (free_bytes, is_follower_full) in
         (0..64).flat_map(|index| [(index << 18, false), (index << 18, true)])

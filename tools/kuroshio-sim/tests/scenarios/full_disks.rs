@@ -106,6 +106,24 @@ fn shard_keeps_a_leader_and_answers_reads_with_every_subset_of_full_voters() {
     }
 }
 
+/// An open bug: see `journal/bugs/open/disk-fills-during-handover.md`.
+#[test]
+#[should_panic(expected = "the shard has no leader")]
+fn shard_keeps_a_leader_if_a_second_disk_fills_during_the_handover() {
+    for follower in [B, C] {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.commit_increments(3);
+        let (shard, term) = (scenario.shard, scenario.get_status(A).term);
+        scenario.simulation.write_foreign_file(A, 4096);
+        while [B, C].iter().all(|&node| scenario.get_status(node).term == term) {
+            scenario.run_events(1);
+        }
+        scenario.simulation.write_foreign_file(follower, 4096);
+        scenario.simulation.run_for(20 * SECOND);
+        scenario.simulation.find_leader(shard).expect("the shard has no leader");
+    }
+}
+
 #[test]
 fn full_leader_stays_while_the_quorum_needs_its_vote() {
     let mut scenario = Scenario::start(|_| {});

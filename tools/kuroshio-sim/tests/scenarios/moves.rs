@@ -435,6 +435,49 @@ fn large_move_is_aborted_before_either_shard_reaches_its_disk_reserve() {
     }
 }
 
+fn write_large_row(scenario: &mut Scenario) {
+    let value = Value::Bytes(vec![0; 100_000].into());
+    scenario.commit_mutations(vec![Mutation::Set { key: key!["large"], value, expiry: None }]);
+}
+
+/// An open bug: see `journal/bugs/open/move-is-aborted.md`.
+#[test]
+#[should_panic(expected = "the move was aborted")]
+fn move_that_fits_above_the_disk_reserve_of_its_target_finishes() {
+    let (mut scenario, target) = start_two_regions(0);
+    (0..3).for_each(|_| write_large_row(&mut scenario));
+    // The reserve is 256 MiB.
+    scenario.simulation.write_foreign_file(REMOTE_NODES[1], (256 + 64) << 20);
+    scenario.simulation.run_for(SECOND);
+    let is_complete = scenario.simulation.block_on(scenario.client.clone().move_database(1, target));
+    assert!(is_complete, "the move was aborted");
+}
+
+/// An open bug: see `journal/bugs/open/move-is-aborted.md`. The rates and `max_log_bytes` are scaled down.
+#[test]
+#[should_panic(expected = "the move was aborted")]
+fn move_finishes_although_writes_exceed_the_rate_of_its_link() {
+    let mut target = None;
+    let mut scenario = Scenario::start(|setup| {
+        setup.config = SimulationConfig::new(&[5, 3], RTT_MS.into());
+        setup.config.moves.max_log_bytes = 8 << 20;
+        target = Some(setup.config.add_shard(REMOTE_NODES.to_vec()));
+    });
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.set_link_rate(node, Some(500_000)));
+    (0..10).for_each(|_| write_large_row(&mut scenario));
+    let task =
+        scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target.unwrap()));
+    // 1 MB/s, of which the source may refuse a part.
+    for _ in 0..300 {
+        let value = Value::Bytes(vec![0; 100_000].into());
+        let operation = scenario
+            .build_commit(Vec::new(), vec![Mutation::Set { key: key!["large"], value, expiry: None }]);
+        scenario.send_operation(SPARE, &operation, SECOND);
+        scenario.simulation.run_for(100 * MILLISECOND);
+    }
+    assert!(scenario.simulation.wait_for_task(task), "the move was aborted");
+}
+
 #[test]
 fn follower_does_not_forward_an_eventual_read_by_the_state_of_an_earlier_residence() {
     let ([follower, former_home, _], mut target) = (REMOTE_NODES, None);
