@@ -63,6 +63,7 @@ pub use forced_recovery::{ForcedRecovery, INSPECTION_MESSAGE, NodeProofKey};
 pub use kuroshio_gateway::{FORCE_RECOVERY_PATH, NODE_NONCE_HEADER, NODE_PROOF_HEADER};
 pub use kuroshio_replica::{MissingEvidence, OVERRIDE_LIFETIME};
 pub use log_output::{flush_before_exit, start_log_output};
+pub use memory::{must_release_memory, set_memory_limit};
 pub use server::run_node;
 pub use shutdown::listen_for_stop_signal;
 pub use status::*;

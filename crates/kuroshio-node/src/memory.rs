@@ -1,5 +1,6 @@
 //! The division of `memory_mib`, and the release of freed memory. `docs/reference/configuration.md` explains each share.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::activity::read_memory_bytes;
@@ -20,6 +21,20 @@ const RELEASE_PERCENT: usize = 75;
 /// The intervals between two measurements below half of `memory_mib`, and above it.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// `RELEASE_PERCENT` of the `memory_mib` of the node that this process runs.
+static RELEASE_THRESHOLD_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// Sets the resident memory that [`must_release_memory`] protects.
+pub fn set_memory_limit(total_bytes: usize) {
+    RELEASE_THRESHOLD_BYTES.store(total_bytes / 100 * RELEASE_PERCENT, Relaxed);
+}
+
+/// Returns whether freed memory must be released before `size_bytes` more become resident. A few large allocations can take a
+/// node beyond `memory_mib` between two measurements, so the allocator calls it before each.
+pub fn must_release_memory(size_bytes: usize) -> bool {
+    (read_memory_bytes() as usize).saturating_add(size_bytes) >= RELEASE_THRESHOLD_BYTES.load(Relaxed)
+}
 
 /// The bytes of each consumer. The remaining 1% are for the catalog, the links and fragmentation.
 #[derive(Debug, Clone, Copy)]
@@ -58,9 +73,10 @@ impl Node {
     /// Calls `release_freed_memory` while the resident memory is near `memory_mib`. The allocator keeps freed memory
     /// otherwise, so the resident memory would be the sum of the peaks of all sizes of allocations.
     pub(crate) async fn monitor_memory(&self, release_freed_memory: fn()) {
+        set_memory_limit(self.memory.total_bytes);
         loop {
             let used_percent = read_memory_bytes() as usize / (self.memory.total_bytes / 100);
-            if used_percent >= RELEASE_PERCENT {
+            if must_release_memory(0) {
                 self.background_pool
                     .spawn_blocking(release_freed_memory)
                     .await

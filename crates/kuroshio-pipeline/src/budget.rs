@@ -7,7 +7,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use kuroshio_budget::{ByteBudget, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
 use kuroshio_proto::{Authentication, Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
@@ -31,6 +31,7 @@ pub struct NodeBudget {
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
     results: Arc<ByteBudget>,
+    result_excess: OnceLock<(NodeId, Arc<ByteBudget>)>,
     copies: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ByteBudget>; 2],
@@ -58,6 +59,7 @@ impl NodeBudget {
             pipeline_count: AtomicUsize::new(0),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
+            result_excess: OnceLock::new(),
             copies: ByteBudget::new("the read replicas", max_cache_bytes / 8 * 7),
             expansions: std::array::from_fn(|_| {
                 ByteBudget::new("the expanded bundles of the leader's node", max_in_flight_bytes / 2)
@@ -72,6 +74,12 @@ impl NodeBudget {
     /// Returns the budget of the read results that the node is collecting or has not sent yet.
     pub fn get_result_budget(&self) -> &Arc<ByteBudget> {
         &self.results
+    }
+
+    /// Counts what results have beyond half of that budget in `excess_budget`. The gateway of `local_node` does so itself for
+    /// its own results, whose buffers it takes over. Only the first call has an effect.
+    pub fn share_result_excess(&self, local_node: NodeId, excess_budget: Arc<ByteBudget>) {
+        self.result_excess.get_or_init(|| (local_node, excess_budget));
     }
 
     /// Returns the budget of the rows of read replicas. They take their memory from the caches.
@@ -105,6 +113,13 @@ impl NodeBudget {
     pub fn build_result_limit(&self, requester: NodeId, max_result_bytes: Option<usize>) -> ResultLimit {
         ResultLimit {
             budget: self.results.clone(),
+            excess_budget: (self.result_excess.get())
+                .filter(|(local_node, _)| {
+                    *local_node != requester
+                        && max_result_bytes
+                            .is_none_or(|size_bytes| self.results.measure_buffer(size_bytes) < size_bytes)
+                })
+                .map(|(_, budget)| budget.clone()),
             requester,
             max_result_bytes: max_result_bytes.unwrap_or(usize::MAX),
         }

@@ -13,16 +13,29 @@ static ALLOCATOR: Allocator = Allocator;
 /// Up to this size, an allocation and a copy are faster than jemalloc's reallocation, which has no fast path.
 const MAX_COPIED_BYTES: usize = 4096;
 
+/// An allocation of this size rarely fits in a run of freed pages, so it adds to the resident memory.
+const LARGE_ALLOCATION_BYTES: usize = 8 << 20;
+
 struct Allocator;
+
+/// It allocates only small blocks itself.
+#[inline(always)]
+fn prepare_allocation(size_bytes: usize) {
+    if size_bytes >= LARGE_ALLOCATION_BYTES && kuroshio_node::must_release_memory(size_bytes) {
+        release_freed_memory();
+    }
+}
 
 // SAFETY: every block comes from `Jemalloc`, and returns to it with its layout.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        prepare_allocation(layout.size());
         // SAFETY: the caller's obligations are the same.
         unsafe { Jemalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        prepare_allocation(layout.size());
         // SAFETY: the caller's obligations are the same.
         unsafe { Jemalloc.alloc_zeroed(layout) }
     }
@@ -33,6 +46,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
+        prepare_allocation(new_bytes);
         // SAFETY: the caller guarantees that `block` has `layout`, and that `new_bytes` is valid with its alignment.
         unsafe {
             if layout.size() > MAX_COPIED_BYTES {
@@ -65,4 +79,23 @@ pub fn release_freed_memory() {
     // SAFETY: any thread may call this control, which reads and writes no value.
     let error_code = unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
     assert_eq!(error_code, 0, "jemalloc cannot purge its arena");
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    use kuroshio_node::{must_release_memory, set_memory_limit};
+
+    #[test]
+    fn large_allocation_near_the_limit_first_releases_freed_memory() {
+        // Every 16th block stays, so no run of freed pages holds the large one.
+        let mut blocks = black_box(Vec::from_iter((0..1200).map(|_| vec![1u8; 256 << 10])));
+        blocks = blocks.into_iter().step_by(16).collect();
+        set_memory_limit(400 << 20);
+        assert!(must_release_memory(0), "the freed blocks must still be resident");
+        let large_block = black_box(vec![1u8; 64 << 20]);
+        assert!(!must_release_memory(0));
+        drop((blocks, large_block));
+    }
 }
