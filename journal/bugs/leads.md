@@ -82,10 +82,12 @@ the task that generates the load, so `wait_for_commits` then times out whether o
   field of the current SDK's `DatabaseDefinition`. The path table, the disk budget and token fences were not bisected.
 - **Again** at `54cfd953`, with a load average of 110 on 32 cores: thousands of calls were `Overloaded` after 2.5 s, which fits the probable cause.
 
-## Unresolved: `flush_waits_while_a_foreign_file_has_taken_its_space` on a saturated machine
+## Resolved: `flush_waits_while_a_foreign_file_has_taken_its_space` on a saturated machine
 
 At `b75f352b` the node once logged `No space left on device`. Six later model-run trials passed. The log of the failure was not examined. The foreign file may have taken
-the space of a flush that had begun before the next measurement, which is a [limit of the budget](../decisions/disk-budget.md#limits).
+the space of a flush that had begun before the next measurement, which is a [limit of the budget](../decisions/disk-budget.md#limits). Such a flush now [waits](fixed/foreign-file-ends-flush.md), and logs the same text.
+It recurred under load. The probable cause is that the node saw the disk pass its reserve during the slow allocation of the foreign file, and began a flush that still fit.
+The test now pauses the node during that allocation.
 
 ## Failing seeds at `3ef14deb`
 

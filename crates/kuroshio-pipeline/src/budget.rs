@@ -77,7 +77,7 @@ impl NodeBudget {
     }
 
     /// Counts what results have beyond half of that budget in `excess_budget`. The gateway of `local_node` does so itself for
-    /// its own results, whose buffers it takes over. Only the first call has an effect.
+    /// its own results, whose buffers it takes over. The excess takes its memory from the caches. Only the first call has an effect.
     pub fn share_result_excess(&self, local_node: NodeId, excess_budget: Arc<ByteBudget>) {
         self.result_excess.get_or_init(|| (local_node, excess_budget));
     }
@@ -220,7 +220,9 @@ impl BudgetShare {
 
     /// Returns whether the node's caches are full and this pipeline holds more than an equal part.
     pub fn must_shrink_cache(&self) -> bool {
-        let max_bytes = self.node.max_cache_bytes.saturating_sub(self.node.copies.get_reserved_bytes());
+        let excess_bytes = self.node.result_excess.get().map_or(0, |(_, budget)| budget.get_reserved_bytes());
+        let max_bytes =
+            self.node.max_cache_bytes.saturating_sub(self.node.copies.get_reserved_bytes() + excess_bytes);
         self.cache.get_node_bytes(&self.node.cache_bytes) > max_bytes
             && self.cache.own_bytes > max_bytes / self.node.pipeline_count.load(Relaxed)
     }

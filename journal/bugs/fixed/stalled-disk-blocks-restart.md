@@ -11,4 +11,4 @@
 - **Tests.** `node_with_a_stalled_disk_leaves_its_idle_shards_too_and_is_replaced`,
   `graceful_restart_immediately_after_a_disk_stalled_needs_no_operator`.
 - **Cost.** A graceful stop takes one more heartbeat interval, and 3 s more beside a stalled disk.
-- **Limit.** A node without any write does not notice a stall, so a crash of another voter is then a simultaneous second failure.
+- **Limit.** A node without any write did not notice a stall, until [a later fix](idle-node-hides-stalled-disk.md).

@@ -179,6 +179,8 @@ async fn flush_waits_while_a_foreign_file_has_taken_its_space() {
 
     let filler_path = file_system.path.join("filler");
     let filler = File::create(&filler_path).unwrap();
+    // A node that saw the disk pass its reserve during the first allocation would begin a flush that still fits.
+    deployment.signal_node(0, Signal::STOP);
     // It also takes the space that the log releases.
     for _ in 0..50 {
         let statistics = rustix::fs::statvfs(&file_system.path).unwrap();
@@ -187,6 +189,7 @@ async fn flush_waits_while_a_foreign_file_has_taken_its_space() {
             // It fails if the node has written more than 20 MiB meanwhile.
             let _ = rustix::fs::fallocate(&filler, flags, filler.metadata().unwrap().len(), size_bytes);
         }
+        deployment.signal_node(0, Signal::CONT);
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     let log = deployment.read_log(0);

@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::common::{TestCluster, expect_commit};
+use crate::common::{TestCluster, expect_commit, wait_until};
 
 const MEMORY_MIB: u64 = 512;
 const DATABASE_COUNT: usize = 12;
@@ -93,6 +93,32 @@ async fn large_scans_and_unread_responses_stay_inside_memory_mib() {
     assert!(count_responses(200) > 0 && count_responses(429) > 0);
     expect_commit(databases[0].commit(BundleBuilder::new().set_value(key!["small"], 1)).await);
     assert_peak_memory(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_holds_one_largest_result_as_a_gateway_and_a_replica() {
+    let cluster = start_cluster().await;
+    let nodes = &cluster.file.nodes;
+    let database = cluster.create_database("rows", &nodes[0].region).await;
+    expect_commit(database.commit(BundleBuilder::new().set_value(key![0], vec![7; 250_000])).await);
+    let send_read = async |index: usize| {
+        let url = format!("{}/v1/databases/rows/read", nodes[index % nodes.len()].url);
+        let request = cluster.http.post(url).bearer_auth(&cluster.file.admin_token);
+        request.json(&json!({"keys": vec![[0]; 315]})).send().await.unwrap()
+    };
+    let leader_index = wait_until("the leader refuses a second result", async || {
+        let (_, description) = cluster.send_request(&nodes[0].name, "GET", "/v1/databases/rows", None).await;
+        let leader_index = nodes.iter().position(|node| description["leader"] == node.name)?;
+        let (unread_response, response) = (send_read(leader_index).await, send_read(leader_index + 1).await);
+        let is_refused = unread_response.status() == 200
+            && response.status() == 429
+            && response.text().await.unwrap().contains("the largest read results of the node");
+        is_refused.then_some(leader_index)
+    })
+    .await;
+    for index in [leader_index + 1, leader_index] {
+        wait_until("the result is released", async || send_read(index).await.status() == 200).await;
+    }
 }
 
 /// Each database has its own value size, and many threads of the job pool read them, so that an allocator with pages per

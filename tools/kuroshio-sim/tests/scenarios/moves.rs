@@ -456,14 +456,15 @@ fn move_that_fits_above_the_disk_reserve_of_its_target_finishes() {
 /// An open bug: see `journal/bugs/open/move-is-aborted.md`. The rates and `max_log_bytes` are scaled down.
 #[test]
 #[should_panic(expected = "the move was aborted")]
-fn move_finishes_although_writes_exceed_the_rate_of_its_link() {
+fn move_finishes_although_writes_exceed_the_rate_of_its_transfer() {
     let mut target = None;
     let mut scenario = Scenario::start(|setup| {
         setup.config = SimulationConfig::new(&[5, 3], RTT_MS.into());
         setup.config.moves.max_log_bytes = 8 << 20;
         target = Some(setup.config.add_shard(REMOTE_NODES.to_vec()));
     });
-    [A, B, C].into_iter().for_each(|node| scenario.simulation.set_link_rate(node, Some(500_000)));
+    // The replication of the target limits the transfer.
+    REMOTE_NODES.into_iter().for_each(|node| scenario.simulation.set_link_rate(node, Some(400_000)));
     (0..10).for_each(|_| write_large_row(&mut scenario));
     let task =
         scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target.unwrap()));
