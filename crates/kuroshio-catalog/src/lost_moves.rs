@@ -191,10 +191,39 @@ impl Catalog {
         }
     }
 
+    /// Returns those of `held_databases` that the catalog routes to another shard, or is moving. The target of an unfinished
+    /// move may be active. The result includes every change that was committed before the call.
+    pub async fn fetch_foreign_routes(
+        &self,
+        held_databases: &[(ShardId, Vec<DatabaseId>)],
+    ) -> Result<BTreeSet<(DatabaseId, ShardId)>, Unknown> {
+        self.wait_for_copy(self.verify_history().await?).await?;
+        let mut foreign_routes = BTreeSet::new();
+        self.visit_held_databases(held_databases, |record, shard| {
+            if shard != record.route.shard || record.move_target.is_some() {
+                foreign_routes.insert((record.route.database, shard));
+            }
+        });
+        Ok(foreign_routes)
+    }
+
     /// Returns the tenants' databases for which this node's copy has no record.
     fn find_stray_copies(
         &self,
         held_databases: &[(ShardId, Vec<DatabaseId>)],
+    ) -> BTreeSet<(DatabaseId, ShardId)> {
+        self.visit_held_databases(held_databases, |record, shard| {
+            if shard != record.route.shard {
+                self.stray_copies.add_copy(&record.name, shard);
+            }
+        })
+    }
+
+    /// Calls `visit` with the record and the shard of each of `held_databases`. Returns the tenants' ones without a record.
+    fn visit_held_databases(
+        &self,
+        held_databases: &[(ShardId, Vec<DatabaseId>)],
+        mut visit: impl FnMut(&DatabaseRecord, ShardId),
     ) -> BTreeSet<(DatabaseId, ShardId)> {
         let mut shards = HashMap::<DatabaseId, Vec<ShardId>>::new();
         for (shard, ids) in held_databases {
@@ -203,9 +232,7 @@ impl Catalog {
         if !shards.is_empty() {
             self.visit_databases(|record| {
                 let holders = shards.remove(&record.route.database).into_iter().flatten();
-                holders
-                    .filter(|&shard| shard != record.route.shard)
-                    .for_each(|shard| self.stray_copies.add_copy(&record.name, shard));
+                holders.for_each(|shard| visit(record, shard));
             });
         }
         let unlisted = shards.into_iter().filter(|(id, _)| !id.is_system());

@@ -34,7 +34,7 @@ pub struct TopologyView {
     pub freshness: Freshness,
     /// The shards of the specification. Their records are stable before they have had a leader.
     pub initial_shards: Arc<BTreeSet<ShardId>>,
-    /// Whether the host runs the placement, which writes and reads the remote watermarks.
+    /// Whether the host runs the placement, which writes and reads the remote watermarks, and confirms routes.
     pub has_remote_watermarks: bool,
 }
 
@@ -99,6 +99,7 @@ impl TopologyView {
                 false => self.topology.list_replica_peers(ShardId::CATALOG, None),
             },
             drops_peer_requests: !is_catalog && !self.is_from_catalog,
+            has_route_confirmation: self.has_remote_watermarks,
             cluster_version: self.topology.cluster_version.active,
         }
     }

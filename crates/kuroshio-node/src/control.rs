@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::{self, BoxFuture};
 use kuroshio_core::{ShardInput, TopologyView};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, EntryPosition, NodeId, RegionId, ShardId};
+use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
 
 use crate::node::Node;
@@ -102,6 +102,25 @@ impl PlacementHost for Node {
         let (call, result) = ShardInput::from_query(move |replica| replica.verify_remote_watermark(position));
         self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
         Box::pin(async { result.await.unwrap_or(false) })
+    }
+
+    fn list_unconfirmed_routes(&self) -> BoxFuture<'_, Vec<(ShardId, Vec<DatabaseId>)>> {
+        let reports = self.core.list_shard_reports().into_iter();
+        let queries = reports.filter(|(_, report)| report.status.has_unconfirmed_routes).map(|(shard, _)| {
+            let (call, result) =
+                ShardInput::from_query(|replica| replica.iter_unconfirmed_routes().collect());
+            self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
+            async move {
+                let ids = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, result).await.ok().and_then(Result::ok);
+                (shard, ids.unwrap_or_default())
+            }
+        });
+        Box::pin(future::join_all(queries))
+    }
+
+    fn confirm_routes(&self, shard: ShardId, results: Vec<(DatabaseId, bool)>) {
+        let call = ShardInput::from_call(move |replica, _| replica.confirm_routes(&results));
+        self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

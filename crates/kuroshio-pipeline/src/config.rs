@@ -7,6 +7,8 @@ use kuroshio_proto::ProtocolVersion;
 pub struct PipelineConfig {
     /// A version that every node supports. It gates each later message and format than [`ProtocolVersion::FIRST`].
     pub cluster_version: ProtocolVersion,
+    /// Whether the host calls [`Pipeline::confirm_routes`](crate::Pipeline::confirm_routes). One without a catalog does not.
+    pub has_route_confirmation: bool,
     /// Whether a database evaluates a batch before its previous batch is durable. Without speculation a
     /// bundle waits for up to two commit latencies; turn it off only to measure that.
     pub speculation: bool,
@@ -38,6 +40,7 @@ impl Default for PipelineConfig {
     fn default() -> Self {
         Self {
             cluster_version: ProtocolVersion::FIRST,
+            has_route_confirmation: false,
             speculation: true,
             max_batch_bundle_count: 1024,
             max_entry_bytes: 1 << 20,

@@ -18,6 +18,7 @@ use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
+use crate::route_confirmation::RouteConfirmations;
 use crate::work::WorkMeter;
 use crate::writer::Writer;
 use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
@@ -69,6 +70,7 @@ pub(crate) struct Context {
     /// The jobs that are ready or running.
     pub unfinished_job_count: usize,
     pub move_assignments: Vec<MoveAssignment>,
+    pub routes: RouteConfirmations,
     /// The databases in which a move, a read, evaluation or expiry continues only after their batches are applied.
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,
     pub memory_waiters: MemoryWaiters,

@@ -53,6 +53,7 @@ mod request_export;
 mod requests;
 mod resolved_batch;
 mod result_meter;
+mod route_confirmation;
 mod sequencer;
 mod state_reader;
 #[cfg(test)]

@@ -112,6 +112,7 @@ impl Pipeline {
             ready_jobs: VecDeque::new(),
             unfinished_job_count: 0,
             move_assignments: Vec::new(),
+            routes: Default::default(),
             databases_awaiting_apply: BTreeSet::new(),
             memory_waiters: MemoryWaiters::new(Waker::noop().clone()),
             metrics: PipelineMetrics::default(),
@@ -392,6 +393,21 @@ impl Pipeline {
     /// Returns the unfinished moves that the host must drive. Each is returned once per epoch.
     pub fn take_move_assignments(&mut self) -> Vec<MoveAssignment> {
         std::mem::take(&mut self.context.move_assignments)
+    }
+
+    /// Returns the databases that wait for [`Self::confirm_routes`], because the shard has lost commits.
+    pub fn get_unconfirmed_routes(&self) -> &BTreeSet<DatabaseId> {
+        &self.context.routes.requested
+    }
+
+    /// Takes, for each database, whether the catalog routes it to this shard. The others ask again at their next request.
+    pub fn confirm_routes(&mut self, results: &[(DatabaseId, bool)]) {
+        for &(id, is_confirmed) in results {
+            if self.context.routes.requested.remove(&id) && is_confirmed {
+                self.context.routes.confirmed.insert(id);
+                self.wake_database(id);
+            }
+        }
     }
 
     /// Returns whether work waits for an apply, so that the host should apply committed entries without delay.

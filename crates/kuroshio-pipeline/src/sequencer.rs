@@ -115,6 +115,8 @@ pub(crate) enum Refusal {
     DisputedClocks,
     /// The copy on this shard may have other commits.
     DivergedCopy(ShardId),
+    /// See [`Header::has_unconfirmed_route`].
+    UnconfirmedRoute,
     /// The request does not belong to the load of the settings.
     LoadMismatch {
         is_loading: bool,
@@ -279,7 +281,13 @@ impl Sequencer {
             && self.header.state != DatabaseState::Absent
             && !database.is_system()
         {
+            self.header.has_unconfirmed_route = context.is_route_unconfirmed(database, &self.header)
+                && !context.poll_route_confirmation(database);
             return Some(self.skip_lost_sequences(loss_count));
+        }
+        if self.header.has_unconfirmed_route && context.poll_route_confirmation(database) {
+            self.header.has_unconfirmed_route = false;
+            return Some(SequencedBatch { header: self.header.clone(), ..SequencedBatch::default() });
         }
         if self.queue.is_empty() {
             return None;

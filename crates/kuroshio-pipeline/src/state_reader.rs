@@ -24,7 +24,7 @@ use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
 const FEED_BYTES_PER_READ: usize = 1024;
 
 fn is_readable(header: &Header) -> bool {
-    header.is_active() && header.conflicting_shard.is_none()
+    header.is_active() && header.conflicting_shard.is_none() && !header.has_unconfirmed_route
 }
 
 /// Returns whether the state of `header` can serve `request`, provided that it is fresh enough.
@@ -136,6 +136,7 @@ pub enum ReadProgress {
 pub struct SnapshotRead {
     kind: ReadKind,
     max_revision: Option<u64>,
+    min_loss_count: u64,
 }
 
 enum ReadKind {
@@ -153,7 +154,7 @@ struct RowRead {
 impl From<ReadRequest> for SnapshotRead {
     fn from(request: ReadRequest) -> Self {
         let read = RowRead { request, current_time_ms: None, suspended: None };
-        Self { kind: ReadKind::Rows(read), max_revision: None }
+        Self { kind: ReadKind::Rows(read), max_revision: None, min_loss_count: 0 }
     }
 }
 
@@ -165,7 +166,14 @@ impl SnapshotRead {
             Operation::Changes(request) => ReadKind::Feed { request, unapplied: None },
             _ => return None,
         };
-        Some(Self { kind, max_revision })
+        Some(Self { kind, max_revision, min_loss_count: 0 })
+    }
+
+    /// Leaves the read to the leader if `database` has had no batch since the last accepted loss of commits up to `term`.
+    pub fn require_current_history(&mut self, database: DatabaseId, term: u64) {
+        if !database.is_system() {
+            self.min_loss_count = term / kuroshio_proto::TERMS_PER_ACCEPTED_LOSS;
+        }
     }
 
     /// Returns whether this is a feed request.
@@ -229,7 +237,9 @@ impl SnapshotRead {
     ) -> Result<ReadProgress, ReadError> {
         let mode = if allowed_read_count.is_some() { ReadMode::CachedOnly } else { ReadMode::Blocking };
         let (view, descriptor) = view.load_state(mode)?;
-        if self.max_revision.is_some_and(|max_revision| descriptor.header.revision > max_revision) {
+        if self.max_revision.is_some_and(|max_revision| descriptor.header.revision > max_revision)
+            || descriptor.header.loss_count < self.min_loss_count
+        {
             return Ok(ReadProgress::NeedsLeader);
         }
         match &mut self.kind {

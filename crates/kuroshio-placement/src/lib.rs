@@ -15,6 +15,7 @@ mod liveness;
 mod planner;
 mod remote_watermarks;
 mod report;
+mod route_confirmation;
 mod shard_ids;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -178,6 +179,12 @@ pub trait PlacementHost: Send + Sync {
 
     /// Returns whether the node leads `shard`, and has found no loss of commits in the remote watermark `position`.
     fn verify_remote_watermark(&self, shard: ShardId, position: EntryPosition) -> BoxFuture<'_, bool>;
+
+    /// Returns the led shards that have lost commits, each with the databases that wait for [`Self::confirm_routes`].
+    fn list_unconfirmed_routes(&self) -> BoxFuture<'_, Vec<(ShardId, Vec<DatabaseId>)>>;
+
+    /// Tells the leader of `shard`, for each database, whether the catalog routes it there.
+    fn confirm_routes(&self, shard: ShardId, results: Vec<(DatabaseId, bool)>);
 }
 
 /// What the tasks of placement share.
@@ -203,7 +210,8 @@ pub async fn run_placement(
     let control = future::join(placement.run_control_shard_founding(), placement.run_controller());
     let is_leader = |shard| placement.host.is_shard_leader(shard);
     let list_databases = |shard| placement.sampled_databases.lock().get(&shard).cloned();
-    let comparison = future::join(
+    let comparison = future::join3(
+        placement.run_route_confirmation(),
         catalog.run_shard_comparison(is_leader),
         catalog.run_copy_reconciliation(is_leader, list_databases),
     );

@@ -103,6 +103,8 @@ pub struct CatalogView {
     pub awaited_catalog_nodes: Vec<NodeId>,
     /// Whether the host drops the requests of other nodes for this shard, because it has no copy.
     pub drops_peer_requests: bool,
+    /// Whether the host calls [`Replica::confirm_routes`](crate::Replica::confirm_routes).
+    pub has_route_confirmation: bool,
     /// A version that every node supports. An old copy has a lower one than the catalog.
     pub cluster_version: ProtocolVersion,
 }

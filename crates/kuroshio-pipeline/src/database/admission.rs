@@ -34,6 +34,7 @@ use crate::gate::{
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
 use crate::requests::{Request, RequestIndex, WaiterKind, discard_deleted_record, hide_deleted_record};
+use crate::route_confirmation::encode_unconfirmed_route;
 use crate::sequencer::{Input, Refusal};
 
 impl Database {
@@ -335,6 +336,7 @@ impl Database {
                 ),
             ),
             Refusal::DivergedCopy(shard) => encode_diverged_copy(shard),
+            Refusal::UnconfirmedRoute => encode_unconfirmed_route(context.shard),
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::SubstituteBundle => encode_unknown(
                 UnknownReason::Conflict,

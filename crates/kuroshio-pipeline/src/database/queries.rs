@@ -20,6 +20,7 @@ use crate::gate::{
 use crate::job::Task;
 use crate::read::ReadAttempt;
 use crate::requests::WaiterKind;
+use crate::route_confirmation::encode_unconfirmed_route;
 use crate::sequencer::Input;
 use crate::state_reader::{FeedBounds, can_serve_read};
 use crate::work::OPERATION_NS;
@@ -138,6 +139,17 @@ impl Database {
     ) -> Result<(), StorageError> {
         context.work.charge_work(OPERATION_NS);
         let header = &self.committed.header;
+        if let QueryKind::Read { .. }
+        | QueryKind::ReadIndex { .. }
+        | QueryKind::Changes { .. }
+        | QueryKind::Lookup(..) = query.kind
+            && let Some(refusal) = header.conflicting_shard.map(encode_diverged_copy).or_else(|| {
+                context.is_route_unconfirmed(self.id, header).then(|| encode_unconfirmed_route(context.shard))
+            })
+        {
+            self.answer_query(query, refusal, context);
+            return Ok(());
+        }
         match &query.kind {
             QueryKind::Read { request, .. }
                 if query.is_ready_read(header.sequence) && can_serve_read(header, request) =>
@@ -161,17 +173,6 @@ impl Database {
             QueryKind::Changes { request, .. } => request.min_revision,
             _ => 0,
         });
-        if let (
-            Some(shard),
-            QueryKind::Read { .. }
-            | QueryKind::ReadIndex { .. }
-            | QueryKind::Changes { .. }
-            | QueryKind::Lookup(..),
-        ) = (header.conflicting_shard, &query.kind)
-        {
-            self.answer_query(query, encode_diverged_copy(shard), context);
-            return Ok(());
-        }
         let reply = match &mut query.kind {
             QueryKind::Read { request, .. }
                 if is_active && !request.is_permitted_during(header.settings.load_id) =>

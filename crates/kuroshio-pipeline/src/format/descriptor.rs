@@ -71,6 +71,10 @@ pub(crate) struct Header {
     /// See [`CopyStatus::last_deletion`]. It is in the optional end of the descriptor.
     #[serde(skip)]
     pub last_deletion: Option<LastDeletion>,
+    /// Whether the database refuses requests until the catalog has confirmed its route (`route_confirmation`). It is the
+    /// last byte of the descriptor, which is omitted if it is `false`.
+    #[serde(skip)]
+    pub has_unconfirmed_route: bool,
 }
 
 impl Header {
@@ -264,13 +268,17 @@ impl Descriptor {
 
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         let (lineage, export_history) = (&self.header.lineage, &self.contents.export_history);
-        if *lineage == Lineage::default() && export_history.is_empty() {
+        let has_unconfirmed_route = self.header.has_unconfirmed_route;
+        if *lineage == Lineage::default() && export_history.is_empty() && !has_unconfirmed_route {
             codec::encode_into(&(ANONYMOUS_VERSION, self), output);
         } else {
             codec::encode_into(&(DESCRIPTOR_VERSION, self, lineage, export_history), output);
             let optional_fields = (&self.header.last_deletion, &self.contents.source_descriptor);
-            if optional_fields != (&None, &None) {
+            if optional_fields != (&None, &None) || has_unconfirmed_route {
                 codec::encode_into(&optional_fields, output);
+            }
+            if has_unconfirmed_route {
+                codec::encode_into(&has_unconfirmed_route, output);
             }
         }
     }
@@ -285,6 +293,7 @@ impl Descriptor {
                     (descriptor.header.last_deletion, descriptor.contents.source_descriptor) =
                         reader.read_value()?;
                 }
+                descriptor.header.has_unconfirmed_route = !reader.0.is_empty() && reader.read_value()?;
                 Ok(descriptor)
             }
             ANONYMOUS_VERSION => reader.read_value(),

@@ -40,6 +40,13 @@ impl Sequencer {
         if is_first_revision(revision) {
             self.header.loss_count = cut.context.get_loss_count();
         }
+        // The catalog sends a creation only to the shard of its record.
+        if !self.header.is_active()
+            && settings.is_some()
+            && self.header.loss_count < cut.context.get_loss_count()
+        {
+            cut.context.routes.confirmed.insert(cut.database);
+        }
         let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
         batch.final_effect = self.change_state(revision, settings, batch.time, epoch_id);
         if cut.database == DatabaseId::CATALOG && min_sequence > self.header.sequence {
@@ -130,6 +137,7 @@ impl Sequencer {
             None if was_active => {
                 self.issue_versionstamp(time.commit_ms, epoch_id);
                 (self.is_paused, self.header.conflicting_shard) = (true, None);
+                self.header.has_unconfirmed_route = false;
                 self.header.last_deletion = Some(LastDeletion { revision, time_ms: time.commit_ms });
                 FinalEffect::Deletion
             }

@@ -56,6 +56,9 @@ impl Sequencer {
         if let Some(shard) = self.header.conflicting_shard {
             return Err(Refusal::DivergedCopy(shard));
         }
+        if self.header.has_unconfirmed_route {
+            return Err(Refusal::UnconfirmedRoute);
+        }
         if self.expire_request_id(&request.id, cut.context.quorum_time.estimate_ms) {
             cut.batch.outputs.push(GatedOutput::Expired(index));
             return Ok(CutStep::Continue);

@@ -106,6 +106,7 @@ impl Simulation {
         let config = PipelineConfig {
             slice_work_ns: [1_024_000, 1_024_000, 4000, 1][seed as usize % 4],
             cluster_version: kuroshio_proto::ProtocolVersion::LATEST,
+            has_route_confirmation: false,
             speculation: generator.random.random_bool(0.9),
             max_batch_bundle_count: generator.choose_value(&[1, 5, 1024]),
             max_entry_bytes: generator.choose_value(&[200, 5000, 1 << 20]),

@@ -110,8 +110,9 @@ impl Replica {
             && self.follower_reads.unanswered_count < MAX_READ_COUNT
             && let Ok(operation) = Operation::decode_request(&request.operation)
             && let max_result_bytes = operation.get_max_result_bytes()
-            && let Some(read) = SnapshotRead::from_operation(operation, request.max_revision)
+            && let Some(mut read) = SnapshotRead::from_operation(operation, request.max_revision)
         {
+            read.require_current_history(request.route.database, self.context.raft.term);
             let arrival_us = self.context.clock.now.monotonic_us;
             let queued = QueuedRead {
                 address,

@@ -60,6 +60,8 @@ pub struct ReplicaStatus {
     pub lacks_remote_watermark: bool,
     /// Whether the host must read the remote watermark for a recovery.
     pub needs_remote_watermark: bool,
+    /// On a leader, whether a database waits for the catalog's confirmation of its route.
+    pub has_unconfirmed_routes: bool,
     /// Whether an override has retired it, and no leader has confirmed that the shard has its commits.
     pub retains_overridden_data: bool,
     /// The nodes that may be the voters of another history. The host finds out whether they serve the shard.
@@ -223,6 +225,7 @@ impl Replica {
             missing_evidence: self.find_missing_evidence(),
             lacks_remote_watermark: self.lacks_remote_watermark(),
             needs_remote_watermark: self.role.is_recovering(),
+            has_unconfirmed_routes: self.iter_unconfirmed_routes().next().is_some(),
             retains_overridden_data: self.retains_overridden_data(),
             foreign_voters: self.list_foreign_voters(),
             lacks_vote: !self.context.is_voter(),

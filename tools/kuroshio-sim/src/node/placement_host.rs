@@ -3,23 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, FutureExt};
+use futures::future::{BoxFuture, FutureExt, join_all};
 use kuroshio_core::ShardInput;
 use kuroshio_placement::{NodeSample, PlacementHost};
-use kuroshio_proto::{DiskId, EntryPosition, NodeId, RegionId, ShardId};
+use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
 use parking_lot::Mutex;
 
 use super::{ProcessId, ProcessInput};
 use crate::ClusterHandle;
 
-type ReplicaSummary = (Role, Option<EntryPosition>, bool);
+type ReplicaSummary = (Role, Option<EntryPosition>, bool, bool);
 
 pub(crate) struct SimulatedPlacementHost {
     pub process: ProcessId,
     pub disk: DiskId,
     pub handle: ClusterHandle,
-    /// The `role`, the `led_position` and `needs_remote_watermark` of each replica after its last turn.
+    /// The `role`, `led_position`, `needs_remote_watermark` and `has_unconfirmed_routes` of each replica after its last turn.
     pub replicas: Mutex<BTreeMap<ShardId, ReplicaSummary>>,
 }
 
@@ -42,7 +42,7 @@ impl PlacementHost for SimulatedPlacementHost {
         self.replicas
             .lock()
             .iter()
-            .filter_map(|(&shard, &(_, position, _))| Some((shard, position?)))
+            .filter_map(|(&shard, &(_, position, ..))| Some((shard, position?)))
             .collect()
     }
 
@@ -50,7 +50,7 @@ impl PlacementHost for SimulatedPlacementHost {
         let replicas = self.replicas.lock();
         replicas
             .iter()
-            .filter(|(_, (.., needs_watermark))| *needs_watermark)
+            .filter(|(_, (.., needs_watermark, _))| *needs_watermark)
             .map(|(&shard, _)| shard)
             .collect()
     }
@@ -71,6 +71,22 @@ impl PlacementHost for SimulatedPlacementHost {
         let (call, result) = ShardInput::from_query(move |replica| replica.verify_remote_watermark(position));
         self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
         Box::pin(async { result.await.unwrap_or(false) })
+    }
+
+    fn list_unconfirmed_routes(&self) -> BoxFuture<'_, Vec<(ShardId, Vec<DatabaseId>)>> {
+        let replicas = self.replicas.lock();
+        let queries = replicas.iter().filter(|(_, (.., has_routes))| *has_routes).map(|(&shard, _)| {
+            let (call, result) =
+                ShardInput::from_query(|replica| replica.iter_unconfirmed_routes().collect());
+            self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
+            result.map(move |ids| (shard, ids.unwrap_or_default()))
+        });
+        join_all(queries).boxed()
+    }
+
+    fn confirm_routes(&self, shard: ShardId, results: Vec<(DatabaseId, bool)>) {
+        let call = ShardInput::from_call(move |replica, _| replica.confirm_routes(&results));
+        self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

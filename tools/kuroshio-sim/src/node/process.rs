@@ -628,10 +628,15 @@ impl Process {
                 environment.draw_transition_fault(shard, self.id.node);
             }
         }
-        self.placement_host
-            .replicas
-            .lock()
-            .insert(shard, (host.status.role, host.status.led_position, host.status.needs_remote_watermark));
+        self.placement_host.replicas.lock().insert(
+            shard,
+            (
+                host.status.role,
+                host.status.led_position,
+                host.status.needs_remote_watermark,
+                host.status.has_unconfirmed_routes,
+            ),
+        );
         let deadline_us = host.shard_loop.get_next_deadline_us();
         let delay_us = self.convert_deadline(now, deadline_us);
         self.replicas.get_mut(&shard).expect("the replica has just run").set_timer(delay_us, environment);

@@ -8,7 +8,7 @@
 //! | May continue as a minority, because the operator accepts the loss of commits | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
-use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_proto::{DatabaseId, NodeId, TERMS_PER_ACCEPTED_LOSS};
 use rand::Rng;
 
 use super::Round;
@@ -70,9 +70,23 @@ impl Replica {
         self.rollback_guard.max_read_count = view.max_remote_read_count;
         self.rollback_guard.awaited_catalog_nodes = view.awaited_catalog_nodes;
         self.set_drops_peer_requests(view.drops_peer_requests);
+        self.context.config.pipeline.has_route_confirmation = view.has_route_confirmation;
         let cluster_version = &mut self.context.config.pipeline.cluster_version;
         *cluster_version = view.cluster_version.max(*cluster_version);
         self.context.outbox.cluster_version = *cluster_version;
+    }
+
+    /// Iterates over the databases that this leader refuses to serve after an accepted loss, until [`Self::confirm_routes`].
+    pub fn iter_unconfirmed_routes(&self) -> impl Iterator<Item = DatabaseId> {
+        let pipeline = self.role.as_leader().and_then(|leader| leader.get_pipeline());
+        pipeline.into_iter().flat_map(|pipeline| pipeline.get_unconfirmed_routes()).copied()
+    }
+
+    /// Takes, for each of those databases, whether the catalog routes it to this shard.
+    pub fn confirm_routes(&mut self, results: &[(DatabaseId, bool)]) {
+        if let Some(pipeline) = self.role.as_leader_mut().and_then(|leader| leader.get_pipeline_mut()) {
+            pipeline.confirm_routes(results);
+        }
     }
 
     /// Lets the replica continue although its log lacks committed entries. If it is elected, they are lost.

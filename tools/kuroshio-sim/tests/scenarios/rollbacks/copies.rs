@@ -30,8 +30,9 @@ fn reconcile_and_read_copies(disaster: &mut Disaster) -> Vec<Vec<usize>> {
 
 #[test]
 fn commit_to_the_resumed_source_of_a_finished_move_is_reported() {
-    for scope in [RollbackScope::DataDisk, RollbackScope::Directory] {
-        let mut disaster = start_disaster(SOURCE_LOSS, scope, Some(TARGET));
+    // After an override, the source commits only if the catalog has lost the move too.
+    for (scope, has_catalog) in [(RollbackScope::DataDisk, true), (RollbackScope::Directory, false)] {
+        let mut disaster = start_disaster(Loss { has_catalog, ..SOURCE_LOSS }, scope, Some(TARGET));
         disaster.create_filled_database();
         lose_move(&mut disaster);
         assert_eq!(disaster.commit_at_stale_route(SOURCE), Some(2));
@@ -168,12 +169,32 @@ fn one_history_has_the_commits_to_both_sides_of_a_lost_move() {
     assert_eq!(reconcile_and_read_copies(&mut disaster).len(), 1, "no history has all commits");
 }
 
-/// An open bug: see `journal/bugs/open/both-sides-of-lost-move-commit.md`.
 #[test]
-#[should_panic(expected = "the catalog routes the database elsewhere")]
 fn overridden_source_refuses_commits_if_the_catalog_has_the_lost_move() {
     let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, Some(TARGET));
     disaster.create_filled_database();
     lose_move(&mut disaster);
     assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the catalog routes the database elsewhere");
+    disaster.simulation.cut_power(SOURCE);
+    disaster.simulation.start_node(SOURCE);
+    disaster.run_operator(8 * SECOND);
+    assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the refusal has ended with a restart");
+    assert_eq!(reconcile_and_read_copies(&mut disaster), [[0, 1]]);
+    disaster.require_usable_name();
+}
+
+#[test]
+fn overridden_shard_serves_only_after_it_has_reached_the_catalog_once() {
+    let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, Some(SOURCE));
+    disaster.create_filled_database();
+    disaster.lose_operations(async |gateway| {
+        gateway.try_commit().await.unwrap();
+        gateway.handle.sleep_for(3 * SECOND).await;
+    });
+    disaster.resume_from_images();
+    assert_eq!(disaster.commit_at_stale_route(SOURCE), None);
+    disaster.simulation.heal_network();
+    disaster.run_operator(15 * SECOND);
+    disaster.simulation.partition_nodes(&[SOURCE], LinkFault::Drop);
+    assert!(disaster.commit_at_stale_route(SOURCE).is_some());
 }
