@@ -217,3 +217,31 @@ fn versionstamp_of_an_unnoticed_loss_fails_its_check_in_an_epoch_with_the_same_i
     let checks = vec![Check::Versionstamp { key: key!["gold"], expected }];
     assert_eq!(commit_bundle(&mut resumed, checks, 3), None, "the lost versionstamp has passed");
 }
+
+#[test]
+fn database_refuses_reads_and_commits_after_a_loss_until_its_route_is_confirmed() {
+    let config = PipelineConfig {
+        cluster_version: ProtocolVersion::V8,
+        has_route_confirmation: true,
+        ..Default::default()
+    };
+    let mut host = start_host(config, DatabaseSettings::default());
+    accept_loss(&mut host);
+    for is_confirmed in [false, true] {
+        host.change_epoch(0);
+        let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add()] };
+        let commit = Operation::new_commit(host.generate_id(), bundle);
+        for operation in [Operation::Read(ReadRequest::default()), build_changes(GAP), commit] {
+            assert_eq!(
+                get_unknown_reason(&host.execute_operation(operation)),
+                Some(UnknownReason::Unavailable)
+            );
+        }
+        assert_eq!(*host.pipeline.get_unconfirmed_routes(), [DATABASE].into());
+        host.pipeline.confirm_routes(&[(DATABASE, is_confirmed)]);
+        host.advance_pipeline();
+        host.run_until_idle();
+    }
+    host.change_epoch(0);
+    assert_eq!(commit_addition(&mut host, DATABASE), GAP + 1);
+}

@@ -30,9 +30,9 @@ fn reconcile_and_read_copies(disaster: &mut Disaster) -> Vec<Vec<usize>> {
 
 #[test]
 fn commit_to_the_resumed_source_of_a_finished_move_is_reported() {
-    // After an override, the source commits only if the catalog has lost the move too.
-    for (scope, has_catalog) in [(RollbackScope::DataDisk, true), (RollbackScope::Directory, false)] {
-        let mut disaster = start_disaster(Loss { has_catalog, ..SOURCE_LOSS }, scope, Some(TARGET));
+    for scope in [RollbackScope::DataDisk, RollbackScope::Directory] {
+        // An overridden source commits only if the catalog has lost the move too.
+        let mut disaster = start_disaster(Loss { has_catalog: true, ..SOURCE_LOSS }, scope, Some(TARGET));
         disaster.create_filled_database();
         lose_move(&mut disaster);
         assert_eq!(disaster.commit_at_stale_route(SOURCE), Some(2));
@@ -171,16 +171,18 @@ fn one_history_has_the_commits_to_both_sides_of_a_lost_move() {
 
 #[test]
 fn overridden_source_refuses_commits_if_the_catalog_has_the_lost_move() {
-    let mut disaster = start_disaster(SOURCE_LOSS, RollbackScope::DataDisk, Some(TARGET));
-    disaster.create_filled_database();
-    lose_move(&mut disaster);
-    assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the catalog routes the database elsewhere");
-    disaster.simulation.cut_power(SOURCE);
-    disaster.simulation.start_node(SOURCE);
-    disaster.run_operator(8 * SECOND);
-    assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the refusal has ended with a restart");
-    assert_eq!(reconcile_and_read_copies(&mut disaster), [[0, 1]]);
-    disaster.require_usable_name();
+    for scope in [RollbackScope::DataDisk, RollbackScope::Directory] {
+        let mut disaster = start_disaster(SOURCE_LOSS, scope, Some(TARGET));
+        disaster.create_filled_database();
+        lose_move(&mut disaster);
+        assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the catalog routes the database elsewhere");
+        disaster.simulation.cut_power(SOURCE);
+        disaster.simulation.start_node(SOURCE);
+        disaster.run_operator(8 * SECOND);
+        assert_eq!(disaster.commit_at_stale_route(SOURCE), None, "the refusal has ended with a restart");
+        assert_eq!(reconcile_and_read_copies(&mut disaster), [[0, 1]]);
+        disaster.require_usable_name();
+    }
 }
 
 #[test]
