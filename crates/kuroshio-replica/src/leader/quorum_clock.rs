@@ -148,9 +148,15 @@ impl Leader {
     pub(super) fn narrow_round_bounds(&mut self, context: &Context, last_round: u64) {
         let (answered_round, now) = (self.find_answered_round(context), context.clock.now);
         let own_limit_ms = if now.state == ClockState::Disputed { 0 } else { now.get_later_time_ms() };
-        // Before version 8 no follower reports a dispute, so each may share the leader's.
-        let is_dispute_presumed = now.state == ClockState::Disputed
-            && context.config.pipeline.cluster_version < ProtocolVersion::V8;
+        // Before version 8 no follower reports a dispute. So each may share the leader's, and its pending step counts only as far
+        // as the leader's clocks have made it too.
+        let get_supported_limit_ms = |reading: ClockReading| match context.config.pipeline.cluster_version {
+            version if version >= ProtocolVersion::V8 => {
+                (!reading.is_disputed).then_some(reading.later_time_ms)
+            }
+            _ if now.state == ClockState::Disputed || reading.is_disputed => None,
+            _ => Some(reading.later_time_ms.min(reading.wall_ms.max(own_limit_ms))),
+        };
         let mut rounds = std::mem::take(&mut self.quorum_clock.rounds);
         let first_index =
             rounds.partition_point(|(bounds, _)| bounds.round <= self.quorum_clock.completed.round);
@@ -161,13 +167,8 @@ impl Leader {
                 |peer: &Peer| (peer.answered_round >= bounds.round).then_some(peer.answered_reading);
             bounds.confirmed_ms =
                 self.find_lower_bound_ms(context, now.wall_ms, |peer| Some(get_answer(peer)?.wall_ms));
-            bounds.supported_limit_ms = self.find_lower_bound_ms(context, own_limit_ms, |peer| {
-                Some(
-                    get_answer(peer)
-                        .filter(|reading| !reading.is_disputed && !is_dispute_presumed)?
-                        .later_time_ms,
-                )
-            });
+            bounds.supported_limit_ms = self
+                .find_lower_bound_ms(context, own_limit_ms, |peer| get_supported_limit_ms(get_answer(peer)?));
             let limit_ms = self.find_upper_bound_ms(context, started_at.get_later_time_ms(), |peer| {
                 Some(get_answer(peer)?.later_time_ms)
             });
