@@ -77,6 +77,10 @@ impl ReplicaReport {
         let suffix = if self.lacks_commits { ", and this node's disk lacks commits of it" } else { "" };
         match &self.leader {
             _ if self.is_ready => None,
+            None if self.retains_overridden_data => Some(format!(
+                "shard {shard} has no leader (local role: {role}), and this node keeps its data from before an override, which \
+                 may have commits that the shard lacks; if that lasts, save or erase this node's disk"
+            )),
             _ if self.missing_evidence == Some(MissingEvidence::Confirmation) => Some(format!(
                 "shard {shard} is {role}, and the other of its 2 voters has lost its replica; if this node runs on the disk \
                  that it last used, run `kuroshio force-recovery --confirm-current-disks`"
@@ -87,10 +91,6 @@ impl ReplicaReport {
             _ if !self.waiting_for.is_empty() => {
                 Some(format!("shard {shard} is {role} and waits for {}{suffix}", self.waiting_for.join(", ")))
             }
-            None if self.retains_overridden_data => Some(format!(
-                "shard {shard} has no leader (local role: {role}), and this node keeps its data from before an override, which \
-                 may have commits that the shard lacks; if that lasts, save or erase this node's disk"
-            )),
             None => Some(format!("shard {shard} has no leader (local role: {role}){suffix}")),
             Some(leader) => {
                 Some(format!("shard {shard} has not caught up with {leader} (local role: {role})"))

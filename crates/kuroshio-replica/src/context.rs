@@ -40,7 +40,9 @@ pub(crate) struct Context {
     /// See `CatalogView::requires_second_voter`.
     pub requires_second_voter: bool,
     /// See `Replica::set_conflicting_history`.
-    pub has_conflicting_history: bool,
+    pub is_conflict_reported: bool,
+    /// The age until which the query of another history's voter stops a leader (`recovery::retirement`).
+    pub conflict_end_us: u64,
     pub writes: WriteQueue,
     pub store: Store,
     pub detector: FailureDetector,
@@ -65,6 +67,11 @@ impl Context {
     /// Returns the position of the last committed entry of the log.
     pub fn get_commit_position(&self) -> EntryPosition {
         self.raft.store().get_position(self.raft.raft_log.committed).unwrap_or_default()
+    }
+
+    /// Returns whether separate voters have another history of this shard, so that a leader must refuse tenants.
+    pub fn has_conflicting_history(&self) -> bool {
+        self.is_conflict_reported || self.clock.age_us < self.conflict_end_us
     }
 
     pub fn is_voter(&self) -> bool {

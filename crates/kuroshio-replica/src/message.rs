@@ -130,6 +130,18 @@ pub(crate) enum Body {
         destination: NodeId,
         message: Bytes,
     },
+    /// Asks the leader of what may be another history whether it has the sender's `committed` entry. It needs cluster version 8.
+    RetirementQuery {
+        /// The sender's latest.
+        membership: Membership,
+        committed: EntryPosition,
+    },
+    /// Answers a `RetirementQuery` whose entry the leader has.
+    RetirementApproval {
+        /// The leader's committed one.
+        membership: Membership,
+        committed: EntryPosition,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -409,7 +421,9 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
                 && committed_position.term < MAX_NUMBER
                 && committed.iter().chain(pending).all(Membership::is_valid)
         }
-        Body::MembershipNotice { membership, .. } => membership.is_valid(),
+        Body::MembershipNotice { membership, .. }
+        | Body::RetirementQuery { membership, .. }
+        | Body::RetirementApproval { membership, .. } => membership.is_valid(),
         Body::AppendAccepted { .. }
         | Body::HeartbeatReply(_)
         | Body::HeartbeatRequest

@@ -149,7 +149,15 @@ impl Replica {
             }
             Body::HistoryQuery { generation, last } => self.handle_history_query(sender, generation, last),
             Body::HistoryConfirmation if is_addressed => self.context.history.overridden = None,
-            Body::HistoryConfirmation => {}
+            Body::RetirementQuery { membership, committed } => {
+                self.handle_retirement_query(sender, &membership, committed)
+            }
+            Body::RetirementApproval { membership, committed }
+                if header.recipient == self.context.raft.id =>
+            {
+                self.handle_retirement_approval(membership, committed)
+            }
+            Body::HistoryConfirmation | Body::RetirementApproval { .. } => {}
             Body::Heartbeat(heartbeat)
                 if !is_addressed
                     || self.check_recovery_overdue()

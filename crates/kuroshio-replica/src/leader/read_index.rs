@@ -55,7 +55,7 @@ impl Leader {
         }
         // A pipeline exists only once an entry of this term is committed.
         let fences = self.get_pipeline().and_then(|pipeline| pipeline.get_token_fences());
-        let fences = fences.filter(|_| !context.has_conflicting_history);
+        let fences = fences.filter(|_| !context.has_conflicting_history());
         let index = fences.map(|fences| ShardReadIndex {
             committed: context.get_commit_position(),
             current_time_ms,

@@ -22,6 +22,7 @@ mod lost_voters;
 mod overrides;
 mod relay;
 mod retained_data;
+mod retirement;
 mod rollback;
 mod survivor;
 
@@ -94,6 +95,8 @@ pub(super) struct Recovery {
     /// The highest term in which a message has shown that the other voters do not need a restarted quorum (`evidence`).
     running_term: u64,
     foreign_history: ForeignHistory,
+    /// The age until which the status reports that this voter has refused its retirement.
+    refusal_end_us: u64,
 }
 
 impl Replica {

@@ -129,7 +129,7 @@ impl Replica {
             Ok(Operation::Shard(operation)) => {
                 leader.handle_shard_operation(&mut self.context, address, operation)
             }
-            Ok(_) if self.context.has_conflicting_history && !route.database.is_system() => {
+            Ok(_) if self.context.has_conflicting_history() && !route.database.is_system() => {
                 let message =
                     format!("shard {} has 2 histories with separate voters, expected 1", route.shard);
                 self.context

@@ -211,7 +211,8 @@ impl Replica {
             membership: Membership::default(),
             failure_domains: Vec::new(),
             requires_second_voter: false,
-            has_conflicting_history: false,
+            is_conflict_reported: false,
+            conflict_end_us: 0,
             metrics: Default::default(),
             writes: Default::default(),
         };

@@ -62,7 +62,7 @@ pub struct ReplicaStatus {
     pub needs_remote_watermark: bool,
     /// On a leader, whether a database waits for the catalog's confirmation of its route.
     pub has_unconfirmed_routes: bool,
-    /// Whether an override has retired it, and no leader has confirmed that the shard has its commits.
+    /// Whether an override has retired it or would do so, and no leader has confirmed that the shard has its commits.
     pub retains_overridden_data: bool,
     /// The nodes that may be the voters of another history. The host finds out whether they serve the shard.
     pub foreign_voters: Vec<NodeId>,
@@ -226,7 +226,7 @@ impl Replica {
             lacks_remote_watermark: self.lacks_remote_watermark(),
             needs_remote_watermark: self.role.is_recovering(),
             has_unconfirmed_routes: self.iter_unconfirmed_routes().next().is_some(),
-            retains_overridden_data: self.retains_overridden_data(),
+            retains_overridden_data: self.retains_overridden_data() || self.is_refusing_retirement(),
             foreign_voters: self.list_foreign_voters(),
             lacks_vote: !self.context.is_voter(),
             lacks_second_voter: leader.is_some() && self.context.lacks_second_voter(),

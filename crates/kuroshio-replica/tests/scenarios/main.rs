@@ -16,5 +16,6 @@ mod random_faults;
 mod repeated_overrides;
 mod replication;
 mod restarts;
+mod retirements;
 mod saturation;
 mod separate_histories;

@@ -5,10 +5,10 @@ use kuroshio_replica::Role;
 use crate::cluster::*;
 
 /// The order of two generations depends on the seed.
-const SEEDS: std::ops::Range<u64> = 0..8;
+pub const SEEDS: std::ops::Range<u64> = 0..8;
 
 /// Returns a shard with 5 commits, whose three voters are stopped.
-fn build_stopped_shard(seed: u64) -> Cluster {
+pub fn build_stopped_shard(seed: u64) -> Cluster {
     let mut cluster = Cluster::start_with(seed, 3, 200, |_| {});
     cluster.commit_many(5);
     cluster.is_checking_history = false;
@@ -16,19 +16,19 @@ fn build_stopped_shard(seed: u64) -> Cluster {
     cluster
 }
 
-fn stop_nodes(cluster: &mut Cluster, indexes: &[usize]) {
+pub fn stop_nodes(cluster: &mut Cluster, indexes: &[usize]) {
     cluster.run_for(2 * SECOND);
     indexes.iter().for_each(|&index| cluster.kill_node(index));
 }
 
 /// Starts the nodes, and gives them time to exchange their memberships.
-fn start_nodes(cluster: &mut Cluster, indexes: &[usize]) {
+pub fn start_nodes(cluster: &mut Cluster, indexes: &[usize]) {
     indexes.iter().for_each(|&index| cluster.start_node(index));
     cluster.run_for(10 * SECOND);
 }
 
 /// Starts `survivor`, and makes it the sole voter.
-fn override_other_nodes(cluster: &mut Cluster, survivor: usize) {
+pub fn override_other_nodes(cluster: &mut Cluster, survivor: usize) {
     cluster.start_node(survivor);
     let absent = Vec::from_iter((0..cluster.nodes.len()).filter(|&index| index != survivor).map(get_node_id));
     cluster.call_replica(survivor, move |replica, now| replica.accept_data_loss(now, &absent));
@@ -37,7 +37,7 @@ fn override_other_nodes(cluster: &mut Cluster, survivor: usize) {
 
 /// Overrides on the first of `voters`, commits with both, and stops them. Their target also has `absent_node`.
 /// Returns the sequence number of the commit.
-fn build_history(cluster: &mut Cluster, revision: u64, voters: [usize; 2], absent_node: usize) -> u64 {
+pub fn build_history(cluster: &mut Cluster, revision: u64, voters: [usize; 2], absent_node: usize) -> u64 {
     override_other_nodes(cluster, voters[0]);
     cluster.erase_disk(voters[1]);
     cluster.start_node(voters[1]);

@@ -8,7 +8,7 @@ use crate::restarts::override_beside_a_live_quorum;
 
 /// Returns a partitioned shard in which the nodes 0 and 1 have 10 commits, and the nodes 2 and 3 have 5 of them and a
 /// further one. The latter have the `target`.
-fn build_two_histories(
+pub fn build_two_histories(
     partition_us: u64,
     target: &[usize],
     adjust_config: fn(&mut ReplicaConfig),
@@ -22,14 +22,14 @@ fn build_two_histories(
     cluster
 }
 
-fn find_leader_among(cluster: &Cluster, indexes: [usize; 2]) -> usize {
+pub fn find_leader_among(cluster: &Cluster, indexes: [usize; 2]) -> usize {
     indexes
         .into_iter()
         .find(|&index| cluster.get_status(index).role == Role::Leader)
         .expect("a side has no leader")
 }
 
-fn commit_on_node(cluster: &mut Cluster, index: usize) -> u64 {
+pub fn commit_on_node(cluster: &mut Cluster, index: usize) -> u64 {
     let token = cluster.send_commit(index);
     match decode_result(&cluster.wait_for_reply(token)) {
         Some(Ok(Response::Outcome(outcome))) => outcome.get_sequence(),
@@ -38,7 +38,7 @@ fn commit_on_node(cluster: &mut Cluster, index: usize) -> u64 {
 }
 
 #[track_caller]
-fn assert_both_histories(cluster: &Cluster) {
+pub fn assert_both_histories(cluster: &Cluster) {
     for (side, other_side) in [([0, 1], [2, 3]), ([2, 3], [0, 1])] {
         assert!(cluster.is_ready(&side), "a voter with acknowledged commits was retired");
         let mut foreign_voters = cluster.get_status(find_leader_among(cluster, side)).foreign_voters;
@@ -94,6 +94,8 @@ fn history_without_a_quorum_keeps_its_data() {
         cluster.run_for(10 * SECOND);
         let last_index = cluster.get_status(0).last_index;
         cluster.blocked_links.clear();
+        // Only a voter below cluster version 8 yields to a history that lacks its commits.
+        cluster.wait_until(|cluster| cluster.get_status(0).role == Role::Joining);
         // The later history first invites node 0, and then excludes it.
         for revision in 2..5 {
             enable_history_queries(&mut cluster, 0);

@@ -7,6 +7,7 @@
 //! A sole voter stays in the generation that it has left until it may acknowledge commits. So it retires no later generation,
 //! and no quorum that has made as many changes as it has, even if that runs a program which knows no generations.
 //! A member without a leader yields only to a descendant of its generation, because nothing orders separate overrides.
+//! From cluster version 8, a voter also needs the approval of that history's leader (`retirement`).
 //!
 //! | The other history has | Result |
 //! |---|---|
@@ -23,7 +24,7 @@ use crate::message::Body;
 const LEADERLESS_TIMEOUT_COUNT: u64 = 6;
 const NOTICE_INTERVAL_US: u64 = 1_000_000;
 /// The time without a notice after which the other history is forgotten.
-const FOREIGN_HISTORY_TIMEOUT_US: u64 = 10_000_000;
+pub(super) const FOREIGN_HISTORY_TIMEOUT_US: u64 = 10_000_000;
 
 /// The voters of another generation, with the ages of their last notice and of the next one to them.
 #[derive(Default)]
@@ -37,7 +38,7 @@ impl Replica {
     /// Takes the host's finding of whether separate voters serve this shard too. A leader then refuses the requests of
     /// tenants, and gives no read index.
     pub fn set_conflicting_history(&mut self, has_conflicting_history: bool) {
-        self.context.has_conflicting_history = has_conflicting_history;
+        self.context.is_conflict_reported = has_conflicting_history;
     }
 
     /// Returns whether this replica has completed its recovery as the sole voter. Only it can then write a later membership.
@@ -65,14 +66,20 @@ impl Replica {
 
     /// Returns whether a peer's committed `membership` is of a history to which this replica must not yield.
     pub(in crate::replica) fn reject_foreign_membership(&mut self, membership: &Membership) -> bool {
-        let (committed, latest) = (&self.context.history.committed, self.context.history.get_latest());
         let is_imposed = membership.lacks_second_voter(self.context.requires_second_voter);
         // The membership that begins a generation may be committed without this replica's knowledge.
-        let is_same_generation = membership.get_generation() == latest.get_generation();
-        if is_same_generation && !is_imposed {
-            return false;
+        let is_same_generation =
+            membership.get_generation() == self.context.history.get_latest().get_generation();
+        let (is_successor, has_live_quorum) =
+            (is_same_generation && !is_imposed, self.has_live_quorum(membership));
+        let awaits_approval = (is_successor || !has_live_quorum)
+            && self.request_retirement_approval(membership)
+            && membership.version > self.context.history.committed.version;
+        if awaits_approval || is_successor {
+            return awaits_approval;
         }
-        if !self.has_live_quorum(membership) {
+        if !has_live_quorum {
+            let (committed, latest) = (&self.context.history.committed, self.context.history.get_latest());
             let is_descendant =
                 membership.version > latest.version && latest.is_known_ancestor_of(membership);
             let is_unordered = !is_descendant && latest.find_member(self.context.raft.id).is_some();
@@ -82,9 +89,8 @@ impl Replica {
                 && membership.find_member(self.context.raft.id).is_none()
                 && self.recovery.latest_override.is_none();
         }
-        let foreign = &mut self.recovery.foreign_history;
-        (foreign.nodes, foreign.received_us) = (list_nodes(&membership.voters), self.context.clock.age_us);
-        if membership.version < committed.version {
+        self.record_foreign_voters(membership);
+        if membership.version < self.context.history.committed.version {
             return true;
         }
         if let Some(leader) = self.role.as_leader_mut() {
@@ -94,6 +100,11 @@ impl Replica {
             self.context.outbox.send_to_node(leader, self.context.raft.term, &notice);
         }
         true
+    }
+
+    pub(super) fn record_foreign_voters(&mut self, membership: &Membership) {
+        let foreign = &mut self.recovery.foreign_history;
+        (foreign.nodes, foreign.received_us) = (list_nodes(&membership.voters), self.context.clock.age_us);
     }
 
     /// Returns the nodes that may be the voters of another history.
@@ -108,6 +119,9 @@ impl Replica {
             for node in self.list_foreign_voters() {
                 self.recovery.foreign_history.next_notice_us = self.context.clock.age_us + NOTICE_INTERVAL_US;
                 self.context.send_membership_notice(node, false);
+                if self.context.clock.age_us < self.context.conflict_end_us {
+                    self.send_retirement_query(node);
+                }
             }
         }
     }
