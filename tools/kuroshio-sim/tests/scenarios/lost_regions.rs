@@ -175,6 +175,20 @@ fn sealed_source_of_a_lost_target_keeps_its_copy_until_the_finalization() {
     simulation.wait_until_placed();
 }
 
+/// An open bug: see `journal/bugs/open/retired-source-loses-target-before-finalization.md`.
+#[test]
+#[should_panic(expected = "the database is lost")]
+fn complete_target_outlasts_its_source_before_the_finalization() {
+    let mut simulation = start_move(DESTROYED, SURVIVING, ProtocolVersion::FIRST);
+    simulation.wait_until("the source is sealed", |simulation| has_step(simulation, RarePath::SourceSealed));
+    simulation.destroy_region(DESTROYED);
+    retire_and_get_home(&mut simulation);
+    simulation.upgrade_cluster();
+    simulation.run_for(60 * SECOND);
+    let record = simulation.get_catalog(A).unwrap().get_cached_database("game").unwrap();
+    assert_eq!(record.home_region, SURVIVING, "the database is lost");
+}
+
 #[test]
 fn source_keeps_the_database_of_a_lost_target_until_its_release() {
     let mut reclaimed_count = 0;

@@ -178,3 +178,21 @@ fn restarted_cluster_waits_for_peers_only_briefly() {
         simulation.run_for(5 * SECOND);
     }
 }
+
+/// An open bug: see `journal/bugs/open/former-voters-on-images-serve.md`.
+#[test]
+#[should_panic(expected = "former voters on images lead")]
+fn drained_nodes_on_images_do_not_resume_while_their_successors_are_unreachable() {
+    let mut simulation = start_managed_cluster(&[3]);
+    let topology = simulation.fetch_topology();
+    let images = take_images(&mut simulation, &[A, B, C]);
+    ZONES.into_iter().for_each(|zone| _ = simulation.join_node(EAST, zone));
+    for node in [A, B, C] {
+        simulation.change_membership(MembershipChange::DrainNode(topology.get_node_name(node))).unwrap();
+    }
+    simulation.wait_until_placed();
+    simulation.partition_nodes(&[A, B, C], LinkFault::Drop);
+    start_on_images(&mut simulation, images);
+    let shards = Vec::from_iter(topology.shards.keys().copied());
+    assert!(!has_founder_led(&mut simulation, &shards), "former voters on images lead");
+}

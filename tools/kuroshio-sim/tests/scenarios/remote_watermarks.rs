@@ -156,3 +156,16 @@ fn isolated_region_waits_for_the_other_only_after_the_restart_of_a_quorum() {
         assert!(simulation.run_until(timeout, is_ready), "{dead_count} dead, {restarted_count} restarted");
     }
 }
+
+/// An open bug: see `journal/bugs/open/images-resume-beside-silent-watermark.md`.
+#[test]
+#[should_panic(expected = "voters on images lead")]
+fn voters_on_images_do_not_resume_while_the_region_of_their_watermark_is_silent() {
+    let (mut simulation, shard) = (start_managed_cluster(&[3, 3]), ShardId::new(WEST, 2));
+    let images = stop_members(&mut simulation, shard);
+    simulation.partition_nodes(&images.each_ref().map(|(node, _)| *node), LinkFault::Drop);
+    simulation.roll_back_shards(images.into(), RollbackScope::Directory);
+    simulation.list_region_nodes(WEST).into_iter().for_each(|node| simulation.start_node(node));
+    let has_led = simulation.run_until(30 * SECOND, |simulation| simulation.find_leader(shard).is_some());
+    assert!(!has_led, "voters on images lead");
+}
