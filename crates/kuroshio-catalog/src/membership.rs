@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{
+    DiskId, InvalidRequest, NodeId, ProtocolVersion, RegionId, RequestError, Unknown, UnknownReason,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::{Author, commit_fenced_records};
@@ -16,16 +18,18 @@ use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::plan::REPLICA_COUNT;
 use crate::record::{Record, Table};
 use crate::retirement::plan_retirement;
-use crate::spec::{validate_new_rtts, validate_nodes, validate_regions};
+use crate::spec::{MAX_REGION_COUNT, validate_new_rtts, validate_nodes, validate_regions};
 use crate::topology::{group_by_zone, validate_zone_name};
 use crate::{
     Catalog, MIN_DOMAIN_COUNT, NodeRecord, NodeSpec, RegionSpec, ShardRecord, SpecError, Topology,
     get_control_shard,
 };
 
-/// The indexes from which a node's is drawn once the catalog has lost commits, which may have issued the next consecutive ones.
+/// The indexes from which a new node's is drawn, because an unnoticed loss of commits may have issued the next consecutive ones.
 /// Those above remain for earlier releases.
 const RANDOM_NODE_INDEXES: Range<u64> = 1 << 12..15 << 12;
+/// The ids that a new region skips for each loss of the catalog's commits.
+const REGION_IDS_PER_LOSS: u64 = 8;
 
 /// A node that joins a running cluster. See [`NodeSpec`] for the fields.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +127,12 @@ fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, 
     }
     regions.push(RegionSpec { name: name.clone(), rtt_ms: [rtt_ms, &[0.0][..]].concat() });
     validate_regions(&regions).and_then(|()| validate_new_rtts(region)).map_err(convert_spec_error)?;
-    Ok((0..).map(RegionId).zip(regions).map(|(id, region)| Record::Region(id, region)).collect())
+    let next_id = topology.regions.keys().last().map_or(0, |id| id.0 + 1);
+    if usize::from(next_id) >= MAX_REGION_COUNT {
+        return Err(build_conflict(format!("the cluster has used all of its {MAX_REGION_COUNT} region ids")));
+    }
+    let ids = topology.regions.keys().copied().chain([RegionId(next_id)]);
+    Ok(ids.zip(regions).map(|(id, region)| Record::Region(id, region)).collect())
 }
 
 fn iter_used_ids<'a>(
@@ -168,7 +177,7 @@ fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Rec
         return if is_repeat { Ok(Vec::new()) } else { Err(build_conflict(message)) };
     }
     let specs = topology.nodes.values().map(|node| &node.spec).chain([&spec]);
-    validate_nodes(topology.regions.len(), specs).map_err(convert_spec_error)?;
+    validate_nodes(MAX_REGION_COUNT, specs).map_err(convert_spec_error)?;
     validate_zone_name(&spec, topology.nodes.values().map(|node| &node.spec)).map_err(convert_spec_error)?;
     Ok(vec![Record::Node(Box::new(NodeRecord::new(spec)))])
 }
@@ -247,22 +256,31 @@ impl Catalog {
         self.wait_for_sequence(page.sequence).await
     }
 
-    /// Gives the new node among `records` a random id, if the catalog has ever lost commits.
-    async fn randomize_node_id(
+    /// Gives the new node or region among `records` an id that a lost history of the catalog is unlikely to have issued.
+    async fn avoid_lost_ids(
         &self,
         topology: &Topology,
-        definition: &NodeDefinition,
+        change: &MembershipChange,
         records: &mut [Record],
     ) -> Result<(), Unknown> {
-        if let [Record::Node(node)] = records
-            && self.lifecycle.fetch_total_loss_count().await? > 0
-        {
-            let Range { start, end } = RANDOM_NODE_INDEXES;
-            let first_index = start + self.client.generate_random_below(end - start);
-            let mut ids =
-                (first_index..end).map(|index| NodeId::new(node.spec.id.get_region(), index as u16));
-            let used_ids = BTreeSet::from_iter(iter_used_ids(topology, &definition.lost_node_ids));
-            node.spec.id = ids.find(|id| !used_ids.contains(id)).unwrap_or(node.spec.id);
+        match (change, records) {
+            (MembershipChange::AddNode(definition), [Record::Node(node)]) => {
+                let Range { start, end } = RANDOM_NODE_INDEXES;
+                let first_index = start + self.client.generate_random_below(end - start);
+                let indexes = (first_index..end).chain(start..first_index);
+                let mut ids = indexes.map(|index| NodeId::new(node.spec.id.get_region(), index as u16));
+                let used_ids = BTreeSet::from_iter(iter_used_ids(topology, &definition.lost_node_ids));
+                node.spec.id = ids.find(|id| !used_ids.contains(id)).unwrap_or(node.spec.id);
+            }
+            // Earlier versions index the round-trip times by the id.
+            (MembershipChange::AddRegion(_), [.., Record::Region(id, _)])
+                if topology.cluster_version.active >= ProtocolVersion::V8 =>
+            {
+                let skipped_count = REGION_IDS_PER_LOSS * self.lifecycle.fetch_total_loss_count().await?;
+                // Half of the free ids remain for later regions.
+                id.0 += skipped_count.min((MAX_REGION_COUNT as u64 - u64::from(id.0)) / 2) as u16;
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -278,9 +296,7 @@ impl Catalog {
             if records.is_empty() {
                 return Ok(topology);
             }
-            if let MembershipChange::AddNode(definition) = change {
-                self.randomize_node_id(&topology, definition, &mut records).await?;
-            }
+            self.avoid_lost_ids(&topology, change, &mut records).await?;
             match commit_fenced_records(&self.client, &topology, Author::Operator, &records).await? {
                 Some(sequence) => {
                     tracing::info!(?change, "changed the membership");

@@ -231,7 +231,9 @@ impl Topology {
 
     /// Returns the configured round-trip time between two regions, or 0 if either is unknown.
     pub fn get_rtt_ms(&self, from: RegionId, to: RegionId) -> f64 {
-        let rtt_ms = self.regions.get(&from).and_then(|region| region.rtt_ms.get(usize::from(to.0)));
+        // The ids have gaps after a loss of commits.
+        let index = self.regions.keys().position(|&id| id == to);
+        let rtt_ms = self.regions.get(&from).and_then(|region| region.rtt_ms.get(index?));
         rtt_ms.copied().filter(|_| from != to).unwrap_or_default().min(crate::spec::MAX_RTT_MS)
     }
 

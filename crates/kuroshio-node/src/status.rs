@@ -256,8 +256,12 @@ fn list_control_problems(regions: &[RegionSpec], nodes: &[NodeAnswer]) -> Vec<St
             ShardId::CATALOG
         ));
     }
-    for (shard, RegionSpec { name, .. }) in (0..).map(RegionId).map(get_control_shard).zip(regions) {
-        if statuses().any(|(region, _)| region == name) && has_no_quorum(shard) {
+    for (index, RegionSpec { name, .. }) in (0..).zip(regions) {
+        let Some((_, status)) = statuses().find(|(region, _)| *region == name) else { continue };
+        // An earlier release reports no id, and its regions have consecutive ones.
+        let region_id = status.id.split_once('.').and_then(|(region, _)| region.parse().ok());
+        let shard = get_control_shard(RegionId(region_id.unwrap_or(index)));
+        if has_no_quorum(shard) {
             problems.push(format!(
                 "region {name}: control shard {shard} has no quorum, so nothing there is repaired or balanced"
             ));

@@ -42,7 +42,7 @@ macro_rules! define_regional_identifier {
 }
 
 define_identifier!(
-    /// The index of a region in the catalog's region list.
+    /// A region. The ids ascend in the order of the catalog's region list, and have gaps after a loss of its commits.
     RegionId(u16)
 );
 define_identifier!(

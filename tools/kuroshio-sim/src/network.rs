@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kuroshio_catalog::RegionSpec;
 use kuroshio_core::LinkState;
 use kuroshio_proto::NodeId;
+use kuroshio_proto::RegionId;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_replica::MessagePriority;
 use rand::Rng;
@@ -83,13 +84,18 @@ impl Network {
     pub fn new(regions: &[RegionSpec], conditions: NetworkConditions) -> Self {
         let (one_way_us, disrupted_links, capped_links, running_nodes) = Default::default();
         let mut network = Self { conditions, one_way_us, disrupted_links, capped_links, running_nodes };
-        network.set_regions(regions.iter());
+        network.set_regions(&(0..).map(RegionId).zip(regions.iter().cloned()).collect());
         network
     }
 
-    pub fn set_regions<'a>(&mut self, regions: impl Iterator<Item = &'a RegionSpec>) {
-        let convert_rtts = |region: &RegionSpec| region.rtt_ms.iter().map(|ms| (ms * 500.0) as u64).collect();
-        self.one_way_us = regions.map(convert_rtts).collect();
+    pub fn set_regions(&mut self, regions: &BTreeMap<RegionId, RegionSpec>) {
+        let id_count = regions.keys().last().map_or(0, |id| usize::from(id.0) + 1);
+        self.one_way_us = vec![vec![0; id_count]; id_count];
+        for (from, region) in regions {
+            for (to, rtt_ms) in regions.keys().zip(&region.rtt_ms) {
+                self.one_way_us[usize::from(from.0)][usize::from(to.0)] = (rtt_ms * 500.0) as u64;
+            }
+        }
     }
 
     pub fn set_link_rate(&mut self, from: NodeId, bytes_per_s: Option<u64>, max_queue: Duration) {

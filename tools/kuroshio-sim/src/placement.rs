@@ -97,8 +97,8 @@ impl Simulation {
         let region = RegionSpec { name: format!("region-{index}"), rtt_ms: vec![rtt_ms; index] };
         let topology =
             self.change_membership(MembershipChange::AddRegion(region)).expect("the region is new");
-        self.environment.network.set_regions(topology.regions.values());
-        RegionId(index as u16)
+        self.environment.network.set_regions(&topology.regions);
+        topology.find_region(&format!("region-{index}")).expect("the region is added")
     }
 
     /// Registers a new node, and starts it.
@@ -111,8 +111,10 @@ impl Simulation {
     /// Registers a new node, and leaves it stopped.
     pub fn register_node(&mut self, region: RegionId, zone: &str) -> NodeId {
         let name = format!("joined-{}", self.nodes.len());
+        let mut catalogs = self.list_nodes().into_iter().filter_map(|node| self.get_catalog(node));
+        let record = catalogs.find_map(|catalog| catalog.get_topology().regions.get(&region).cloned());
         let definition = NodeDefinition {
-            region: format!("region-{}", region.0),
+            region: record.expect("a running node knows the region").name,
             zone: zone.into(),
             peer_address: format!("{name}:1"),
             client_url: format!("http://{name}"),

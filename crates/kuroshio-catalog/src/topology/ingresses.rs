@@ -32,26 +32,31 @@ impl Topology {
         ranked_nodes.into_iter().map(|(_, _, id)| id).collect()
     }
 
+    /// Returns the number of nodes in the region of `node` that have a lower id. Unlike the ids, the ranks are consecutive.
+    fn find_node_rank(&self, node: NodeId) -> usize {
+        self.nodes.range(NodeId::new(node.get_region(), 0)..node).count()
+    }
+
     /// Like [`Self::list_ingress_nodes`], and the first ingress of `gateway` is followed by one node of each other zone. So
     /// the loss of a zone leaves it an ingress, whatever the sizes of the zones. A hot leader is never the first, and
     /// only the gateways that would use it change their ingresses.
     fn order_ingress_nodes(&self, region: RegionId, gateway: NodeId) -> Vec<NodeId> {
         let mut nodes = self.list_ingress_nodes(region);
-        let first_index = get_first_ingress_index(gateway, nodes.len());
-        nodes.rotate_left(first_index);
+        let (gateway_rank, node_count) = (self.find_node_rank(gateway), nodes.len());
+        nodes.rotate_left(gateway_rank % node_count.max(1));
         let needs_substitute = nodes.first().is_some_and(|&node| self.is_hot_leader(node));
         nodes.sort_by_cached_key(|&node| self.is_hot_leader(node));
         if needs_substitute {
             // The gateways of different regions choose different substitutes.
             let other_count = nodes.partition_point(|&node| !self.is_hot_leader(node));
-            let gateway_number = usize::from(gateway.get_region().0) + usize::from(gateway.get_index());
+            let gateway_number = usize::from(gateway.get_region().0) + gateway_rank;
             nodes[..other_count].rotate_left(gateway_number % other_count.max(1));
         }
         let mut zones = BTreeSet::new();
         let (mut nodes, further_nodes): (Vec<_>, Vec<_>) =
             nodes.into_iter().partition(|node| zones.insert(&self.nodes[node].spec.zone));
         nodes.extend(further_nodes);
-        nodes.rotate_right(first_index);
+        nodes.rotate_right(get_first_ingress_index(gateway, node_count));
         nodes
     }
 

@@ -177,21 +177,49 @@ fn id_of_a_node_is_not_issued_again_after_an_accepted_loss() {
     assert_ne!(id, lost_id, "two nodes have one id");
 }
 
-/// An open bug: see `journal/bugs/open/resumed-catalog-repeats-ids.md`.
 #[test]
-#[should_panic(expected = "two nodes have one id")]
 fn id_of_a_node_that_no_running_node_knows_is_not_issued_again() {
     let [lost_id, id] = register_twice(Duration::ZERO, register_node);
     assert_ne!(id, lost_id, "two nodes have one id");
 }
 
+async fn register_region(gateway: &Gateway, name: &str) -> RegionId {
+    let rtts_ms = [20.0, 21.0, 22.0, 23.0, 24.0];
+    let change = MembershipChange::AddRegion(RegionSpec { name: name.into(), rtt_ms: rtts_ms.into() });
+    let topology = gateway.catalog.change_membership(&change).await.unwrap();
+    let id = topology.find_region(name).unwrap();
+    for (other, expected_ms) in (0..).map(RegionId).zip(rtts_ms) {
+        assert_eq!([topology.get_rtt_ms(id, other), topology.get_rtt_ms(other, id)], [expected_ms; 2]);
+    }
+    id
+}
+
+#[test]
+fn id_of_a_region_that_no_running_node_knows_is_not_issued_again() {
+    let [lost_id, id] = register_twice(3 * SECOND, register_region);
+    assert_ne!(id, lost_id, "two regions have one id");
+}
+
 /// An open bug: see `journal/bugs/open/resumed-catalog-repeats-ids.md`.
 #[test]
 #[should_panic(expected = "two regions have one id")]
-fn id_of_a_region_that_no_running_node_knows_is_not_issued_again() {
-    let [lost_id, id] = register_twice(3 * SECOND, async |gateway, name| {
-        let change = MembershipChange::AddRegion(RegionSpec { name: name.into(), rtt_ms: vec![20.0; 5] });
-        gateway.catalog.change_membership(&change).await.unwrap().find_region(name).unwrap()
-    });
+fn id_of_a_region_is_not_issued_again_after_an_unnoticed_loss() {
+    let [lost_id, id] = register_twice(Duration::ZERO, register_region);
     assert_ne!(id, lost_id, "two regions have one id");
+}
+
+#[test]
+fn region_after_a_gap_of_the_ids_gets_shards_and_serves_a_database() {
+    let mut disaster = start_disaster(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    lose_catalog_commits(&mut disaster);
+    let region = disaster.simulation.add_region(20.0);
+    assert!(region > RegionId(5));
+    let nodes = ["zone-0", "zone-1", "zone-2"].map(|zone| disaster.simulation.join_node(region, zone));
+    disaster.run_operator(RECONCILIATION_TIME);
+    disaster.call_gateway(nodes[0], async |gateway| {
+        gateway.catalog.create_databases(vec![DatabaseDefinition::new(NAME, "region-5")]).await.unwrap();
+    });
+    for node in [nodes[1], CATALOG[0]] {
+        assert!(disaster.call_gateway(node, async |gateway| gateway.try_commit().await).is_some());
+    }
 }
