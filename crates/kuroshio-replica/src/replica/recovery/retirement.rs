@@ -30,7 +30,8 @@ impl Replica {
             && context.config.pipeline.cluster_version >= ProtocolVersion::V8
             && latest.has_voter(context.raft.id)
             && !context.lacks_second_voter()
-            && membership.find_member(context.raft.id).is_none()
+            // If that history has admitted this node, this disk is an old copy, and its survivor may need a new id from it.
+            && !membership.has_node(context.config.node)
             && latest.has_quorum(|voter| !membership.has_voter(voter.id))
             && self.recovery.latest_override.is_none();
         if is_required {
