@@ -185,14 +185,7 @@ impl Session {
         for pem in list_authorities(&self.cluster)?.iter().filter(|pem| !founding_authorities.contains(pem)) {
             cluster.authority_pem.get_or_insert_default().extend(["\n", pem]);
         }
-        // The ids of added nodes are random, so the current file has the order in which each region's nodes have joined.
-        cluster.nodes.sort_by_cached_key(|node| {
-            let known_index = self.cluster.nodes.iter().position(|known| known.name == node.name);
-            (
-                cluster.regions.iter().position(|region| *region == node.region),
-                known_index.unwrap_or(usize::MAX),
-            )
-        });
+        crate::founding::keep_node_order(&mut cluster, &self.cluster);
         let is_local = self.cluster.nodes.iter().any(|node| node.command.is_some());
         for node in &mut cluster.nodes {
             match self.cluster.nodes.iter().find(|known| known.name == node.name) {

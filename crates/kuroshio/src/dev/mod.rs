@@ -215,6 +215,9 @@ impl DevArguments {
             )?;
         }
         let mut cluster = founding.build_cluster_file()?;
+        if let Ok(previous) = crate::admin_client::load_cluster_file(directory.join(CLUSTER_FILE)) {
+            crate::founding::keep_node_order(&mut cluster, &previous);
+        }
         cluster.nodes.iter_mut().try_for_each(|node| describe_local_node(directory, node))?;
         Ok(cluster)
     }
