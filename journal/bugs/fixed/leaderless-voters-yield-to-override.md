@@ -15,4 +15,4 @@
   One that has missed two overrides, and has a lost commit, stops the shard until it is stopped or erased.
 - **Limits:** It needs cluster version 8. A voter that has an override of its own in the last 7 s still yields. Histories that share no node, in their members, targets or the catalog's record, meet only
   through the survey of dead nodes, which needs both leaders.
-- **Tests:** The replica's `retirements.rs`. Four of its five tests fail below cluster version 8.
+- **Tests:** The replica's `retirements.rs`. Four of its tests fail below cluster version 8.

@@ -124,3 +124,15 @@ fn histories_of_one_generation_with_separate_voters_are_both_kept() {
     assert!(cluster.is_ready(&[0, 3]) && cluster.is_ready(&[1, 4]), "a voter with commits was retired");
     assert_eq!([[0, 3], [1, 4]].map(|side| is_commit_refused(&mut cluster, side)), [true; 2]);
 }
+
+/// An open bug: see `journal/bugs/open/leaderless-voters-yield-before-finalization.md`.
+#[test]
+#[should_panic(expected = "a voter with acknowledged commits was retired")]
+fn absent_node_without_a_leader_keeps_its_vote_before_the_finalization() {
+    let mut cluster = build_two_histories(SECOND, &[2, 3, 0], |_| {});
+    cluster.power_off(1);
+    cluster.run_for(10 * SECOND);
+    cluster.blocked_links.clear();
+    cluster.run_for(30 * SECOND);
+    assert!(!cluster.get_status(0).lacks_vote, "a voter with acknowledged commits was retired");
+}
