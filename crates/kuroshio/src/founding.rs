@@ -437,14 +437,3 @@ impl Founding {
         })
     }
 }
-
-/// Lists each region's nodes as `previous` does, and then the new ones. Their ids are random, so they give no order.
-pub fn keep_node_order(cluster: &mut ClusterFile, previous: &ClusterFile) {
-    cluster.nodes.sort_by_cached_key(|node| {
-        let previous_index = previous.nodes.iter().position(|known| known.name == node.name);
-        (
-            cluster.regions.iter().position(|region| *region == node.region),
-            previous_index.unwrap_or(usize::MAX),
-        )
-    });
-}

@@ -335,7 +335,11 @@ async fn new_nodes_replace_every_founding_node() {
         .await;
     cluster.reopen_cluster().await;
     let names: Vec<_> = cluster.file.nodes.iter().map(|node| &node.name).collect();
-    assert_eq!(names, ["new-a", "new-b", "new-c", "late"]);
+    // The file lists the nodes by their ids, which are random.
+    let (topology, mut expected_names) =
+        (cluster.fetch_topology().await, ["new-a", "new-b", "new-c", "late"]);
+    expected_names.sort_by_key(|name| topology.find_node(name).unwrap().spec.id);
+    assert_eq!(names, expected_names);
     assert!(cluster.run_command("show").await.unwrap().contains("late"));
     let database = cluster.connect_client("us-east").await.get_database(databases[0].get_name());
     let read = database.read(ReadRequest { keys: vec![key!["value", 1]], ..Default::default() }).await;

@@ -185,7 +185,6 @@ impl Session {
         for pem in list_authorities(&self.cluster)?.iter().filter(|pem| !founding_authorities.contains(pem)) {
             cluster.authority_pem.get_or_insert_default().extend(["\n", pem]);
         }
-        crate::founding::keep_node_order(&mut cluster, &self.cluster);
         let is_local = self.cluster.nodes.iter().any(|node| node.command.is_some());
         for node in &mut cluster.nodes {
             match self.cluster.nodes.iter().find(|known| known.name == node.name) {

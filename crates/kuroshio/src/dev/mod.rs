@@ -201,7 +201,6 @@ impl DevArguments {
             .map(|node| self.render_config(&founding, node))
             .collect::<Result<_>>()?;
         let cluster_path = directory.join(CLUSTER_FILE);
-        let previous_cluster = ClusterFile::load(&cluster_path);
         if cluster_path.exists() {
             fs::remove_file(&cluster_path)
                 .with_context(|| format!("cannot remove {}", cluster_path.display()))?;
@@ -216,9 +215,6 @@ impl DevArguments {
             )?;
         }
         let mut cluster = founding.build_cluster_file()?;
-        if let Ok(previous) = previous_cluster {
-            crate::founding::keep_node_order(&mut cluster, &previous);
-        }
         cluster.nodes.iter_mut().try_for_each(|node| describe_local_node(directory, node))?;
         Ok(cluster)
     }
