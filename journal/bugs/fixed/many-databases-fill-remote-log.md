@@ -1,6 +1,6 @@
 # Many overloaded region-survivable databases got the shard's other databases refused
 
-Found by reading, and reproduced by a model-run test.
+Found by reading, and reproduced by a model-run test. [Fewer refusals remain](../open/many-databases-delay-remote-log.md).
 
 - **Symptom.** 40 databases were offered 60 commits/s of 200 kB in total, over links of 40 Mbit/s. 38% of the small commits of three other databases got 429, and the rest took up to 9 s.
 - **Cause.** Each database could have 1 MiB uncommitted. A database also took the log for stalled, and lifted its bound, when its *own* batch had waited for 2 s behind the others.
