@@ -131,6 +131,31 @@ test("transfer between databases", async () => {
   assert.equal((await target.getEntry(["gold", "bob"]))?.value, 40n);
 });
 
+test("transfer from a copy of the source under another name", async () => {
+  const client = cluster.connectClient();
+  const createDatabase = async () => (await createGame()).game;
+  const [source, copy, other, target] = await Promise.all([
+    createDatabase(),
+    createDatabase(),
+    createDatabase(),
+    createDatabase(),
+  ]);
+  const transfer = { id: "first", sender: "ann", targetDatabase: target.name, recipient: "bob", amount: 10 };
+  for (const database of [source, other]) {
+    await database.commit(new BundleBuilder().setValue(["gold", "ann"], 100n));
+    await startTransfer(database, transfer);
+  }
+  for await (const { key, value } of source.listEntries({ prefix: ["outbox"] })) {
+    requireCommitted(await copy.commit(new BundleBuilder().setValue(key, value)));
+  }
+  const balances = [];
+  for (const { name } of [source, copy, other]) {
+    assert.equal(await deliverTransfers(client, name), 1);
+    balances.push((await target.getEntry(["gold", "bob"]))?.value);
+  }
+  assert.deepEqual(balances, [10n, 10n, 20n]);
+});
+
 test("rate limiter", async () => {
   const { game, expectTrips, connectLossy } = await createGame();
   assert.equal(await expectTrips(1, () => takePermit(game, "ann", 1, HOUR_MS)), 0);

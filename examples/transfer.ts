@@ -8,12 +8,16 @@ import { BundleBuilder, requireCommitted, type Client, type Database, type Entry
 
 export type Transfer = { id: string; sender: string; targetDatabase: string; recipient: string; amount: number };
 
-/** Returns false if the sender has too little gold. A call with the same `id` repeats the first result. */
-export async function startTransfer(source: Database, transfer: Transfer): Promise<boolean> {
+/**
+ * Returns false if the sender has too little gold. A call with the same `id` repeats the first result. `origin` is the
+ * scope of `id`. The entry stores it, so a restore under another name repeats the same deposit. To repeat an earlier
+ * transfer on such a copy, pass the name of the original.
+ */
+export async function startTransfer(source: Database, transfer: Transfer, origin = source.name): Promise<boolean> {
   if (!(transfer.amount > 0)) throw new RangeError(`amount is ${transfer.amount}, expected more than 0`);
   const bundle = new BundleBuilder()
     .addToCounter(["gold", transfer.sender], -transfer.amount, { min: 0 })
-    .pushValue(["outbox"], { json: transfer });
+    .pushValue(["outbox"], { json: { ...transfer, origin } });
   const outcome = await source.commit(bundle, `withdrawal/${transfer.id}`);
   if (outcome.status === "not_committed" && outcome.reason === "out_of_bounds") return false;
   requireCommitted(outcome);
@@ -21,9 +25,10 @@ export async function startTransfer(source: Database, transfer: Transfer): Promi
 }
 
 async function deliverEntry(client: Client, source: Database, entry: Entry): Promise<void> {
-  const { id, sender, targetDatabase, recipient, amount } = (entry.value as { json: Transfer }).json;
+  const { json } = entry.value as { json: Transfer & { origin?: string } };
+  const { id, origin = source.name, sender, targetDatabase, recipient, amount } = json;
   const deposit = new BundleBuilder().addToCounter(["gold", recipient], amount);
-  const outcome = await client.getDatabase(targetDatabase).commit(deposit, `deposit/${source.name}/${id}`);
+  const outcome = await client.getDatabase(targetDatabase).commit(deposit, `deposit/${origin}/${id}`);
   const acknowledgment = new BundleBuilder().acknowledgeEntry(entry);
   // A rejection is final, so it is refunded. An unknown outcome throws, and the next claim repeats the deposit.
   if (outcome.status === "not_committed") acknowledgment.addToCounter(["gold", sender], amount);
