@@ -22,11 +22,19 @@ pub struct FeedReader {
     pub(crate) feed: Arc<SharedFeed>,
 }
 
-struct WaiterGuard<'a>(&'a SharedFeed, u64);
+/// Removes a waiter, and stores the position up to which it has selected no event.
+struct WaiterGuard<'a> {
+    feed: &'a SharedFeed,
+    id: u64,
+    position: Option<&'a mut FeedPosition>,
+}
 
 impl Drop for WaiterGuard<'_> {
     fn drop(&mut self) {
-        self.0.window.lock().remove_waiter(self.1);
+        let end = self.feed.window.lock().remove_waiter(self.id);
+        if let Some(position) = self.position.take() {
+            *position = end;
+        }
     }
 }
 
@@ -83,41 +91,37 @@ impl FeedReader {
                 }
                 window.add_waiter(FeedFilter::default())
             };
-            let _guard = WaiterGuard(&self.feed, id);
+            let _guard = WaiterGuard { feed: &self.feed, id, position: None };
             // Either result only causes another iteration.
             let _ = receiver.await;
         }
     }
 
-    /// Waits for a selected event after `after`, until `timeout` completes or the window cannot supply one. Returns the position
-    /// up to which it has ruled one out. The events that `filter` omits do not wake the caller.
+    /// Waits for a selected event after `after`, until `timeout` completes or the window cannot supply one. Advances `after`
+    /// as far as it has ruled one out, even if the future is dropped. The events that `filter` omits do not wake the caller.
     pub async fn wait_for_event(
         &self,
-        mut after: FeedPosition,
+        after: &mut FeedPosition,
         filter: &FeedFilter,
         timeout: impl Future<Output = ()>,
-    ) -> FeedPosition {
+    ) {
         let mut timeout = pin!(timeout);
-        if let Either::Right(_) = future::select(pin!(self.wait_for_position(after)), &mut timeout).await {
-            return after;
+        if let Either::Right(_) = future::select(pin!(self.wait_for_position(*after)), &mut timeout).await {
+            return;
         }
         let (id, receiver) = loop {
-            let Some(EventPage { position, .. }) = self.copy_page(after, filter, 0, 0) else { return after };
-            after = position;
+            let Some(EventPage { position, .. }) = self.copy_page(*after, filter, 0, 0) else { return };
+            *after = position;
             let mut window = self.feed.window.lock();
-            let next_event = window.get_events_after(after).map(|mut events| events.next().cloned());
+            let next_event = window.get_events_after(position).map(|mut events| events.next().cloned());
             match next_event {
                 Some(None) => break window.add_waiter(filter.clone()),
                 Some(Some(shared)) if !shared.matches_filter(filter) => {}
-                _ => return after,
+                _ => return,
             }
         };
-        let _guard = WaiterGuard(&self.feed, id);
-        if let Either::Left((position, _)) = future::select(receiver, timeout).await {
-            return position.unwrap_or(after);
-        }
-        let mut window = self.feed.window.lock();
-        if window.remove_waiter(id) { window.get_end() } else { after }
+        let _guard = WaiterGuard { feed: &self.feed, id, position: Some(after) };
+        future::select(receiver, timeout).await;
     }
 
     /// Waits for the next consecutive events after `after`. If the window lacks that position, they come from the shard.
@@ -126,7 +130,8 @@ impl FeedReader {
         let filter = FeedFilter::default();
         loop {
             self.feed.has_urgent_reader.store(true, Relaxed);
-            self.wait_for_event(after, &filter, self.hub.cluster.sleep_for(self.hub.config.poll_wait)).await;
+            self.wait_for_event(&mut after, &filter, self.hub.cluster.sleep_for(self.hub.config.poll_wait))
+                .await;
             if let Some(failure) = &self.feed.window.lock().failure {
                 return Err(failure.clone());
             }

@@ -18,8 +18,7 @@ const SMALL_WINDOW_BYTES: usize = 64 << 10;
 
 struct Waiter {
     filter: FeedFilter,
-    /// Gets the position before the first selected event.
-    sender: oneshot::Sender<FeedPosition>,
+    sender: oneshot::Sender<()>,
 }
 
 /// The consecutive events that follow `start`.
@@ -33,18 +32,20 @@ pub(crate) struct EventWindow {
     pub failure: Option<RequestError>,
     waiters: BTreeMap<u64, Waiter>,
     waiter_index: SubscriberIndex,
+    /// For each woken waiter that has yet to be removed, the position before its first selected event.
+    wakeup_positions: BTreeMap<u64, FeedPosition>,
     next_waiter_id: u64,
 }
 
 /// Wakes readers when it is dropped, which should follow the release of the window's lock.
 #[derive(Default)]
-pub(crate) struct Wakeups(Vec<(Waiter, FeedPosition)>);
+pub(crate) struct Wakeups(Vec<Waiter>);
 
 impl Drop for Wakeups {
     fn drop(&mut self) {
-        for (waiter, position) in self.0.drain(..) {
+        for waiter in self.0.drain(..) {
             // The reader may have been cancelled.
-            let _ = waiter.sender.send(position);
+            let _ = waiter.sender.send(());
         }
     }
 }
@@ -59,6 +60,7 @@ impl EventWindow {
             failure: None,
             waiters: BTreeMap::new(),
             waiter_index: SubscriberIndex::default(),
+            wakeup_positions: BTreeMap::new(),
             next_waiter_id: 0,
         }
     }
@@ -115,7 +117,10 @@ impl EventWindow {
                     ids.extend(waiters.map(|(&id, _)| id));
                 }
                 for id in ids {
-                    wakeups.0.extend(self.take_waiter(id).map(|waiter| (waiter, self.get_end())));
+                    if let Some(waiter) = self.take_waiter(id) {
+                        self.wakeup_positions.insert(id, self.get_end());
+                        wakeups.0.push(waiter);
+                    }
                 }
             }
             self.events.push_back((now_us, event));
@@ -153,13 +158,16 @@ impl EventWindow {
 
     /// Discards the events, and wakes every reader.
     pub fn record_failure(&mut self, failure: RequestError, wakeups: &mut Wakeups) {
-        let end = self.get_end();
-        let failed = Self { failure: Some(failure), ..Self::new(end, self.reservation.create_sibling()) };
-        wakeups.0.extend(std::mem::replace(self, failed).waiters.into_values().map(|waiter| (waiter, end)));
+        let failed = Self {
+            failure: Some(failure),
+            wakeup_positions: std::mem::take(&mut self.wakeup_positions),
+            ..Self::new(self.get_end(), self.reservation.create_sibling())
+        };
+        wakeups.0.extend(std::mem::replace(self, failed).waiters.into_values());
     }
 
-    /// Returns the id of a new waiter, and the position before the next event that `filter` selects.
-    pub fn add_waiter(&mut self, filter: FeedFilter) -> (u64, oneshot::Receiver<FeedPosition>) {
+    /// Returns the id of a new waiter, and a signal of the next event that `filter` selects. The caller must remove the waiter.
+    pub fn add_waiter(&mut self, filter: FeedFilter) -> (u64, oneshot::Receiver<()>) {
         let (id, (sender, receiver)) = (self.next_waiter_id, oneshot::channel());
         self.next_waiter_id += 1;
         self.waiter_index.insert_subscriber(id, &filter);
@@ -167,9 +175,10 @@ impl EventWindow {
         (id, receiver)
     }
 
-    /// Returns whether the waiter `id` had not been woken.
-    pub fn remove_waiter(&mut self, id: u64) -> bool {
-        self.take_waiter(id).is_some()
+    /// Returns the position up to which the waiter `id` has selected no event.
+    pub fn remove_waiter(&mut self, id: u64) -> FeedPosition {
+        self.take_waiter(id);
+        self.wakeup_positions.remove(&id).unwrap_or_else(|| self.get_end())
     }
 
     fn take_waiter(&mut self, id: u64) -> Option<Waiter> {

@@ -202,3 +202,38 @@ async fn waiting_polls_deliver_the_next_event_although_the_former_home_has_stopp
     let delay = arrival_times.into_iter().max().unwrap().saturating_duration_since(commit_time);
     assert!(delay < Duration::from_secs(30), "delay is {delay:?}, expected far less than wait_ms");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_keeps_the_progress_of_a_filtered_poll() {
+    let cluster = TestCluster::start(&["--regions=2", "--nodes-per-region=1", "--rtt-ms=20"]).await;
+    let send = async |method, path: &str, body| {
+        cluster.send_request("us-east-1", method, &format!("/v1/databases/game{path}"), body).await
+    };
+    let settings = json!({"home_region": "us-east", "feed_retention_ms": 10_000});
+    assert_eq!(send("PUT", "", Some(settings)).await.0, 201);
+    let client = cluster.connect_client("us-east").await;
+    let database = client.get_database("game");
+    let poll_changes = async {
+        let mut after = json!(0);
+        loop {
+            let path = format!("/changes?after={after}&wait_ms=60000&omit_empty=true&keys=[[1]]");
+            let (status, page) = send("GET", &path, None).await;
+            assert_eq!(status, 200, "{page}");
+            if page["events"] != json!([]) {
+                break;
+            }
+            after = page["next_after"].clone();
+        }
+    };
+    let move_and_commit = async {
+        let is_trimmed = async || {
+            commit_bundle(&database, generate_request_id(), build_increment()).await;
+            send("GET", "/changes?after=0&limit=1", None).await.0 == 410
+        };
+        wait_until("the shard has trimmed the poll's start", is_trimmed).await;
+        client.move_database("game", "us-west", None).await.unwrap();
+        client.wait_for_move("game").await.unwrap();
+        expect_commit(database.commit(BundleBuilder::new().add_to_counter(key![1.0], 1)).await);
+    };
+    join(poll_changes, move_and_commit).await;
+}

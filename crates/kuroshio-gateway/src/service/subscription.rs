@@ -387,11 +387,12 @@ impl Subscription {
             }
         };
         self.tail = Some(tail.clone());
-        let start = tail.wait_for_event(self.after, &self.filter, sleep_until(deadline)).await;
-        let mut page = tail.copy_page(start, &self.filter, self.limit, self.compute_page_bytes());
+        let start_sequence = self.after.sequence;
+        // The omitted events may be trimmed by the time that a move, a shutdown or a failure interrupts this call.
+        tail.wait_for_event(&mut self.after, &self.filter, sleep_until(deadline)).await;
+        let mut page = tail.copy_page(self.after, &self.filter, self.limit, self.compute_page_bytes());
         // The empty page of a stream is only a keep-alive.
-        if self.pager.is_none()
-            && page.as_ref().is_some_and(|page| page.position.sequence == self.after.sequence)
+        if self.pager.is_none() && page.as_ref().is_some_and(|page| page.position.sequence == start_sequence)
         {
             // The lease may have expired during the wait.
             let database = self.resolve_feed().await?;
@@ -403,11 +404,7 @@ impl Subscription {
         match page.filter(|page| self.is_shared_page_usable(tail.get_id(), page)) {
             Some(page) => self.reserve_page(page).await,
             // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
-            None => {
-                // The omitted events before `start` may be trimmed by now.
-                self.after = start;
-                self.wait_at_shard(deadline).await
-            }
+            None => self.wait_at_shard(deadline).await,
         }
     }
 

@@ -453,6 +453,34 @@ async fn shared_tail_delivers_no_event_after_its_retention() {
     assert_eq!(reply["reason"], "feed_trimmed", "reply {reply}");
 }
 
+/// Commits events that `FILTER_QUERY` omits, until the shard has trimmed the `position` of a waiting poll.
+async fn write_until_trimmed(gateway: &TestGateway, position: FeedPosition) {
+    wait_for_tail(gateway).await;
+    wait_until("the shard has trimmed the poll's start", async || {
+        gateway.set_key(json!(["x"]), "x").await;
+        fetch_json(request_changes(gateway, &format!("after={position}&limit=1"))).await.0 == 410
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn shutdown_keeps_the_progress_of_a_filtered_poll() {
+    let gateway = TestGateway::start().await;
+    let settings = json!({"home_region": "home", "feed_retention_ms": 3000});
+    let request = gateway.build_request(Method::PUT, "/v1/databases/game").json(&settings);
+    assert_eq!(fetch_json(request).await.0, 200);
+    let position = fetch_position(&gateway).await;
+    let poll =
+        fetch_json(request_changes(&gateway, &format!("after={position}&wait_ms=60000&{FILTER_QUERY}")));
+    let stop_gateway = async {
+        write_until_trimmed(&gateway, position).await;
+        gateway.shutdown.cancel();
+    };
+    let ((status, page), ()) = tokio::join!(poll, stop_gateway);
+    assert_eq!((status, &page["events"]), (200, &json!([])), "{page}");
+    assert_ne!(page["position"], position.to_string());
+}
+
 #[tokio::test]
 async fn change_of_settings_keeps_the_progress_of_a_filtered_poll() {
     let gateway = TestGateway::start().await;
@@ -467,12 +495,7 @@ async fn change_of_settings_keeps_the_progress_of_a_filtered_poll() {
     let poll =
         fetch_json(request_changes(&gateway, &format!("after={position}&wait_ms=60000&{FILTER_QUERY}")));
     let write_keys = async {
-        wait_for_tail(&gateway).await;
-        wait_until("the shard has trimmed the poll's start", async || {
-            gateway.set_key(json!(["x"]), "x").await;
-            fetch_json(request_changes(&gateway, &format!("after={position}&limit=1"))).await.0 == 410
-        })
-        .await;
+        write_until_trimmed(&gateway, position).await;
         put_settings(1 << 31).await;
         gateway.set_key(json!(["player", 1]), "x").await;
     };

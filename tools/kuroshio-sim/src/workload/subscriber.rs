@@ -100,7 +100,8 @@ async fn follow_feed(subscriber: Weak<Subscriber>, hub: Arc<FeedHub>) -> Option<
     loop {
         let (after, start_us) = (subscriber.upgrade()?.position.get(), handle.get_time_us());
         let reader = hub.follow_feed(FeedId { route: client.get_route(), revision: 1 }, after);
-        let start = reader.wait_for_event(after, &filter, handle.sleep_for(WAIT_DURATION)).await;
+        let mut start = after;
+        reader.wait_for_event(&mut start, &filter, handle.sleep_for(WAIT_DURATION)).await;
         let result: Result<_, RequestError> =
             match reader.copy_page(start, &filter, PAGE_EVENT_COUNT, usize::MAX) {
                 Some(page) => Ok(page),
