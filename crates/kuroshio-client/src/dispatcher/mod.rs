@@ -154,7 +154,7 @@ impl Dispatcher {
             let message = format!("the client has reached its max_pending_call_count of {max_count}");
             return Err(Unknown::new(UnknownReason::Overloaded, message));
         }
-        self.stalled_databases.admit_call(now_ms, &throttle_key.database, self.calls.len(), max_count)?;
+        self.stalled_databases.admit_call(&throttle_key.database, &self.calls, max_count)?;
         let was_idle = self.timers.is_empty();
         let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
             .then(|| self.feed_affinity.start_poll(now_ms, &throttle_key.database))

@@ -94,6 +94,28 @@ fn stalled_databases_leave_a_part_of_the_pending_calls_to_others() {
     assert!(start_call(&mut dispatcher, 201, "remote-0".into()));
 }
 
+#[test]
+fn dropped_call_does_not_keep_its_database_stalled() {
+    for drop_ms in [2000, 4000] {
+        let config =
+            ClientConfig { max_pending_call_count: 8, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
+        let mut dispatcher = Dispatcher::new(config);
+        dispatcher.handle_connected(0, 0, 0);
+        let mut start_call = |tag: u64, database: &str| {
+            let key = ThrottleKey { database: database.into(), class: RequestClass::Commit };
+            let (sender, receiver) = oneshot::channel();
+            dispatcher.start_call(0, tag, key, Bytes::new(), CallOptions::default(), sender).unwrap();
+            receiver
+        };
+        let _remote_receivers = Vec::from_iter((0..6).map(|tag| start_call(tag, "remote")));
+        let receiver = start_call(6, "game");
+        dispatcher.handle_timers(2000);
+        drop(receiver);
+        dispatcher.handle_timers(drop_ms);
+        start_commit(&mut dispatcher, drop_ms, 7);
+    }
+}
+
 type CallReceiver = oneshot::Receiver<Result<StreamReply, Unknown>>;
 
 fn start_commit(dispatcher: &mut Dispatcher, now_ms: u64, tag: u64) -> CallReceiver {

@@ -52,7 +52,7 @@ impl Dispatcher {
         }
         if now_ms >= call.start_ms + call.attempt_timeout_ms && call.throttle_key.class != RequestClass::Feed
         {
-            self.stalled_databases.record_overdue_call(&call.throttle_key.database, call.deadline_ms);
+            self.stalled_databases.record_overdue_call(&call.throttle_key.database, tag);
         }
         let next_timer_ms = now_ms + call.attempt_timeout_ms;
         let (CallState::Queued(index) | CallState::Sent(index) | CallState::Refused(index)) = call.state
