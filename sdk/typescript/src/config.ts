@@ -45,7 +45,7 @@ export interface ClientConfig {
 /** `setTimeout` fires at once for a delay of 2^31 ms or more. */
 const MAX_LIMIT = 2 ** 30;
 /** Matches a `hostname` as `URL` normalizes it. The last form is 127.0.0.0/8 mapped to IPv6. */
-const LOOPBACK_HOST = /^(?:localhost|127(?:\.\d+){3}|\[::1\]|\[::ffff:7f[\da-f]{2}:[\da-f]+\])$/;
+export const LOOPBACK_HOST = /^(?:localhost|127(?:\.\d+){3}|\[::1\]|\[::ffff:7f[\da-f]{2}:[\da-f]+\])$/;
 /** A host with a scheme or a port. Any other text could contain a credential, so no message quotes it. */
 const QUOTABLE_URL = /^(?:\w+:\/\/[\w.-]+(?::\d+)?|[\w.-]+:\d+)\/?$/;
 

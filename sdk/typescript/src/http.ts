@@ -1,9 +1,10 @@
 /**
  * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` saves about 1 ms per request
  * (journal/decisions/typescript-sdk.md), and on Bun, where it has no limit of concurrent requests.
+ * Deno uses it for a loopback `http` URL, because its `fetch` would send the token to `HTTP_PROXY`.
  */
 
-import type { ResolvedConfig } from "./config.js";
+import { LOOPBACK_HOST, type ResolvedConfig } from "./config.js";
 import { adjustIdleCount, closeIdleConnections } from "./idle-connections.js";
 import { recordDateHeader } from "./request-id.js";
 import { loadNodeModule, POOLED_FETCH_OPTIONS, protectBody, UNPOOLED_FETCH_OPTIONS } from "./runtime.js";
@@ -63,6 +64,7 @@ interface NodeAgent {
 }
 
 interface NodeRequest {
+  reusedSocket: boolean;
   on(event: "error", listener: (error: Error) => void): void;
   end(body?: string): void;
   destroy(): void;
@@ -134,20 +136,21 @@ function createBodyHandler(
   };
 }
 
+/** Returns the sender for one gateway. */
 function createNodeSender(
   modules: NodeHttp[],
   headers: object,
   batchHeaders: object,
   maxFreeSockets: number,
 ): StartExchange {
-  const agents: Record<string, NodeAgent> = {};
+  let agent: NodeAgent | undefined;
   return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
     const module = modules[Number(url.startsWith("https:"))]!;
-    const agent = (agents[url] ??= new module.Agent({
+    agent ??= new module.Agent({
       keepAlive: true,
       maxFreeSockets,
       timeout: IDLE_SOCKET_TIMEOUT_MS,
-    }));
+    });
     if (isUnresponsive) for (const socket of Object.values(agent.freeSockets).flat()) socket.destroy();
     let request: NodeRequest | undefined;
     const response = new Promise<HttpResponse>((resolve, reject) => {
@@ -160,6 +163,8 @@ function createNodeSender(
         message.on("end", () => resolve(response));
         message.on("error", reject);
       });
+      // Deno re-sends a request with this flag, and the refusal of that copy would hide one that can take effect.
+      request.reusedSocket = false;
       request.on("error", reject);
       request.end(body);
     });
@@ -177,11 +182,25 @@ async function readChunks(body: ReadableStream<Uint8Array>, handleChunk: (text: 
 export function createSender(config: ResolvedConfig): StartExchange {
   const headers = { authorization: `Bearer ${config.token}`, "content-type": "application/json" };
   const batchHeaders = { ...headers, "content-type": LINES_MEDIA_TYPE };
-  const modules = config.fetch
-    ? []
-    : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
+  const loadModules = (allowsDeno: boolean) =>
+    config.fetch ? [] : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name, allowsDeno) ?? []);
   const maxFreeSockets = Math.ceil(config.maxConnectionCount / 2 / config.gatewayUrls.length);
-  if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders, maxFreeSockets);
+  const senders = new Map(
+    config.gatewayUrls.map((url) => {
+      const modules = loadModules(url.startsWith("http:") && LOOPBACK_HOST.test(new URL(url).hostname));
+      if (modules.length === 0) return [url, createFetchSender(config, headers, batchHeaders)];
+      return [url, createNodeSender(modules, headers, batchHeaders, maxFreeSockets)];
+    }),
+  );
+  return (gateway, request, handleChunk, handleProgress) =>
+    senders.get(gateway.url)!(gateway, request, handleChunk, handleProgress);
+}
+
+function createFetchSender(
+  config: ResolvedConfig,
+  headers: Record<string, string>,
+  batchHeaders: Record<string, string>,
+): StartExchange {
   const [pooledOptions, unpooledOptions] = config.fetch ? [] : [POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS];
   return ({ url, isUnresponsive, isSilent }, { method, path, body }, handleChunk, handleProgress) => {
     const [controller, callFetch] = [new AbortController(), config.fetch ?? fetch];

@@ -41,7 +41,11 @@ export function protectBody(body: string): string | Blob {
   return Deno ? new Blob([body]) : body;
 }
 
-/** Returns a module of Node.js 20.16 or Bun 1.4 and later, without an import that a bundler would have to resolve. */
-export function loadNodeModule<Module>(name: string): Module | undefined {
-  return hasNodeHttp ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;
+/**
+ * Returns a module of Node.js 20.16 or Bun 1.4 and later, without an import that a bundler would have to resolve.
+ * With `allowsDeno`, it also returns that of Deno.
+ */
+export function loadNodeModule<Module>(name: string, allowsDeno = false): Module | undefined {
+  const isAvailable = hasNodeHttp || (allowsDeno && runtimeName === "Deno");
+  return isAvailable ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;
 }

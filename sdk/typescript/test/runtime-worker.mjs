@@ -8,6 +8,7 @@ const startCommits = (client, name, length) =>
   Array.from({ length }, () => commitTo(client, name, new BundleBuilder().setValue([0], "x".repeat(20_000))));
 
 const SCENARIOS = {
+  commitOnce: (client) => commitTo(client, "game"),
   async loseIdleConnections(client) {
     await Promise.all(startCommits(client, "pool", 30));
     await commitTo(client, "game");

@@ -1,5 +1,6 @@
 /** The connections of the SDK in each runtime, against a mock gateway. `runtime-worker.mjs` has the scenarios. */
 
+import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
@@ -27,6 +28,8 @@ const POOL_CALL_COUNT = 30;
 const COMMANDS = {
   node: [process.execPath, "main.js"],
   deno: ["deno", "run", "--allow-net=127.0.0.1", "main.js"],
+  // For a host that is no loopback address, Deno uses `fetch`.
+  "deno with fetch": ["deno", "run", "--allow-net=0.0.0.0", "main.js"],
   bun: [resolve("node_modules/.bin/bun"), "main.js"],
   workerd: [(createRequire(import.meta.url)("workerd") as { default: string }).default, "test", "config.capnp"],
 };
@@ -62,13 +65,16 @@ async function runScenario(
   name: string,
   timeouts: Partial<ClientConfig>,
   hasCustomFetch = false,
+  variables: Record<string, string> = {},
 ): Promise<void> {
   const directory = mkdtempSync(join(tmpdir(), "kuroshio-runtime-"));
   context.after(() => rmSync(directory, { recursive: true }));
   cpSync("dist", join(directory, "sdk"), { recursive: true });
   cpSync("test/runtime-worker.mjs", join(directory, "worker.js"));
   const paths = readdirSync(directory, { recursive: true, encoding: "utf8" }).filter((path) => path.endsWith(".js"));
-  const config = { gatewayUrls: [await startGateway(context)], token: "token", ...timeouts };
+  const [url, allowPlaintext] = [await startGateway(context), runtime === "deno with fetch"];
+  const gatewayUrls = [allowPlaintext ? url.replace("127.0.0.1", "0.0.0.0") : url];
+  const config = { gatewayUrls, token: "token", allowPlaintext, ...timeouts };
   const call = `runScenario(${JSON.stringify({ name, config, hasCustomFetch })})`;
   const main = runtime === "workerd" ? `export default { test: () => ${call} };` : `await ${call}; process.exit(0);`;
   writeFileSync(join(directory, "main.js"), `import { runScenario } from "./worker.js"; ${main}`);
@@ -83,11 +89,11 @@ async function runScenario(
     ]);`,
   );
   const [program, ...flags] = COMMANDS[runtime];
-  const env = { ...process.env, DENO_NO_UPDATE_CHECK: "1", DO_NOT_TRACK: "1" };
+  const env = { ...process.env, DENO_NO_UPDATE_CHECK: "1", DO_NOT_TRACK: "1", ...variables };
   await promisify(execFile)(program!, flags, { cwd: directory, env, timeout: WAIT_TIMEOUT_MS, killSignal: "SIGKILL" });
 }
 
-for (const runtime of ["node", "deno", "bun", "workerd"] as const) {
+for (const runtime of ["node", "deno", "deno with fetch", "bun", "workerd"] as const) {
   for (const hasCustomFetch of runtime === "workerd" ? [false] : [false, true]) {
     test(`on ${runtime}, calls leave lost idle connections${hasCustomFetch ? " of a custom fetch" : ""}`, (context) =>
       runScenario(context, runtime, "loseIdleConnections", {}, hasCustomFetch));
@@ -100,6 +106,19 @@ for (const runtime of ["node", "deno", "bun", "workerd"] as const) {
   if (runtime === "workerd") continue;
   test(`on ${runtime}, idle feed iterators share a poll`, (context) =>
     runScenario(context, runtime, "watchOtherDatabase", timeouts));
+}
+
+for (const runtime of ["node", "deno", "bun"] as const) {
+  test(`on ${runtime}, the token of a loopback URL does not reach HTTP_PROXY`, async (context) => {
+    let proxyRequestCount = 0;
+    const proxy = createServer((_, response) => void (proxyRequestCount++, response.end(COMMIT)));
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    context.after(() => proxy.close().closeAllConnections());
+    const url = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+    const variables = { HTTP_PROXY: url, http_proxy: url, NO_PROXY: "", no_proxy: "" };
+    await runScenario(context, runtime, "commitOnce", { totalTimeoutMs: WAIT_TIMEOUT_MS }, false, variables);
+    assert.equal(proxyRequestCount, 0);
+  });
 }
 
 test("on workerd, calls return to a failed gateway although no probe ends", (context) =>
