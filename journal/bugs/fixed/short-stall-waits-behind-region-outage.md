@@ -8,6 +8,6 @@ Found by a model-run test. It was a regression of the [pool of stalled calls](re
 
 **Rejected.** Round-robin admission: no connection becomes free before the first total timeout, and an outage can stall thousands of databases.
 
-**Limits.** A database that has answered nothing since the outage began keeps its connection only until about 200 other databases have stalled after it. Then it waits in FIFO order, or until a small call is answered.
+**Limits.** A database that has answered nothing since the outage began keeps its connection only until about 200 other databases have stalled after it. [A later fix](preempted-databases-wait-behind-one-stalled.md) replaced both orders with a priority.
 
 **Test.** "database resumes after a pause beside" in `sdk/typescript/test/isolation.test.ts`.

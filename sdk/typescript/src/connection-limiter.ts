@@ -7,7 +7,7 @@
  * began. The others share the pool of stalled calls if they have one, and otherwise a second pool.
  *
  * Only an answer shows that a stall has ended. So a database without a connection in the pool of stalled calls preempts
- * one of another database.
+ * one of another database, and gets the next free one. Among such databases, `priority` decides.
  */
 
 import type { AnswerTimes } from "./answer-times.js";
@@ -32,6 +32,11 @@ class DatabaseUsage {
   stalledCount = 0;
   /** Its calls that have a connection in the pool of stalled calls. */
   stalledConnectionCount = 0;
+  /**
+   * Is higher if its stall is more likely to be short: the time at which the stall began, or the deadline of that call
+   * if the database had answered during the stall of another. It is `undefined` from an answer until the next stall.
+   */
+  priority: number | undefined;
 }
 
 interface Share {
@@ -44,6 +49,10 @@ interface Share {
 
 function measureCall(call: Call): number {
   return call.request.batchLine?.length ?? MAX_BATCH_LENGTH;
+}
+
+function getPriority({ usage }: Share): number {
+  return usage.priority ?? Infinity;
 }
 
 export class ConnectionLimiter {
@@ -109,6 +118,8 @@ export class ConnectionLimiter {
     const progressTimeMs = Math.max(share.admissionTimeMs, this.answerTimes.getTimeMs(call.getDatabase()));
     if (performance.now() < progressTimeMs + this.stallTimeoutMs) return false;
     this.#leavePool(share);
+    const isConfirmed = this.#stalledShares.size > 0 && this.#hasAnsweredSinceOldestStall(share);
+    share.usage.priority ??= isConfirmed ? call.deadlineMs : performance.now();
     this.#stalledShares.add(share);
     share.usage.stalledCount++;
     const hasCapacity = this.#hasCapacity(this.#stalledPool) || this.#preemptConnections(share.usage);
@@ -120,9 +131,11 @@ export class ConnectionLimiter {
 
   /** Returns the waiting calls of `database`, which has just answered, to its own pool. */
   resumeDatabase(database: string | undefined): void {
-    const shares = this.#usages.size > 0 && this.#usages.get(database)?.deferredShares;
-    if (!shares || shares.size === 0) return;
-    for (const share of [...shares]) {
+    const usage = this.#usages.size > 0 && this.#usages.get(database);
+    if (!usage) return;
+    usage.priority = undefined;
+    if (usage.deferredShares.size === 0) return;
+    for (const share of [...usage.deferredShares]) {
       this.#leavePool(share);
       this.#clearStall(share);
       this.#requestConnection(share);
@@ -152,17 +165,26 @@ export class ConnectionLimiter {
     return true;
   }
 
-  /** Prefers a database with several connections, then one without an answer during the outage, then the oldest. */
+  /** Prefers a database with several connections, then the lowest priority, then the oldest connection. */
   #choosePreemptedShare(): Share | undefined {
-    let [oldestShare, oldestUnconfirmedShare]: (Share | undefined)[] = [];
+    let lowestShare: Share | undefined;
     for (const share of this.#stalledConnections) {
       // In any other state, the batcher or a throttle is about to start an attempt.
       if (!this.#stalledShares.has(share) || (share.call.state !== "sent" && share.call.state !== "waiting")) continue;
       if (share.usage.stalledConnectionCount > 1) return share;
-      oldestShare ??= share;
-      if (!oldestUnconfirmedShare && !this.#hasAnsweredSinceOldestStall(share)) oldestUnconfirmedShare = share;
+      if (!lowestShare || getPriority(share) < getPriority(lowestShare)) lowestShare = share;
     }
-    return oldestUnconfirmedShare ?? oldestShare;
+    return lowestShare;
+  }
+
+  /** Returns the oldest waiting call. In `#stalledPool`, databases without a connection come first, by priority. */
+  #chooseWaitingShare(pool: Pool): Share {
+    let highestShare: Share | undefined;
+    for (const share of pool === this.#stalledPool ? pool.waitingShares : []) {
+      if (share.usage.stalledConnectionCount > 0) continue;
+      if (!highestShare || getPriority(share) > getPriority(highestShare)) highestShare = share;
+    }
+    return highestShare ?? pool.waitingShares.values().next().value!;
   }
 
   #hasCapacity({ usedLength }: Pool): boolean {
@@ -221,7 +243,7 @@ export class ConnectionLimiter {
     for (const pool of this.#waitingPools) {
       if (this.#freeLength < MAX_BATCH_LENGTH) return;
       if (!this.#hasCapacity(pool)) continue;
-      const share = pool.waitingShares.values().next().value!;
+      const share = this.#chooseWaitingShare(pool);
       this.#leavePool(share);
       if (this.#waitingPools.delete(pool)) this.#waitingPools.add(pool);
       if (this.#choosePool(share) === pool) this.#admitCall(share, pool);

@@ -270,6 +270,47 @@ for (const [remoteDatabaseCount, hasAnswered, pauseMs] of [
   });
 }
 
+/** Returns the time from the end of a pause until the reads of `localCount` databases end, beside a failed region. */
+async function measureResumption(localCount: number, remoteCount: number, hasAnswered: boolean, pauseMs: number) {
+  let [resumeTimeMs, isFinished] = [0, false];
+  const client = createClient(async (_, path) => {
+    if (!path.includes("local")) await new Promise(() => undefined);
+    if (performance.now() < resumeTimeMs) await sleepFor(resumeTimeMs - performance.now());
+    return new Response(READ_RESULT);
+  });
+  const sendRemoteReads = async () => {
+    for (let index = 0; !isFinished; index++, await sleepFor(2 * TICK_MS))
+      listItems(client, `remote-${index % remoteCount}`).catch(() => undefined);
+  };
+  const readLocalDatabases = () =>
+    Promise.all(Array.from({ length: localCount }, (_, index) => listItems(client, `local-${index}`)));
+  void sendRemoteReads();
+  await sleepFor(20_000);
+  if (hasAnswered) await readLocalDatabases();
+  resumeTimeMs = performance.now() + pauseMs;
+  await readLocalDatabases().finally(() => (isFinished = true));
+  return performance.now() - resumeTimeMs;
+}
+
+for (const [localCount, remoteCount, hasAnswered, pauseMs] of [
+  [400, 1, true, 3500],
+  [400, 300, true, 3500],
+  [400, 2000, true, 3500],
+  [1, 300, false, 20_000],
+  [100, 300, false, 20_000],
+] as const) {
+  const name = `${localCount} ${hasAnswered ? "warm" : "cold"} databases resume beside ${remoteCount} stalled`;
+  testInVirtualTime(name, async () => {
+    const delayMs = await measureResumption(localCount, remoteCount, hasAnswered, pauseMs);
+    assert.ok(delayMs <= 200, `the reads ended ${delayMs} ms after the pause`);
+  });
+}
+
+// An expected failure: see `journal/bugs/open/cold-database-waits-behind-later-stalls.md`.
+testInVirtualTime("a cold database still waits behind 200 later stalls", () =>
+  assert.rejects(measureResumption(1, 5000, false, 12_000), { reason: "timeout" }),
+);
+
 for (const ending of ["a final error", "an overload", "a final error beside a pending call"]) {
   testInVirtualTime(`${ending} does not mark a database as stalled at maxPendingCallCount`, async () => {
     const reason = ending === "an overload" ? "overloaded" : "database_not_found";
