@@ -10,7 +10,7 @@ import {
   parseString,
   parseUnsigned,
 } from "./validation.js";
-import { decodeInteger, type Integer, type WireInteger } from "./value.js";
+import { decodeInteger, encodeInteger, type Integer, type WireInteger } from "./value.js";
 
 export interface DatabaseSettings {
   /** `region` spreads the replicas over regions, for one more round trip per commit. */
@@ -126,7 +126,7 @@ export type WireToken = Omit<TokenRecord, "issuedAtMs" | "expiresAtMs"> & {
 
 export const parseSurvive = allowUndefined(createEnumParser("zone", "region"));
 
-const encodeSetting = allowUndefined((parameter, value) => parseUnsigned(parameter, value).toString());
+const encodeSetting = allowUndefined((parameter, value) => encodeInteger(parseUnsigned(parameter, value)));
 
 const SETTING_FIELDS = {
   survive: parseSurvive,

@@ -28,7 +28,7 @@ import {
   parseString,
   parseUnsigned,
 } from "./validation.js";
-import { formatValue, type Entry, type Integer, type Value } from "./value.js";
+import { encodeInteger, formatValue, type Entry, type Integer, type Value } from "./value.js";
 
 export interface TtlOptions {
   /** The time after the commit at which the key becomes absent. On a counter it applies only on creation. */
@@ -84,7 +84,7 @@ function formatMemberFields(prefix: Key, member: KeyPart): string {
 
 /** Returns a comma and the field `name`, or nothing if `integer` is absent. */
 function formatIntegerField(name: string, integer: bigint | undefined): string {
-  return integer === undefined ? "" : `,"${name}":"${integer}"`;
+  return integer === undefined ? "" : `,"${name}":${JSON.stringify(encodeInteger(integer))}`;
 }
 
 function formatTtlField(options: TtlOptions | undefined): string {
@@ -160,7 +160,10 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   checkCountAtMost(range: KeyRange, count: number): this {
     checkArgumentCount("checkCountAtMost", arguments.length, 2);
     return this.#appendCheck(
-      JSON.stringify({ range: encodeRange("range", range), count_at_most: parseUnsigned("count", count).toString() }),
+      JSON.stringify({
+        range: encodeRange("range", range),
+        count_at_most: encodeInteger(parseUnsigned("count", count)),
+      }),
     );
   }
 
@@ -228,7 +231,7 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     checkArgumentCount("popEntries", arguments.length, 3);
     const maxCount = parsePositive("count", count);
     const { minCount, into } = parseOptions(options, { minCount: createIntegerParser(0n, maxCount), into: encodeKey });
-    const counts = { count: maxCount.toString(), min_count: minCount?.toString() };
+    const counts = { count: encodeInteger(maxCount), min_count: encodeInteger(minCount) };
     return this.#appendMutation(JSON.stringify({ op: "pop", prefix: encodeKey("prefix", prefix), ...counts, into }));
   }
 
@@ -241,8 +244,11 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     const maxCount = parsePositive("count", count);
     const optionalFields = { minCount: createIntegerParser(0n, maxCount) };
     const { leaseMs, minCount } = parseFields("options", options, { leaseMs: parsePositive }, optionalFields);
-    const fields = `"count":"${maxCount}","lease_ms":"${leaseMs}"${formatIntegerField("min_count", minCount)}`;
-    return this.#appendMutation(`{"op":"claim","prefix":${formatWireKey("prefix", prefix)},${fields}}`);
+    const fields =
+      formatIntegerField("count", maxCount) +
+      formatIntegerField("lease_ms", leaseMs) +
+      formatIntegerField("min_count", minCount);
+    return this.#appendMutation(`{"op":"claim","prefix":${formatWireKey("prefix", prefix)}${fields}}`);
   }
 
   /** Removes a claimed `entry`. Its check fails if another claim has taken the entry. */

@@ -44,6 +44,7 @@ import {
   parseString,
   parseUnsigned,
 } from "./validation.js";
+import { encodeInteger, type WireInteger } from "./value.js";
 
 /** An administration call takes several round trips to the catalog, and can wait 8 s for the nodes' confirmations. */
 const ADMIN_WAIT_MS = 10_000;
@@ -51,11 +52,11 @@ const CREATION_BATCH_SIZE = 1000;
 const MAX_ROTATION_ROUND_COUNT = 3;
 const CONCURRENT_DESCRIPTION_COUNT = 64;
 /** No database has this revision, so a request that names it changes no existing database. */
-const ABSENT_REVISION = "0";
+const ABSENT_REVISION = 0;
 
 interface NameVersion {
-  revision: string;
-  incarnation: string;
+  revision: WireInteger;
+  incarnation: WireInteger;
 }
 const DELETION_FIELDS = { revision: parseUnsigned };
 const LIST_FIELDS = { after: allowUndefined(parseString), pageSize: allowUndefined(parsePositive) };
@@ -143,7 +144,7 @@ export class Client {
     const firstVersions =
       definitions.length <= CONCURRENT_DESCRIPTION_COUNT
         ? await this.#fetchVersions(definitions)
-        : definitions.map(() => ({ revision: ABSENT_REVISION, incarnation: "0" }));
+        : definitions.map(() => ({ revision: ABSENT_REVISION, incarnation: 0 }));
     try {
       return await sendBatch(firstVersions);
     } catch (error) {
@@ -170,10 +171,10 @@ export class Client {
   async #fetchVersion(name: string): Promise<NameVersion> {
     try {
       const { revision, incarnation } = await this.describeDatabase(name);
-      return { revision: String(revision), incarnation: String(incarnation) };
+      return { revision: encodeInteger(revision), incarnation: encodeInteger(incarnation) };
     } catch (error) {
       if (!(error instanceof RequestError && error.reason === "database_not_found")) throw error;
-      return { revision: ABSENT_REVISION, incarnation: String(error.incarnation ?? 0) };
+      return { revision: ABSENT_REVISION, incarnation: encodeInteger(error.incarnation ?? 0) };
     }
   }
 

@@ -17,6 +17,7 @@ import {
   decodeEntry,
   decodeInteger,
   decodeValue,
+  encodeInteger,
   type Entry,
   type Integer,
   type Value,
@@ -132,7 +133,7 @@ const RANGE_READ_FIELDS = {
 
 function encodeRangeRead(parameter: string, read: unknown) {
   const fields = checkRangeBounds(parameter, parseFields(parameter, read, {}, RANGE_READ_FIELDS));
-  return { ...fields, limit: fields.limit?.toString() };
+  return { ...fields, limit: encodeInteger(fields.limit) };
 }
 
 const READ_FIELDS = {

@@ -37,6 +37,14 @@ export function decodeInteger(integer: WireInteger): Integer {
   return Number.isSafeInteger(Number(exactInteger)) ? Number(exactInteger) : exactInteger;
 }
 
+/** Returns a number if that is exact. The API accepts a string only in fields whose range needs one. */
+export function encodeInteger(integer: Integer): WireInteger;
+export function encodeInteger(integer: Integer | undefined): WireInteger | undefined;
+export function encodeInteger(integer: Integer | undefined): WireInteger | undefined {
+  if (integer === undefined) return undefined;
+  return Number.isSafeInteger(Number(integer)) ? Number(integer) : String(integer);
+}
+
 export function formatCounter(counter: bigint): string {
   return `{"int":"${counter}"}`;
 }
