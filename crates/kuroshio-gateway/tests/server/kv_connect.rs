@@ -1,6 +1,7 @@
 //! The rules that keep a KV Connect write at most once, at the level of frames and statuses.
 
 use denokv_proto::datapath::*;
+use kuroshio_gateway::GatewayLimits;
 use kuroshio_proto::{UnknownReason, key};
 use prost::Message;
 use reqwest::{Client, Method};
@@ -254,9 +255,7 @@ async fn endpoints_keep_the_path_prefix_of_a_proxy() {
     }
 }
 
-/// A known issue: see `journal/bugs/open/kv-write-error-lacks-cause.md`.
 #[tokio::test]
-#[should_panic(expected = "the reply lacks the cause")]
 async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
     let gateway = TestGateway::start().await;
     let settings = json!({"home_region": "home", "max_size_bytes": 1});
@@ -271,6 +270,91 @@ async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
     assert!(http1_reply.contains("quota"), "http1_reply is {http1_reply:?}");
     let reply = send_write(&build_direct_http2_client()).await;
     assert!(reply.contains("quota"), "the reply lacks the cause: {reply:?}");
+}
+
+/// Starts a gateway of the region `home` whose client uses HTTP/2, and creates the database `full`.
+async fn start_with_quota(home_region: &str, max_size_bytes: usize) -> TestGateway {
+    let gateway = TestGateway::start_in_regions(&["home", "east"], GatewayLimits::default(), None).await;
+    let settings = json!({"home_region": home_region, "max_size_bytes": max_size_bytes});
+    assert_eq!(
+        fetch_json(gateway.build_request(Method::PUT, "/v1/databases/full").json(&settings)).await.0,
+        201
+    );
+    TestGateway { client: build_direct_http2_client(), ..gateway }
+}
+
+/// Returns the status in the body, or the text of an error.
+async fn send_to_full_database(
+    gateway: &TestGateway,
+    write: AtomicWrite,
+) -> Result<AtomicWriteStatus, String> {
+    let request = gateway.build_request(Method::POST, "/kv/full/atomic_write").body(write.encode_to_vec());
+    let response = request.send().await.unwrap();
+    match response.status().as_u16() {
+        200 => Ok(AtomicWriteOutput::decode(response.bytes().await.unwrap()).unwrap().status()),
+        _ => Err(response.text().await.unwrap()),
+    }
+}
+
+fn build_bytes_write(mutations: &[(MutationType, &str, usize)]) -> AtomicWrite {
+    let mutations = mutations.iter().map(|&(mutation_type, name, value_bytes)| Mutation {
+        key: key![name].to_vec(),
+        value: Some(KvValue { data: vec![0; value_bytes], encoding: ValueEncoding::VeBytes.into() }),
+        mutation_type: mutation_type.into(),
+        ..Mutation::default()
+    });
+    AtomicWrite { mutations: mutations.collect(), ..AtomicWrite::default() }
+}
+
+#[tokio::test]
+async fn quota_check_refuses_only_the_writes_that_the_shard_would_reject() {
+    use MutationType::{MDelete, MSet, MSetSuffixVersionstampedKey};
+    // One row with a key of 3 bytes and a value of 100.
+    let gateway = start_with_quota("home", 119).await;
+    for (mutations, is_accepted) in [
+        (&[(MSet, "a", 101)][..], false),
+        (&[(MSet, "a", 100)], true),
+        (&[(MSet, "a", 101), (MSet, "a", 100)], true),
+        (&[(MSet, "b", 0)], false),
+        (&[(MSet, "b", 100), (MDelete, "a", 0)], true),
+        (&[(MDelete, "b", 0), (MSetSuffixVersionstampedKey, "b", 79)], false),
+        (&[(MDelete, "b", 0), (MSetSuffixVersionstampedKey, "b", 78)], true),
+        (&[(MSetSuffixVersionstampedKey, "b", 0)], false),
+    ] {
+        match send_to_full_database(&gateway, build_bytes_write(mutations)).await {
+            Ok(status) => {
+                assert!(is_accepted && status == AtomicWriteStatus::AwSuccess, "{mutations:?}: {status:?}")
+            }
+            Err(text) => assert!(!is_accepted && text.contains("quota_exceeded"), "{mutations:?}: {text}"),
+        }
+    }
+    let checks = vec![Check { key: key!["a"].to_vec(), versionstamp: vec![1; 10] }];
+    let write = AtomicWrite { checks, ..build_bytes_write(&[(MSet, "a", 100)]) };
+    assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwCheckFailure));
+}
+
+/// Returns the results of three writes through another region, which each exceed the quota.
+async fn send_remote_writes_beyond_quota() -> Vec<Result<AtomicWriteStatus, String>> {
+    let (gateway, mut results) = (start_with_quota("east", 1).await, Vec::new());
+    for _ in 0..3 {
+        results
+            .push(send_to_full_database(&gateway, build_bytes_write(&[(MutationType::MSet, "a", 1)])).await);
+    }
+    results
+}
+
+#[tokio::test]
+async fn remote_writes_after_a_rejection_report_their_cause() {
+    for result in send_remote_writes_beyond_quota().await.into_iter().skip(1) {
+        assert!(result.unwrap_err().contains("quota_exceeded"));
+    }
+}
+
+/// A known issue: see `journal/bugs/open/kv-write-error-lacks-cause.md`.
+#[tokio::test]
+#[should_panic(expected = "the reply lacks the cause")]
+async fn first_rejected_remote_write_reports_its_cause() {
+    assert!(send_remote_writes_beyond_quota().await[0].is_err(), "the reply lacks the cause");
 }
 
 /// Returns whether each key exists in the next frame that is no keep-alive.
