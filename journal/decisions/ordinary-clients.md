@@ -12,7 +12,7 @@ window: about 10,800 frames. It tolerates only about 100 empty ones. After a pau
 | Model the client's charges in the gateway | It learns of reads only from WINDOW_UPDATE, after a third of the window, which is more frames than the budget holds |
 | Pad chunks to 256 bytes within their format | Chosen for watches, event streams and batches. Flow control and `SendWindow` then bound unread watches. An idle watch receives 256 bytes per 5 s instead of 4 |
 
-Not padded: gRPC replies, and the empty first line of a slow batch. An `h2` client with about 10,000 of those unread on one connection still closes it.
+[gRPC replies](../bugs/fixed/unread-grpc-replies-close-connection.md) were padded later. The empty first line of a slow batch is not: an `h2` client with about 10,000 of those unread on one connection still closes it.
 
 ## Generated clients
 

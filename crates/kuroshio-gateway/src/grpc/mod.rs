@@ -27,8 +27,8 @@ use tonic::{Request, Response, Status, Streaming};
 use self::exchange::open_exchange;
 use self::page_message::{encode_page, encode_page_start};
 use self::reply_body::{
-    EmptyStream, encode_message, encode_message_parts, install_reply_body, reply_with_message,
-    reply_with_parts, reply_with_stream, take_large_read,
+    EmptyStream, encode_message, encode_message_parts, install_reply_body, needs_padding, pad_reply_body,
+    reply_with_message, reply_with_parts, reply_with_stream, take_large_read,
 };
 use self::request_batches::RequestBody;
 use crate::connection::{SendWindow, is_feed_route};
@@ -60,14 +60,14 @@ async fn admit_call(
     let run_call = async {
         let (mut head, mut body) = request.into_parts();
         let session = service.open_session(&head.headers, &head.extensions).await?;
-        let mut body_reservation = None;
+        let (mut body_reservation, is_feed) = (None, is_feed_route(head.uri.path()));
+        let is_padded = head.uri.path() != EXCHANGE_PATH && needs_padding(&head.headers);
         if head.uri.path() != EXCHANGE_PATH {
             // A shorter copy of the same bundle can commit.
             let (content, reservation) =
                 service.read_body(&session, body).await.map_err(RequestError::into_unknown)?;
             // A small body is decoded at once, and the budget of feed requests covers the wait that follows.
-            let is_covered =
-                is_feed_route(head.uri.path()) && reservation.get_size_bytes() <= MAX_INLINE_RESULT_BYTES;
+            let is_covered = is_feed && reservation.get_size_bytes() <= MAX_INLINE_RESULT_BYTES;
             (body, body_reservation) = (content.into(), (!is_covered).then_some(reservation));
         } else {
             head.extensions.insert(RequestBody::new(std::mem::take(&mut body)));
@@ -81,7 +81,9 @@ async fn admit_call(
                 None => call.await,
             };
         install_reply_body(&mut response, reply_reservation).await?;
-        Ok::<_, RequestError>(response)
+        Ok::<_, RequestError>(
+            response.map(|body| if is_padded { pad_reply_body(body, is_feed) } else { body }),
+        )
     };
     run_call.await.unwrap_or_else(|error| convert_to_status(error).into_http())
 }

@@ -8,7 +8,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::http::HeaderMap;
+use axum::http::header::USER_AGENT;
+use axum::http::{HeaderMap, Version};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, stream};
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tonic::{Response, Status};
 
-use crate::connection::MAX_UNRESERVED_REPLY_BYTES;
+use crate::connection::{MAX_UNRESERVED_REPLY_BYTES, StreamFormat};
 use crate::service::{MessageParts, describe_discarded_result, take_large_entries};
 
 /// The compression flag and the length.
@@ -72,6 +73,22 @@ pub async fn install_reply_body(
         *response.body_mut() = Body::new(StreamBody::new(stream::iter([Ok(frame)]).chain(later_frames)));
     }
     Ok(())
+}
+
+/// Returns whether the client may be built on `h2`. Other libraries name themselves, and some expose unknown fields.
+pub fn needs_padding(headers: &HeaderMap) -> bool {
+    headers.get(USER_AGENT).is_none_or(|agent| agent.to_str().is_ok_and(|agent| agent.contains("tonic/")))
+}
+
+/// Pads the first chunk of `body`, and the later ones if the call `has_whole_messages` in them.
+pub fn pad_reply_body(body: Body, has_whole_messages: bool) -> Body {
+    let mut is_message_start = true;
+    Body::new(body.map_frame(move |frame| {
+        match std::mem::replace(&mut is_message_start, has_whole_messages) {
+            true => frame.map_data(|chunk| StreamFormat::Grpc.pad_chunk(Version::HTTP_2, chunk)),
+            false => frame,
+        }
+    }))
 }
 
 /// Returns the frame that ends a call with `status`.

@@ -71,9 +71,7 @@ async fn unread_replies_of_writes_keep_their_connection() {
     }
 }
 
-/// A known issue: see `journal/bugs/open/unread-grpc-replies-close-connection.md`.
 #[tokio::test]
-#[should_panic(expected = "the client closed its connection")]
 async fn unread_grpc_replies_keep_their_connection() {
     let gateway = TestGateway::start().await;
     let client = Http2Client::connect_with_windows(&gateway, WINDOW_BYTES, WINDOW_BYTES).await;
@@ -93,4 +91,9 @@ async fn unread_grpc_replies_keep_their_connection() {
         client.can_send_request().await,
         "the client closed its connection at unread_count {unread_count}"
     );
+    for mut body in bodies {
+        let chunk = body.data().await.unwrap().unwrap();
+        assert_eq!(chunk[1..5], (chunk.len() as u32 - 5).to_be_bytes());
+        assert!(kuroshio_grpc::v1::ClusterTime::decode(&chunk[5..]).unwrap().time_ms > 0);
+    }
 }
