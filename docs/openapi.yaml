@@ -768,7 +768,7 @@ components:
         used_cores: {type: number}
         size_bytes: {type: integer, format: int64}
         feed_bytes: {type: integer, format: int64}
-        is_size_unknown: {type: boolean, description: Whether both sizes are 0 only because no leader has reported them.}
+        is_size_unknown: {type: boolean, description: Whether both sizes are 0 only because no replica has reported them.}
         traffic_bytes_per_s: {type: number}
         commits_per_s: {type: number}
         reads_per_s: {type: number}

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use kuroshio_catalog::DatabaseRecord;
-use kuroshio_proto::{DatabaseId, InvalidRequest, Route};
+use kuroshio_pipeline::list_stored_sizes;
+use kuroshio_proto::{DatabaseId, InvalidRequest, Route, ShardId};
+use kuroshio_storage::StateStore;
 use serde::{Deserialize, Serialize};
 
-use crate::database_usage::{DatabaseUsage, LatencyCounts};
+use crate::database_usage::{DatabaseUsage, LatencyCounts, UsageMap};
 use crate::node::Node;
 use crate::status_survey::{SurveyAnswer, SurveyQuery};
 
@@ -38,7 +40,7 @@ impl SortKey {
     fn get_value(self, usage: &DatabaseUsage) -> f64 {
         match self {
             Self::Cpu => usage.used_cores,
-            Self::Size => usage.size_bytes as f64,
+            Self::Size => usage.get_sizes().unwrap_or_default().0 as f64,
             Self::Traffic => usage.traffic_bytes_per_s,
             Self::Commits => usage.commits_per_s,
             Self::Reads => usage.reads_per_s,
@@ -112,7 +114,7 @@ pub struct RankedDatabase {
     pub size_bytes: u64,
     /// The size of its retained feed.
     pub feed_bytes: u64,
-    /// Whether both sizes are 0 only because no leader has reported them.
+    /// Whether both sizes are 0 only because no replica has reported them.
     pub is_size_unknown: bool,
     /// The size of its commits, reads and their results per second.
     pub traffic_bytes_per_s: f64,
@@ -149,14 +151,15 @@ impl RankedDatabase {
                 p99_ms: counts.find_quantile_ms(0.99)?,
             })
         };
+        let (size_bytes, feed_bytes) = usage.get_sizes().unwrap_or_default();
         Self {
             name: name.to_owned(),
             home_region,
-            is_size_unknown: usage.is_size_unknown(),
+            is_size_unknown: usage.get_sizes().is_none(),
             leader: usage.leader,
             used_cores: usage.used_cores,
-            size_bytes: usage.size_bytes,
-            feed_bytes: usage.feed_bytes,
+            size_bytes,
+            feed_bytes,
             traffic_bytes_per_s: usage.traffic_bytes_per_s,
             commits_per_s: usage.commits_per_s,
             reads_per_s: usage.reads_per_s,
@@ -178,9 +181,11 @@ impl Node {
         let (nodes, mut values) = (BTreeSet::from_iter(answers.keys().copied()), HashMap::default());
         for answer in answers.into_values() {
             let SurveyAnswer::Candidates(candidates) = answer else { continue };
-            candidates
-                .into_iter()
-                .for_each(|(database, value)| *values.entry(database).or_default() += value);
+            for (database, value) in candidates {
+                let total: &mut f64 = values.entry(database).or_default();
+                // Each replica reports the whole size.
+                *total = if query.sort == SortKey::Size { total.max(value) } else { *total + value };
+            }
         }
         let owned_query = query.clone();
         let (records, match_count) =
@@ -239,11 +244,38 @@ impl Node {
         let matches = (!search.is_empty()).then(|| {
             HashSet::from_iter(self.list_matching_records(search).iter().map(|record| record.route.database))
         });
-        let usages = self
-            .activity
-            .sum_usages(|database| matches.as_ref().is_none_or(|ids| ids.contains(&database)), false);
+        let is_selected = |database| matches.as_ref().is_none_or(|ids| ids.contains(&database));
+        let mut usages = self.activity.sum_usages(is_selected, false);
+        if *sort == SortKey::Size {
+            self.add_stored_sizes(&mut usages, |_| true, is_selected);
+        }
         let values = usages.iter().map(|(&database, usage)| (database, sort.get_value(usage)));
         values.k_largest_by(CANDIDATE_FACTOR * limit, |first, second| first.1.total_cmp(&second.1)).collect()
+    }
+
+    /// Adds the sizes in this node's replicas of the selected shards that it has not sampled as their leader.
+    fn add_stored_sizes(
+        &self,
+        usages: &mut UsageMap,
+        is_shard_selected: impl Fn(ShardId) -> bool,
+        is_selected: impl Fn(DatabaseId) -> bool,
+    ) {
+        let (loads, snapshot) = (self.activity.get_database_loads(), self.store.segmented.take_snapshot());
+        for (&shard, record) in &self.get_catalog().get_topology().shards {
+            if !record.members.contains(&self.id)
+                || !is_shard_selected(shard)
+                || loads.sampled_shards.contains(&shard)
+            {
+                continue;
+            }
+            // The replica itself reports a failure of its store.
+            for (database, size_bytes, feed_bytes) in list_stored_sizes(shard, &*snapshot).unwrap_or_default()
+            {
+                if !database.is_system() && is_selected(database) {
+                    usages.entry(database).or_default().stored_sizes = Some((size_bytes, feed_bytes));
+                }
+            }
+        }
     }
 
     /// Returns this node's share of each of `routes`.
@@ -252,6 +284,8 @@ impl Node {
         // Fetched first, so that `usages` has the samples of these shards.
         let loads = self.activity.get_database_loads();
         let mut usages = self.activity.sum_usages(|database| ids.contains(&database), true);
+        let is_shard_selected = |shard| routes.iter().any(|route| route.shard == shard);
+        self.add_stored_sizes(&mut usages, is_shard_selected, |database| ids.contains(&database));
         let topology = self.get_catalog().get_topology();
         let build_usage = |&route: &Route| {
             let read_replicas =

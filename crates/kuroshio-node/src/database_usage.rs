@@ -56,6 +56,8 @@ pub(crate) struct DatabaseUsage {
     pub traffic_bytes_per_s: f64,
     pub commit_latencies: LatencyCounts,
     pub read_latencies: LatencyCounts,
+    /// The `size_bytes` and `feed_bytes` in the store of a replica, which count only if no leader reports them.
+    pub stored_sizes: Option<(u64, u64)>,
     /// Only the leader knows this field and the following ones.
     pub size_bytes: u64,
     pub feed_bytes: u64,
@@ -75,6 +77,7 @@ impl DatabaseUsage {
         self.traffic_bytes_per_s += other.traffic_bytes_per_s;
         self.commit_latencies.add_counts(other.commit_latencies.0);
         self.read_latencies.add_counts(other.read_latencies.0);
+        self.stored_sizes = self.stored_sizes.max(other.stored_sizes);
         // A former leader reports the sizes until its next sample.
         self.size_bytes = self.size_bytes.max(other.size_bytes);
         self.feed_bytes = self.feed_bytes.max(other.feed_bytes);
@@ -84,9 +87,11 @@ impl DatabaseUsage {
         }
     }
 
-    /// Returns whether the sizes are 0 only because no node has reported them.
-    pub fn is_size_unknown(&self) -> bool {
-        self.size_bytes + self.feed_bytes == 0 && (self.leader.is_none() || self.is_sample_missing)
+    /// Returns `size_bytes` and `feed_bytes`, unless no node has reported them.
+    pub fn get_sizes(&self) -> Option<(u64, u64)> {
+        let has_sample =
+            self.size_bytes + self.feed_bytes > 0 || (self.leader.is_some() && !self.is_sample_missing);
+        if has_sample { Some((self.size_bytes, self.feed_bytes)) } else { self.stored_sizes }
     }
 }
 

@@ -169,6 +169,26 @@ pub fn measure_stored_databases(shard: ShardId, snapshot: &dyn StoreSnapshot) ->
     Ok(size_bytes)
 }
 
+/// Returns the `size_bytes` and `feed_bytes` of each database that `shard` serves according to `snapshot`.
+pub fn list_stored_sizes(
+    shard: ShardId,
+    snapshot: &dyn StoreSnapshot,
+) -> Result<Vec<(DatabaseId, u64, u64)>, StorageError> {
+    let view = StoreView {
+        snapshot,
+        key_space: KeySpace { shard, database: DatabaseId(0) },
+        mode: ReadMode::Blocking,
+    };
+    let mut sizes = Vec::new();
+    let scan_result = view.scan_descriptors(|database, record| {
+        let Descriptor { header, contents, .. } = Descriptor::decode_record(record)?;
+        sizes.extend(header.is_active().then_some((database, contents.size_bytes, contents.feed_bytes)));
+        Ok(ControlFlow::Continue(()))
+    });
+    scan_result.map_err(convert_blocking_error)?;
+    Ok(sizes)
+}
+
 /// Returns each database of `shard` with its `request_bytes`, and the size of the stored records that count toward it.
 pub fn list_request_sizes(
     shard: ShardId,

@@ -71,7 +71,7 @@ pub use database_copy::DatabaseCopy;
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{
     DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,
-    list_request_sizes, list_written_deadlines, measure_stored_databases,
+    list_request_sizes, list_stored_sizes, list_written_deadlines, measure_stored_databases,
 };
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::PipelineMetrics;

@@ -13,6 +13,6 @@ Found by a model-run test in Chromium.
 | A refresh cleared the selection | It replaced the table | It selects the same text again |
 | Two errors alternated for a monitor token without a quorum | Each refusal took longer than the warning about an overdue reply | That warning replaces no error, and a 503 names the admin token |
 
-A database of unknown size still ranks last by size, because no node proposes it. The page says so while a node is unreachable.
+A database of unknown size ranks last, and the page says so. Since [a later fix](leaderless-database-ranks-last.md), that needs the loss of every replica.
 
 Tests: `status_page.mjs`, and `different_surveys_run_concurrently_and_equal_ones_share_a_result`.

@@ -89,3 +89,36 @@ async fn ranking_names_the_scanning_the_rejected_and_the_refused_tenant() {
     let unreachable_nodes = output["database_ranking"]["unreachable_nodes"].as_array().unwrap();
     assert!(unreachable_nodes.contains(&json!("us-west-3")), "{unreachable_nodes:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn database_without_a_leader_keeps_its_rank_by_size() {
+    let cluster = TestCluster::start(&["--regions=2", "--rtt-ms=20"]).await;
+    for (name, region, value_bytes) in
+        [("a", "us-east", 10), ("b", "us-east", 20), ("large", "us-west", 50_000)]
+    {
+        let database = cluster.create_database(name, region).await;
+        expect_commit(
+            database.commit(BundleBuilder::new().set_value(key![0], "x".repeat(value_bytes))).await,
+        );
+    }
+    let fetch_json = async |path: &str| cluster.send_request("us-east-1", "GET", path, None).await.1;
+    let leader = wait_until("the database has a leader", async || {
+        fetch_json("/v1/databases/large").await["leader"].as_str().map(String::from)
+    })
+    .await;
+    let followers =
+        Vec::from_iter((1..=3).map(|index| format!("us-west-{index}")).filter(|name| *name != leader));
+    let read = json!({"keys": [[0]], "consistency": "eventual", "min_sequence": 1});
+    cluster.send_request(&followers[0], "POST", "/v1/databases/large/read", Some(read)).await;
+    // A follower applies its log every 250 ms.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    cluster.kill_node(&leader).await;
+    cluster.kill_node(&followers[1]).await;
+    wait_until("the database without a leader is the first", async || {
+        let first = fetch_json("/v1/cluster/databases/status?sort=size&limit=1").await["databases"][0].take();
+        first["name"] == "large"
+            && first["size_bytes"].as_u64() > Some(50_000)
+            && first["is_size_unknown"] == false
+    })
+    .await;
+}

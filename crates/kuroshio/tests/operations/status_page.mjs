@@ -139,7 +139,7 @@ async function checkLostQuorum() {
     await page.getByRole("button", { name: "Sign out" }).click();
     await signIn(ADMIN_TOKEN);
     await page.getByLabel("Find by name").fill("an-idle-4");
-    await waitForText(firstRow, /^an-idle-4–0\.000unknown/);
+    await waitForText(firstRow, /^an-idle-4–0\.0000 B/);
   } finally {
     signalNodes("SIGCONT");
   }

@@ -154,7 +154,7 @@ function renderDatabases({ databases, match_count, unreachable_nodes }, { search
   const canOmitSizes = unreachable_nodes.length > 0 || databases.some((database) => database.is_size_unknown);
   getElement("database-note").textContent = [
     isNameMissing ? `No database is named “${search}”. The search is case-sensitive.` : "",
-    sort === "size" && canOmitSizes ? "A database without a leader has an unknown size, and ranks last." : "",
+    sort === "size" && canOmitSizes ? "A database without a reachable replica has an unknown size, and ranks last." : "",
   ].join(" ").trim();
   const omission = unreachable_nodes.length > 0 ? `; nodes without an answer: ${unreachable_nodes.length}` : "";
   getElement("database-count").textContent = `${databases.length} of ${formatCount(match_count)}${omission}`;
