@@ -34,7 +34,7 @@ Only the chosen options were built.
 
 - Subscribers behind the window each read from the voters, one page per round trip, and share nothing. Hundreds of them raise the commit latency.
 - The simulator runs the relays, windows and index, but not the gateway's choice between window and shard.
-- A relay that delivers late, but steadily, is not replaced.
+- A relay that delivered late, but steadily, was not replaced. [A later fix](../bugs/fixed/distant-subscriber-never-catches-up.md) does that, and reads ahead.
 - A busy feed takes up to 200 polls and pushes per second even with one subscriber.
 
 ## Rules and parameters at `230ec7ec`

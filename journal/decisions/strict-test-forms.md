@@ -85,7 +85,7 @@ The restored process pauses showed a regression: 60 of 900 ms raised the term by
 | `large_deletion_on_an_eighth_of_a_core_causes_no_election` | It deletes once, and the script that it replaces six times, of which four showed the bug. It subtracts every begun transfer of any shard. `long_turn_of_the_leader_or_of_both_followers_causes_no_election` checks the mechanism deterministically |
 | `distant_stream_keeps_up_with_large_events` | It sleeps 180 ms after each commit, so it offers less than the script's 3.6 MB/s if a commit takes over 20 ms |
 | `hot_counter_is_exact_through_repeated_failovers` | It runs alone, with the same assertions. Its [timeout on a saturated machine](../bugs/leads.md) is unresolved |
-| `feed_offload.rs`, `followers_serve_only_a_busy_feed` | They set `prefers_follower` themselves, so they no longer check that a busy feed is detected |
+| `feed_offload.rs`, `followers_serve_only_a_busy_feed` | They set `prefers_follower` themselves, so they no longer check that a busy feed is detected. `node_reads_from_a_follower_only_while_it_measures_a_busy_feed` does |
 | TypeScript transactions in `kuroshio verify` | Concurrent ones on a database use separate clients, because the checker expects a bundle for each. `transaction-queue.test.ts` checks combined ones, but not under these faults |
 | The fixed seeds | 58 of the 1,850 run a slow leader instead of the full fault schedule |
 | `own-load-counts-as-slowness.patch` | Added and removed again, because the simulator did not catch it. The unit test `saturation_explains_a_long_run_queue_and_not_a_slow_network` checks the rule, but not with a hot shard |

@@ -2,6 +2,9 @@
 //!
 //! Subscribers start together, or fall behind together, so their positions are close. A subscriber waits for a fetch that
 //! may cover its position, and a fetched page stays for a second. Each page proves its history like a window.
+//!
+//! One page per round trip can be less than the rate of a feed in another region. So its next pages are *read ahead*.
+//! The position at which such a page starts is unknown, so it repeats the last event of its predecessor, which proves its history.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,13 +15,18 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason};
+use parking_lot::Mutex;
 
 use crate::event::{PageBuilder, confirms_position};
 use crate::{EventPage, FeedHub, FeedId, PAGE_EVENT_COUNT, SharedEvent};
 
 const RETENTION: Duration = Duration::from_secs(1);
+/// A page that is read ahead waits for the reader of the earlier ones.
+const READ_AHEAD_RETENTION: Duration = Duration::from_secs(5);
+/// The pages from a reader's position that are present or in flight.
+const READ_AHEAD_PAGE_COUNT: usize = 5;
 /// The use of the budget for pages up to which a page is retained, and up to which a fetch starts. Streams and relays need the rest.
 const MAX_RETENTION_PERCENT: usize = 40;
 const MAX_FETCH_PERCENT: usize = 50;
@@ -29,10 +37,23 @@ struct BacklogPage {
     events: Vec<Arc<SharedEvent>>,
     /// Whether the shard had no further event.
     is_last: bool,
-    _reservation: Reservation,
+    size_bytes: usize,
+    /// The size with the encodings that readers add. `reservation` covers those from the first read of a page that was read ahead.
+    memory_bytes: usize,
+    reservation: Mutex<Reservation>,
 }
 
 impl BacklogPage {
+    fn get_end_sequence(&self) -> u64 {
+        self.start.sequence + self.events.len() as u64
+    }
+
+    /// Returns the number of events like these that leave a quarter of a page for larger ones, and one for the overlap.
+    fn estimate_stride(&self) -> u32 {
+        let event_count = FEED_PAGE_BYTES / 4 * 3 * self.events.len() / self.size_bytes.max(1);
+        event_count.min(PAGE_EVENT_COUNT as usize - 1) as u32
+    }
+
     /// Returns the events that follow `after`. There are none if the page lacks that position.
     fn get_events_after(&self, after: FeedPosition) -> &[Arc<SharedEvent>] {
         let known_count = after.sequence.checked_sub(self.start.sequence);
@@ -56,13 +77,27 @@ struct Fetch {
 }
 
 impl Fetch {
+    fn get_page(&self) -> Option<Arc<BacklogPage>> {
+        self.result.clone().now_or_never()?.ok()?.ok()
+    }
+
+    /// Returns the last sequence number that the page has, or may have when it arrives.
+    fn get_end_sequence(&self) -> u64 {
+        self.get_page()
+            .map_or(self.start.sequence.saturating_add(self.limit.into()), |page| page.get_end_sequence())
+    }
+
     /// Returns whether the page has an event after `after`, or may have one when it arrives.
     fn may_continue(&self, after: FeedPosition) -> bool {
         match self.result.clone().now_or_never() {
             Some(Ok(Ok(page))) => !page.get_events_after(after).is_empty(),
             Some(_) => false,
             None => {
-                after.sequence.checked_sub(self.start.sequence).is_some_and(|count| count < self.limit.into())
+                confirms_position(self.start, after)
+                    || after
+                        .sequence
+                        .checked_sub(self.start.sequence)
+                        .is_some_and(|count| (1..self.limit.into()).contains(&count))
             }
         }
     }
@@ -73,6 +108,27 @@ impl Fetch {
 pub(crate) struct Backlog {
     fetches: HashMap<FeedId, Vec<Fetch>, FixedState>,
     fetch_count: u64,
+}
+
+impl Backlog {
+    fn iter_fetches(&self, feed: FeedId) -> impl Iterator<Item = &Fetch> {
+        self.fetches.get(&feed).into_iter().flatten()
+    }
+
+    fn remove_fetches(&mut self, feed: FeedId, is_removed: impl Fn(&Fetch) -> bool) {
+        let Some(fetches) = self.fetches.get_mut(&feed) else { return };
+        fetches.retain(|fetch| !is_removed(fetch));
+        if fetches.is_empty() {
+            self.fetches.remove(&feed);
+        }
+    }
+
+    /// Returns whether `after` follows an event of a page that ends before the feed, so that its reader is catching up.
+    fn is_continuation(&self, feed: FeedId, after: FeedPosition) -> bool {
+        self.iter_fetches(feed).filter_map(Fetch::get_page).any(|page| {
+            !page.is_last && page.start.sequence < after.sequence && after.sequence <= page.get_end_sequence()
+        })
+    }
 }
 
 impl FeedHub {
@@ -86,12 +142,59 @@ impl FeedHub {
         limit: u32,
         max_bytes: usize,
     ) -> Result<(EventPage, bool), RequestError> {
+        if self.is_distant(feed) && self.backlog.lock().is_continuation(feed, after) {
+            self.read_ahead(feed, after);
+        }
         let page = self.wait_for_backlog_page(feed, after, limit.min(PAGE_EVENT_COUNT)).await?;
+        page.reservation.lock().resize_to_bulk(page.memory_bytes)?;
         // An empty page completes the history id of a bare sequence number.
         let start = if page.events.is_empty() { page.start } else { after };
         let mut builder = PageBuilder::new(start, filter, limit, max_bytes);
         let is_complete = builder.append_events(page.get_events_after(after).iter().cloned());
         Ok((builder.page, is_complete && page.is_last))
+    }
+
+    fn is_distant(&self, feed: FeedId) -> bool {
+        feed.route.shard.get_region() != self.node.get_region()
+    }
+
+    /// Fetches the pages that follow `after` in a feed of another region, as far as the budget permits. Returns whether
+    /// [`Self::read_backlog`] will find the first.
+    pub fn read_ahead(self: &Arc<Self>, feed: FeedId, after: FeedPosition) -> bool {
+        if !self.is_distant(feed) {
+            return false;
+        }
+        let count_free_pages = || {
+            let max_bytes = self.memory.pages.get_max_bytes() / 100 * MAX_RETENTION_PERCENT;
+            max_bytes.saturating_sub(self.memory.pages.get_reserved_bytes()) / RESERVED_FEED_PAGE_BYTES
+        };
+        let mut backlog = self.backlog.lock();
+        if count_free_pages() < READ_AHEAD_PAGE_COUNT {
+            let is_read = |page: Arc<BacklogPage>| page.get_end_sequence() == after.sequence;
+            backlog.remove_fetches(feed, |fetch| fetch.get_page().is_some_and(is_read));
+        }
+        let (mut free_count, mut end, mut stride) = (count_free_pages(), after.sequence, 0);
+        for index in 0..READ_AHEAD_PAGE_COUNT {
+            let position = if index == 0 { after } else { end.into() };
+            let fetches = backlog.iter_fetches(feed).filter(|fetch| fetch.may_continue(position));
+            let fetch = match fetches.max_by_key(|fetch| fetch.get_end_sequence()).cloned() {
+                Some(fetch) => fetch,
+                None if free_count == 0 || (index > 0 && stride == 0) => return index > 0,
+                None => {
+                    free_count -= 1;
+                    let (start, limit) =
+                        if index == 0 { (after, PAGE_EVENT_COUNT) } else { ((end - 1).into(), stride + 1) };
+                    self.start_fetch(&mut backlog, feed, start, limit, true)
+                }
+            };
+            match fetch.get_page() {
+                Some(page) if page.is_last => break,
+                Some(page) => stride = page.estimate_stride(),
+                None => {}
+            }
+            end = fetch.get_end_sequence();
+        }
+        true
     }
 
     /// Returns a page that starts at `after`, or has an event that follows it.
@@ -108,11 +211,11 @@ impl FeedHub {
         loop {
             let fetch = {
                 let mut backlog = self.backlog.lock();
-                let fetches = backlog.fetches.get(&feed).into_iter().flatten();
-                let usable = fetches.filter(|fetch| fetch.start == after || !needs_same_start);
+                let usable =
+                    backlog.iter_fetches(feed).filter(|fetch| fetch.start == after || !needs_same_start);
                 let found =
                     usable.filter(|fetch| fetch.may_continue(after)).min_by_key(|fetch| fetch.id).cloned();
-                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit))
+                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit, false))
             };
             // The node has stopped the task of the fetch.
             let Ok(result) = fetch.result.await else { return std::future::pending().await };
@@ -131,22 +234,18 @@ impl FeedHub {
         feed: FeedId,
         start: FeedPosition,
         limit: u32,
+        is_read_ahead: bool,
     ) -> Fetch {
         backlog.fetch_count += 1;
         let (hub, id, (sender, receiver)) = (self.clone(), backlog.fetch_count, oneshot::channel());
         let run_fetch = async move {
-            let result = hub.fetch_backlog_page(feed, start, limit).await;
+            let result = hub.fetch_backlog_page(feed, start, limit, is_read_ahead).await;
             let is_retained = result.as_ref().is_ok_and(|page| !page.events.is_empty())
-                && hub.is_page_budget_within(MAX_RETENTION_PERCENT);
+                && (is_read_ahead || hub.is_page_budget_within(MAX_RETENTION_PERCENT));
             if sender.send(result).is_ok() && is_retained {
-                hub.cluster.sleep_for(RETENTION).await;
+                hub.cluster.sleep_for(if is_read_ahead { READ_AHEAD_RETENTION } else { RETENTION }).await;
             }
-            let feeds = &mut hub.backlog.lock().fetches;
-            let fetches = feeds.get_mut(&feed).expect("only this task removes its fetch");
-            fetches.retain(|fetch| fetch.id != id);
-            if fetches.is_empty() {
-                feeds.remove(&feed);
-            }
+            hub.backlog.lock().remove_fetches(feed, |fetch| fetch.id == id);
         };
         self.host.spawn_task(run_fetch.boxed());
         let fetch = Fetch { id, start, limit, result: receiver.shared() };
@@ -159,6 +258,7 @@ impl FeedHub {
         feed: FeedId,
         start: FeedPosition,
         limit: u32,
+        is_read_ahead: bool,
     ) -> PageResult {
         if !self.is_page_budget_within(MAX_FETCH_PERCENT) {
             let message = format!("feed pages use more than {MAX_FETCH_PERCENT}% of their memory budget");
@@ -172,8 +272,16 @@ impl FeedHub {
         let size_bytes: usize = events.iter().map(|event| event.get_size_bytes()).sum();
         let is_last = events.len() < limit as usize && size_bytes < FEED_PAGE_BYTES;
         let mut reservation = self.memory.pages.create_reservation(None);
-        reservation.resize_to_bulk(events.iter().map(|event| event.get_memory_bytes()).sum())?;
-        Ok(Arc::new(BacklogPage { start, events, is_last, _reservation: reservation }))
+        let memory_bytes = events.iter().map(|event| event.get_memory_bytes()).sum();
+        reservation.resize_to_bulk(if is_read_ahead { size_bytes } else { memory_bytes })?;
+        Ok(Arc::new(BacklogPage {
+            start,
+            events,
+            is_last,
+            size_bytes,
+            memory_bytes,
+            reservation: Mutex::new(reservation),
+        }))
     }
 
     fn is_page_budget_within(&self, percent: usize) -> bool {

@@ -95,7 +95,7 @@ pub struct FeedMetrics {
     pub received_event_count: AtomicU64,
     /// The size of the pages that this node pushed as a relay.
     pub pushed_bytes: AtomicU64,
-    /// The times that this node left a relay because it delivered nothing.
+    /// The times that this node left a relay because it delivered nothing, or delivered late.
     pub failed_relay_count: AtomicU64,
 }
 

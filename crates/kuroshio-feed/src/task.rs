@@ -67,7 +67,7 @@ async fn follow_sources(
     mut inbox: Inbox,
 ) -> Result<(), RequestError> {
     let FeedReader { hub, feed } = reader;
-    let (mut downstream, mut used_us) = (Downstream::default(), 0);
+    let (mut downstream, mut used_us, mut audit) = (Downstream::default(), 0, Fuse::terminated());
     loop {
         let now_us = hub.read_clock_us();
         feed.window.lock().drop_expired_events(now_us);
@@ -85,6 +85,11 @@ async fn follow_sources(
             let start = request.get_position().expect("a window has an end");
             let (hub, id, is_large) = (hub.clone(), feed.id, upstream.has_large_pages);
             *poll = async move { (start, hub.poll_shard(id, request, is_large).await) }.boxed().fuse();
+        }
+        if audit.is_terminated()
+            && let Some(future) = upstream.start_audit(reader)
+        {
+            audit = future.boxed().fuse();
         }
         // The timer of a busy feed is its renewal, so that it does not wake for each event.
         let wakeup_us = renewal_us.or_else(|| feed.window.lock().get_expiry_us());
@@ -105,6 +110,7 @@ async fn follow_sources(
                     upstream.handle_pushed_page(hub.read_clock_us(), reader, sender, start, payload)?
                 }
             },
+            end = audit => upstream.handle_audit_result(reader, end),
             () = timer => {}
         }
     }

@@ -2,9 +2,12 @@
 //!
 //! The two sources overlap, and the window takes each event from whichever delivers it first. Polls pause while pushed pages arrive
 //! in order. So the start of a subscription, a lost page and the failure of a relay all need the same step, a poll.
+//!
+//! A relay that is steadily late would keep the polls paused. So a periodic *audit* asks the leader for the end of the feed.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kuroshio_budget::Reservation;
@@ -27,7 +30,11 @@ const PUSH_TIMEOUT_US: u64 = 250_000;
 const REORDERING_TIMEOUT_US: u64 = 30_000;
 /// The time for which a parent may push nothing, although polls return events. It covers a new connection between regions.
 const PARENT_TIMEOUT_US: u64 = 2_000_000;
-/// The time for which such a parent is avoided.
+/// The pause before each audit.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(3);
+/// The time after an audit's answer by which the window must have reached that end.
+const MAX_RELAY_DELAY: Duration = Duration::from_millis(500);
+/// The time for which a failed parent is avoided.
 const AVOIDANCE_DURATION_US: u64 = 30_000_000;
 /// A page costs every node of the tree far more than an event does. So the polls of a busy feed are spaced by the time of this
 /// many events, within the following bounds.
@@ -54,6 +61,8 @@ struct Subscription {
     received_bytes: usize,
     /// The first time since the latest pushed page at which a poll returned events.
     overdue_us: Option<u64>,
+    /// Whether the latest audit failed. Polls then continue, and only a page with new events resets `overdue_us`.
+    is_late: bool,
 }
 
 /// A pushed page that may wait for an earlier one.
@@ -129,6 +138,7 @@ impl Upstream {
                 id: u64::from_le_bytes(id),
                 received_bytes: 0,
                 overdue_us: None,
+                is_late: false,
             });
         }
         if let Some(subscription) = &mut self.subscription {
@@ -155,8 +165,36 @@ impl Upstream {
         }
     }
 
+    /// Returns an audit, unless there is no parent. It yields a position that the window should have reached by then.
+    pub fn start_audit(
+        &self,
+        reader: &FeedReader,
+    ) -> Option<impl Future<Output = Option<FeedPosition>> + use<>> {
+        self.subscription.as_ref()?;
+        let (hub, id) = (reader.hub.clone(), reader.feed.id);
+        Some(async move {
+            hub.cluster.sleep_for(AUDIT_INTERVAL).await;
+            let end = hub.poll_shard(id, ChangesRequest::default(), false).await.ok()?.position;
+            hub.cluster.sleep_for(MAX_RELAY_DELAY).await;
+            Some(end)
+        })
+    }
+
+    pub fn handle_audit_result(&mut self, reader: &FeedReader, end: Option<FeedPosition>) {
+        if let Some(subscription) = &mut self.subscription {
+            subscription.is_late = end.is_some_and(|end| reader.is_behind(end));
+        }
+    }
+
+    fn has_late_parent(&self) -> bool {
+        self.subscription.as_ref().is_some_and(|subscription| subscription.is_late)
+    }
+
     /// Returns the earliest time of the next poll.
     pub fn get_poll_time_us(&self) -> u64 {
+        if self.has_late_parent() {
+            return self.next_poll_us;
+        }
         let gap_deadline_us =
             self.early_pages.values().next().map_or(u64::MAX, |page| page.arrival_us + REORDERING_TIMEOUT_US);
         self.push_deadline_us.min(gap_deadline_us).max(self.next_poll_us)
@@ -241,7 +279,7 @@ impl Upstream {
             reader.hub.metrics.received_event_count.fetch_add(event_count, Relaxed);
             (self.last_answer_us, self.push_deadline_us) = (now_us, now_us + PUSH_TIMEOUT_US);
             if let Some(subscription) = &mut self.subscription {
-                subscription.overdue_us = None;
+                subscription.overdue_us.take_if(|_| event_count > 0 || !subscription.is_late);
                 subscription.received_bytes += payload.len();
                 if subscription.received_bytes
                     >= reader.hub.config.max_unacknowledged_bytes / ACKNOWLEDGMENT_DIVISOR

@@ -112,7 +112,7 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_counter "feed_polled_events" "Events that their windows obtained from a shard" = feeds.metrics.polled_event_count.load(Relaxed);
         add_counter "feed_received_events" "Events that they obtained from a relay" = feeds.metrics.received_event_count.load(Relaxed);
         add_counter "feed_pushed_bytes" "The pages that this node sent as a relay" = feeds.metrics.pushed_bytes.load(Relaxed);
-        add_counter "feed_relay_failures" "Relays that this node left because they delivered nothing" = feeds.metrics.failed_relay_count.load(Relaxed);
+        add_counter "feed_relay_failures" "Relays that this node left because they delivered nothing, or delivered late" = feeds.metrics.failed_relay_count.load(Relaxed);
     });
     register_metrics!(registry, [(Labels::new(), node.move_driver.wait().get_metrics())], |moves| {
         add_gauge "move_transfers" "Moves whose data this node now sends" = moves.transfer_count;

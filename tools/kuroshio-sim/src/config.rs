@@ -44,6 +44,8 @@ pub struct SimulationConfig {
     pub feeds: FeedConfig,
     /// The memory of a node's feed windows.
     pub feed_window_bytes: usize,
+    /// The budget of a node's polled and relayed feed pages.
+    pub feed_page_bytes: usize,
     /// The probability that a message between feed relays is lost, besides the losses of the network.
     pub feed_loss_probability: f64,
     /// The sizes of every log.
@@ -120,6 +122,7 @@ impl SimulationConfig {
             moves: MoveConfig::default(),
             feeds: FeedConfig::default(),
             feed_window_bytes: 16 << 20,
+            feed_page_bytes: 24 << 20,
             feed_loss_probability: 0.0,
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             disk_reserve_bytes: 256 << 20,

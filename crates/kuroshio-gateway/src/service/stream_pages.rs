@@ -5,12 +5,14 @@
 //! its token may still reserve. Many slow streams therefore hold small pages, and leave memory for further streams.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kuroshio_budget::Reservation;
 use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_feed::SharedEvent;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, RequestError, Response};
+use tokio::time::Instant;
 
 use super::query::{QueryAttempts, build_changes_operation, compute_result_bound_bytes, fit_reservation};
 use super::{FeedPage, Service, Session, describe_unexpected_response};
@@ -20,6 +22,11 @@ use crate::connection::StallPolicy;
 const PAGE_DIVISOR: usize = 16;
 /// With smaller pages, a stream of small events would take one request for each.
 const MIN_PAGE_BYTES: usize = 32 << 10;
+/// A fast client takes a page within this time and 1 µs per byte.
+const PAGE_READ_TIME: Duration = Duration::from_millis(20);
+/// The accumulated excess over those times up to which a client is fast, and its upper bound.
+const FAST_CLIENT_DELAY: Duration = Duration::from_millis(250);
+const MAX_CLIENT_DELAY: Duration = Duration::from_secs(5);
 
 /// Returns the size at which a page ends that `reservation` will hold.
 pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
@@ -55,9 +62,26 @@ fn take_page_events(
 #[derive(Default)]
 pub(super) struct StreamPager {
     mean_event_bytes: Option<usize>,
+    /// The arrival of the latest page and the time in which a fast client takes it, unless it reached the end of the feed.
+    full_page: Option<(Instant, Duration)>,
+    client_delay: Duration,
 }
 
 impl StreamPager {
+    /// Records a `page` that ends before the end of the feed.
+    pub fn record_full_page(&mut self, page: &FeedPage) {
+        self.full_page =
+            Some((Instant::now(), PAGE_READ_TIME + Duration::from_micros(page.get_size_bytes() as u64)));
+    }
+
+    /// Records that the client has taken the latest page. Returns whether the stream is behind, and its client fast.
+    pub fn record_page_request(&mut self) -> bool {
+        let Some((arrival_time, read_time)) = self.full_page.take() else { return false };
+        self.client_delay =
+            (self.client_delay + arrival_time.elapsed()).saturating_sub(read_time).min(MAX_CLIENT_DELAY);
+        self.client_delay <= FAST_CLIENT_DELAY
+    }
+
     /// Returns a page of at most `request.limit` events, and whether it ends at the end of the feed.
     pub async fn fetch_page(
         &mut self,

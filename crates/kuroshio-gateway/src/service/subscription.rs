@@ -361,14 +361,19 @@ impl Subscription {
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let start_us = self.service.feeds.read_clock_us();
+        let is_catching_up = self.pager.as_mut().is_some_and(StreamPager::record_page_request);
         let database = self.resolve_feed().await?;
         let tail = match self.find_current_tail(database, start_us).await? {
             Some(tail) => tail,
             None => {
-                let (page, is_short) = match Box::pin(self.read_backlog(get_feed_id(&database))).await? {
-                    Some(page) => page,
-                    None => self.fetch_page(0).await?,
-                };
+                let (page, is_short) =
+                    match Box::pin(self.read_backlog(get_feed_id(&database), is_catching_up)).await? {
+                        Some(page) => page,
+                        None => self.fetch_page(0).await?,
+                    };
+                if let Some(pager) = self.pager.as_mut().filter(|_| !is_short) {
+                    pager.record_full_page(&page);
+                }
                 let join_tail = |priority| {
                     let (feed, holder) = (get_feed_id(&database), self.session.holder);
                     self.service.feeds.try_follow_feed(feed, page.position, holder, priority)
@@ -452,10 +457,18 @@ impl Subscription {
     }
 
     /// Like [`Self::fetch_page`], but other subscribers share the request. Returns `None` if the subscriber needs its own.
-    async fn read_backlog(&self, feed: FeedId) -> Result<Option<(FeedPage, bool)>, RequestError> {
+    async fn read_backlog(
+        &self,
+        feed: FeedId,
+        is_catching_up: bool,
+    ) -> Result<Option<(FeedPage, bool)>, RequestError> {
         let feeds = &self.service.feeds;
+        let has_read_ahead = is_catching_up && feeds.read_ahead(feed, self.after);
         // A slow stream would use little of each shared page.
-        if self.pager.is_some() && !feeds.find_feed(feed).is_some_and(|tail| tail.is_busy()) {
+        if self.pager.is_some()
+            && !has_read_ahead
+            && !feeds.find_feed(feed).is_some_and(|tail| tail.is_busy())
+        {
             return Ok(None);
         }
         match feeds.read_backlog(feed, self.after, &self.filter, self.limit, self.compute_page_bytes()).await

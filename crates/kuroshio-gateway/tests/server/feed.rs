@@ -520,3 +520,29 @@ async fn filter_in_a_body_may_exceed_the_limit_of_a_request_head() {
         assert_eq!(gateway.post_json(path, body).await.1["reason"], "invalid_request");
     }
 }
+
+#[tokio::test]
+async fn stream_reads_ahead_only_in_a_feed_of_another_region() {
+    const EVENT_COUNT: u64 = 40;
+    for home_region in ["home", "east"] {
+        let gateway = TestGateway::start_in_regions(&["home", "east"], GatewayLimits::default(), None).await;
+        let request = gateway.build_request(Method::PUT, "/v1/databases/log");
+        assert_eq!(fetch_json(request.json(&json!({"home_region": home_region}))).await.0, 201);
+        let build_set = |index| json!({"op": "set", "key": [index], "value": {"string": "x".repeat(60_000)}});
+        for index in 0..EVENT_COUNT {
+            let bundle =
+                json!({"request_id": index.to_string(), "mutations": Vec::from_iter((0..12).map(build_set))});
+            assert_eq!(gateway.post_json("/v1/databases/log/commit", bundle).await.0, 200);
+        }
+        let mut stream =
+            EventStream::open(gateway.build_request(Method::GET, "/v1/databases/log/changes?after=0")).await;
+        for sequence in 1..=EVENT_COUNT {
+            stream.read_event(sequence).await;
+        }
+        let read_ahead_count = gateway.cluster.count_operations(|operation| {
+            matches!(operation, Operation::Changes(request)
+                if request.after > Some(0) && request.get_position() == request.after.map(FeedPosition::from))
+        });
+        assert_eq!(read_ahead_count > 0, home_region == "east", "read_ahead_count is {read_ahead_count}");
+    }
+}

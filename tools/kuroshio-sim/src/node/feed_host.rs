@@ -35,7 +35,7 @@ pub(super) fn create_feed_hub(
     };
     let memory = FeedMemory {
         windows: ByteBudget::new("the feed windows", config.feed_window_bytes),
-        pages: ByteBudget::new("the feed pages", 24 << 20),
+        pages: ByteBudget::new("the feed pages", config.feed_page_bytes),
         tasks: ByteBudget::new("the feed tasks", 8 << 20),
     };
     FeedHub::new(process.node, client, Arc::new(host), memory, config.feeds.clone())

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use kuroshio_feed::FeedId;
 use kuroshio_proto::{
-    ChangesRequest, FeedEvent, Mutation, NodeId, Operation, RequestError, Response, UnknownReason, Value, key,
+    ChangesRequest, FeedEvent, FeedFilter, Mutation, NodeId, Operation, RequestError, Response,
+    UnknownReason, Value, key,
 };
-use kuroshio_sim::LinkFault;
+use kuroshio_sim::{LinkFault, Subscriber};
 
 use crate::scenario::*;
 
@@ -126,6 +128,35 @@ fn followers_serve_only_a_busy_feed() {
         assert!(duration >= 50 * MILLISECOND, "the poll of a quiet feed took {duration:?}");
         scenario.finish();
     }
+}
+
+#[test]
+fn node_reads_from_a_follower_only_while_it_measures_a_busy_feed() {
+    let mut scenario = Scenario::start(|_| {});
+    let Scenario { simulation, client, .. } = &mut scenario;
+    let subscriber = Subscriber::start(simulation, client.clone(), GATEWAY, 0.into(), FeedFilter::default());
+    let (hub, feed) =
+        (simulation.get_feed_hub(GATEWAY).unwrap(), FeedId { route: client.get_route(), revision: 1 });
+    // A feed is busy from 30 events/s.
+    for (events_per_s, is_busy) in [(10, false), (100, true), (10, false)] {
+        for _ in 0..6 * events_per_s {
+            scenario.commit_increments(1);
+            scenario.simulation.run_for(SECOND / events_per_s);
+        }
+        pause_node_for(&mut scenario, A, 50 * MILLISECOND);
+        let (hub, start_us) = (hub.clone(), scenario.simulation.get_time_us());
+        let read =
+            async move { hub.read_backlog(feed, 0.into(), &FeedFilter::default(), 3, usize::MAX).await };
+        assert_eq!(scenario.simulation.block_on(read).unwrap().0.events.len(), 3);
+        let duration = Duration::from_micros(scenario.simulation.get_time_us() - start_us);
+        assert_eq!(
+            duration < 50 * MILLISECOND,
+            is_busy,
+            "the poll took {duration:?} at {events_per_s} events/s"
+        );
+    }
+    drop(subscriber);
+    scenario.finish();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kuroshio_feed::FeedMetrics;
+use kuroshio_feed::{FeedId, FeedMetrics};
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig, Subscriber};
 
@@ -44,13 +44,17 @@ impl Fixture {
         fixture
     }
 
-    /// Commits without a pause, and returns the longest delay of an event.
-    fn commit_for(&mut self, duration_s: u64) -> u64 {
+    fn commit_increments_for(&mut self, duration_s: u64) {
         let end_us = self.scenario.simulation.get_time_us() + duration_s * 1_000_000;
         while self.scenario.simulation.get_time_us() < end_us {
             let operation = self.scenario.build_increment();
             expect_commit(self.scenario.call_operation(B, &operation));
         }
+    }
+
+    /// Commits without a pause, and returns the longest delay of an event.
+    fn commit_for(&mut self, duration_s: u64) -> u64 {
+        self.commit_increments_for(duration_s);
         let delays_ms =
             self.subscribers.iter().map(|(_, subscriber)| subscriber.delays_ms.take().into_iter().max());
         delays_ms.map(|delay_ms| delay_ms.expect("each subscriber receives an event")).max().unwrap()
@@ -214,4 +218,63 @@ fn accepted_loss_ends_every_window_of_the_lost_history() {
         (subscriber.position.get().sequence, subscriber.failure.get())
             == (sequence, Some(UnknownReason::FeedTrimmed))
     });
+}
+
+#[test]
+fn steadily_late_relay_is_replaced() {
+    for (region, delay) in [(RegionId(0), SECOND), (REMOTE_REGION, SECOND), (RegionId(0), 3 * SECOND)] {
+        let mut fixture = Fixture::start();
+        let relay = fixture.take_relay(region);
+        let children = Vec::from_iter(
+            fixture
+                .subscribers
+                .iter()
+                .map(|&(node, _)| node)
+                .filter(|node| node.get_region() == REMOTE_REGION),
+        );
+        // The delay grows in steps that cause no pause of the pushes.
+        for step in 1..=20 {
+            fixture.scenario.simulation.disrupt_links(
+                &[relay],
+                &children,
+                LinkFault::Delay(delay * step / 20),
+            );
+            fixture.commit_increments_for(1);
+        }
+        fixture.commit_for(8);
+        fixture.assert_relayed();
+        fixture.finish();
+    }
+}
+
+#[test]
+fn distant_backlog_has_several_pages_in_flight() {
+    const PAGE_COUNT: u64 = 20;
+    const EVENT_COUNT: u64 = 6 * PAGE_COUNT;
+    let mut scenario = Scenario::start(|setup| {
+        // The budget of a node with the default memory_mib.
+        setup.config =
+            SimulationConfig { feed_page_bytes: 58 << 20, ..SimulationConfig::new(&[5, 3], RTT_MS as f64) };
+    });
+    for _ in 0..EVENT_COUNT {
+        let value = Value::Bytes(vec![7; 60_000].into());
+        let build_set = |index: i32| Mutation::Set { key: key![index], value: value.clone(), expiry: None };
+        scenario.commit_mutations((0..12).map(build_set).collect());
+    }
+    let Scenario { simulation, client, .. } = &mut scenario;
+    let hub = simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+    let (feed, start_us) = (FeedId { route: client.get_route(), revision: 1 }, simulation.get_time_us());
+    let sequences = simulation.block_on(async move {
+        let (mut after, mut sequences) = (FeedPosition::from(0), Vec::new());
+        while after.sequence < EVENT_COUNT {
+            let (page, _) = hub.read_backlog(feed, after, &FeedFilter::default(), 1000, 1).await.unwrap();
+            sequences.extend(page.events.iter().map(|shared| shared.event.versionstamp.sequence));
+            after = page.position;
+        }
+        sequences
+    });
+    assert_eq!(sequences, Vec::from_iter(1..=EVENT_COUNT));
+    let trip_count = (simulation.get_time_us() - start_us) / (1000 * RTT_MS);
+    assert!(trip_count <= PAGE_COUNT * 3 / 5, "{PAGE_COUNT} pages took {trip_count} round trips");
+    scenario.finish();
 }
