@@ -345,7 +345,10 @@ async fn send_remote_writes_beyond_quota() -> Vec<Result<AtomicWriteStatus, Stri
 
 #[tokio::test]
 async fn remote_writes_after_a_rejection_report_their_cause() {
-    for result in send_remote_writes_beyond_quota().await.into_iter().skip(1) {
+    let mut results = send_remote_writes_beyond_quota().await;
+    // After the headers, the only other status would report that writes are disabled.
+    assert_eq!(results.remove(0), Ok(AtomicWriteStatus::AwUnspecified));
+    for result in results {
         assert!(result.unwrap_err().contains("quota_exceeded"));
     }
 }
