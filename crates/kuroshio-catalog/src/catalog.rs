@@ -34,7 +34,7 @@ use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::read_lease::ReadLeases;
 use crate::record::{Record, Table};
 use crate::replication::{Contacts, EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
-use crate::shard_comparison::{MissingDatabases, Presence};
+use crate::shard_comparison::{ComparisonProgress, Correction, MissingDatabases, Presence};
 use crate::succession::SuccessionLog;
 use crate::token_lease::TokenLease;
 use crate::{
@@ -65,6 +65,7 @@ pub struct Catalog {
     pub(crate) finish_attempts: FinishAttempts,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) missing_databases: MissingDatabases,
+    pub(crate) comparison_progress: Mutex<ComparisonProgress>,
     pub(crate) stray_copies: StrayCopies,
     pub(crate) unlisted_databases: Mutex<BTreeSet<(DatabaseId, ShardId)>>,
     pub(crate) storage: Arc<dyn ControlStorage>,
@@ -131,6 +132,7 @@ impl Catalog {
             database_reader: CoalescedReader::new(client.clone(), peers.clone()),
             finish_attempts: FinishAttempts::default(),
             missing_databases: MissingDatabases::default(),
+            comparison_progress: Mutex::default(),
             stray_copies: StrayCopies::default(),
             unlisted_databases: Mutex::default(),
             event_log: EventLog::new(cache.get_sequence()),
@@ -323,6 +325,13 @@ impl Catalog {
             let finished = self.finish_change(name.into(), record.revision).await?;
             self.cache.merge_database(&finished.record, finished.versionstamp.sequence);
         }
+        if self.lifecycle.has_catalog_lost_commits()
+            && let Some(tombstone) = self.cache.get_database(name)
+            && tombstone.state == DatabaseState::Deleted
+            && self.lifecycle.adopt_lost_changes(&[&tombstone]).await.remove(0)?
+        {
+            self.lifecycle.read_compared_database(name, None).await?;
+        }
         Ok(self.get_cached_database(name))
     }
 
@@ -383,10 +392,18 @@ impl Catalog {
     ) -> Result<Vec<bool>, RequestError> {
         let mut created_flags = vec![false; definitions.len()];
         let mut indexes: Vec<usize> = (0..definitions.len()).collect();
+        // By index, the incarnation and the definition of each missing database that this call has created again.
+        let mut repaired = BTreeMap::<usize, (Incarnation, DatabaseDefinition)>::new();
         for _ in 0..MAX_ROUND_COUNT {
+            let select_definition = |index: usize, current: Option<&DatabaseRecord>| {
+                let current = current.filter(|record| record.state.is_visible());
+                let is_current = |incarnation| current.is_some_and(|record| record.get_incarnation() == incarnation);
+                let entry = repaired.get(&index).filter(|(incarnation, _)| is_current(*incarnation));
+                entry.map_or(&definitions[index], |(_, definition)| definition)
+            };
             let names: Vec<&str> = indexes.iter().map(|&index| definitions[index].name.as_str()).collect();
             let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
-                let (name, definition) = (names[position], &definitions[indexes[position]]);
+                let (name, definition) = (names[position], select_definition(indexes[position], current));
                 let incarnation = self.lifecycle.select_incarnation(current);
                 grant.authorize_incarnation(name, incarnation)?;
                 if current.is_some_and(|record| definition.presumes_deletion(record)) {
@@ -420,12 +437,20 @@ impl Catalog {
                     indexes.push(index);
                 }
             }
-            let corrected_flags = self.lifecycle.correct_kept_records(&kept_records).await?;
-            for ((index, record), is_corrected) in
-                kept_indexes.into_iter().zip(kept_records).zip(corrected_flags)
-            {
-                let (definition, incarnation) = (&definitions[index], record.get_incarnation());
-                if is_corrected {
+            let require_placement = |position: usize| {
+                let index = kept_indexes[position];
+                definitions[index].require_same_placement(home_regions[index], kept_records[position])
+            };
+            let corrections = self.lifecycle.correct_kept_records(&kept_records, require_placement).await?;
+            let mut new_repairs = Vec::new();
+            for ((index, record), correction) in kept_indexes.into_iter().zip(kept_records).zip(corrections) {
+                let (definition, incarnation) = (select_definition(index, Some(record)), record.get_incarnation());
+                if correction == Correction::Creation && definition.revision == Some(0) {
+                    let (revision, definition) = (Some(record.revision), definition.clone());
+                    let definition = DatabaseDefinition { revision, incarnation: None, ..definition };
+                    new_repairs.push((index, (incarnation, definition)));
+                }
+                if correction != Correction::None {
                     indexes.push(index);
                 } else if definition.presumes_deletion(record) {
                     definition.get_creation_binding(incarnation).require_match(
@@ -435,6 +460,7 @@ impl Catalog {
                     )?;
                 }
             }
+            repaired.extend(new_repairs);
             if indexes.is_empty() {
                 return Ok(created_flags);
             }
@@ -469,9 +495,10 @@ impl Catalog {
         mut revision: Option<u64>,
     ) -> Result<(), RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        let record = self.lifecycle.read_compared_database(name, revision).await?.record;
         // Revision 0 follows a description that found no database, as does that of one which its shard has lost.
         if revision == Some(0)
-            && let Some(record) = self.get_cached_database(name)
+            && record.state.is_visible()
             && self.client.fetch_presences([record.route]).await == [Presence::Missing]
         {
             revision = Some(record.revision);
@@ -560,6 +587,13 @@ impl Catalog {
         {
             let described_route = record.route;
             record = self.fetch_database_as(grant, name).await?.ok_or_else(|| self.describe_absence(name))?;
+            if let Some(status) = &database
+                && (status.revision > record.revision || status.move_count > record.move_count)
+                && !record.state.is_pending()
+                && self.lifecycle.adopt_lost_changes(&[&record]).await.remove(0)?
+            {
+                record = self.fetch_database_as(grant, name).await?.ok_or_else(|| self.describe_absence(name))?;
+            }
             grant.authorize_incarnation(name, record.get_incarnation())?;
             // The name may have been deleted and created since the shard answered.
             database.take_if(|status| status.revision < record.get_incarnation().get_first_revision());

@@ -311,12 +311,12 @@ impl DatabaseDefinition {
         }
     }
 
-    /// Returns whether this creates the successor of the active `record`. A description names that successor if the shard
+    /// Returns whether this creates a later database than the active `record`. A description names one if the shard
     /// lacks the database, as after a loss of commits.
     pub(crate) fn presumes_deletion(&self, record: &DatabaseRecord) -> bool {
         record.state == DatabaseState::Active
-            && (self.revision, self.incarnation)
-                == (Some(0), Some(record.get_incarnation().get_successor().0))
+            && self.revision == Some(0)
+            && self.incarnation > Some(record.get_incarnation().0)
     }
 
     pub(crate) fn get_creation_binding(&self, current: Incarnation) -> Binding {
@@ -368,7 +368,11 @@ impl DatabaseDefinition {
         if !tombstone.is_settled_at(home_region, self.survive.unwrap_or_default()) {
             return PlannedChange::Keep;
         }
-        let settings = self.settings.build_initial_settings();
+        let mut settings = self.settings.build_initial_settings();
+        // A shard that loses the name gets its numbers only from the record. Those of a load follow the clock.
+        if settings.load_id.is_none() {
+            settings.initial_sequence = settings.initial_sequence.max(tombstone.settings.initial_sequence);
+        }
         let revision = tombstone.get_incarnation().get_successor().get_first_revision();
         PlannedChange::Replace(DatabaseRecord {
             revision,
@@ -378,7 +382,7 @@ impl DatabaseDefinition {
         })
     }
 
-    fn require_same_placement(&self, home_region: RegionId, current: &DatabaseRecord) -> Result<(), Unknown> {
+    pub(crate) fn require_same_placement(&self, home_region: RegionId, current: &DatabaseRecord) -> Result<(), Unknown> {
         let difference = if current.home_region != home_region {
             format!("a home_region other than {:?}", self.home_region)
         } else if self.survive.is_some_and(|survive| survive != current.survive) {

@@ -33,6 +33,7 @@ mod incomplete_loads;
 mod legacy_tokens;
 mod lifecycle;
 mod location;
+mod lost_changes;
 mod lost_moves;
 mod membership;
 mod moves;

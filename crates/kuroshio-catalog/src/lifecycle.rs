@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join, try_join, try_join_all};
 use kuroshio_proto::{
     Bounds, Bundle, CounterOperation, DatabaseId, DatabaseStatus, Mutation, RegionId, RequestError, Response,
-    Route, ShardRequest, Unknown, UnknownReason, is_first_revision,
+    Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardRequest, Unknown, UnknownReason, is_first_revision,
 };
 
 use crate::cache::CatalogCache;
@@ -57,6 +57,8 @@ pub(crate) struct Progress {
     /// Whether `current` may be the basis of a compare-and-swap.
     is_fresh: bool,
     is_finished: bool,
+    /// Whether a record has been compared with its shard after a loss of the catalog.
+    is_compared: bool,
     /// Kept across rounds, so that a lost compare-and-swap skips no shard of the round robin.
     allocated_route: Option<Route>,
 }
@@ -125,6 +127,10 @@ impl Lifecycle {
                 async { if count_free_names.is_some() { self.refresh_loss_count().await } else { Ok(()) } };
             try_join(self.refresh_records(names, &mut progress), refresh_loss_count).await?;
             self.abandon_blocked_creations(&mut progress).await?;
+            let mut comparison_result = Ok(());
+            if count_free_names.is_some() && self.has_catalog_lost_commits() {
+                comparison_result = self.compare_unplanned_records(&mut progress).await;
+            }
             let changes = plan_round(&mut progress, plan_change)?;
             if progress.iter().all(|name| name.is_finished) {
                 return Ok(progress);
@@ -144,7 +150,7 @@ impl Lifecycle {
             let write_result = self.swap_limited_records(&mut progress, records, max_inserted_count).await;
             self.confirm_pending_records(&mut progress).await?;
             write_result?;
-            if let Err(error) = adoption_result {
+            if let Err(error) = comparison_result.and(adoption_result.map_err(Into::into)) {
                 self.wait_for_recreation_retry(round_index, error).await?;
             } else if round_index > 0 && progress.iter().any(|name| !name.is_fresh) {
                 self.client.sleep_backoff(round_index - 1).await;
@@ -153,12 +159,32 @@ impl Lifecycle {
         Err(build_contention_error().into())
     }
 
-    /// Backs off after the `error` of [`Self::adopt_lost_recreations`], or returns it in the last round.
-    pub(crate) async fn wait_for_recreation_retry(
-        &self,
-        round_index: u32,
-        error: Unknown,
-    ) -> Result<(), Unknown> {
+    /// Performs [`Self::adopt_lost_changes`] once per name. An outdated record is read again in the next round, as is a
+    /// tombstone whose comparison has failed.
+    async fn compare_unplanned_records(&self, progress: &mut [Progress]) -> Result<(), RequestError> {
+        let (indexes, records): (Vec<_>, Vec<_>) = (progress.iter().enumerate())
+            .filter(|(_, name)| name.is_fresh && !name.is_compared && name.own_write.is_none())
+            .filter_map(|(index, name)| Some((index, name.get_record()?)))
+            .filter(|(_, record)| !record.state.is_pending())
+            .unzip();
+        let mut first_error = None;
+        for (index, result) in indexes.into_iter().zip(self.adopt_lost_changes(&records).await) {
+            let name = &mut progress[index];
+            name.is_compared = match result {
+                Ok(is_outdated) => !is_outdated,
+                Err(_) if name.get_record().is_some_and(|record| record.state.is_visible()) => true,
+                Err(error) => {
+                    first_error.get_or_insert(error);
+                    false
+                }
+            };
+            name.is_fresh = name.is_compared;
+        }
+        first_error.map_or(Ok(()), Err)
+    }
+
+    /// Backs off after the `error` of a request to the shard of a tombstone, or returns it in the last round.
+    pub(crate) async fn wait_for_recreation_retry<E>(&self, round_index: u32, error: E) -> Result<(), E> {
         if round_index + 1 >= RECREATION_ROUND_COUNT {
             return Err(error);
         }
@@ -452,6 +478,13 @@ impl Lifecycle {
                 && let Ok(Response::Database(status)) = &result
             {
                 record.settings.load_id = status.settings.load_id;
+            }
+            if let Ok(Response::Database(status)) = &result
+                && status.is_deleted
+                && status.sequence < record.settings.initial_sequence
+            {
+                // The shard has lost the database, so the next creation must skip the numbers that it had issued.
+                record.settings.initial_sequence += SEQUENCES_PER_ACCEPTED_LOSS;
             }
             let is_absent = matches!(
                 &result,

@@ -115,12 +115,12 @@ impl Catalog {
             binding.require_match(grant, name, record.get_incarnation())?;
             revision.map_or(Ok(()), |revision| require_same_database(name, Some(record), revision))
         };
-        self.start_move(name, Destination::Placement(region, survive), check_record).await
+        self.start_move(name, Destination::Placement(region, survive), revision, check_record).await
     }
 
     /// Like [`Self::move_database`], for a given shard. It also moves what remains of a deleted database.
     pub async fn move_database_to_shard(&self, name: &str, shard: ShardId) -> Result<(), RequestError> {
-        self.start_move(name, Destination::Shard(shard), |_| Ok(())).await
+        self.start_move(name, Destination::Shard(shard), None, |_| Ok(())).await
     }
 
     /// Starts a move to `target` only if the database is at rest on `source`, so that a controller with an outdated
@@ -216,10 +216,11 @@ impl Catalog {
         &self,
         name: &str,
         destination: Destination,
+        revision: Option<u64>,
         check_record: impl Fn(&DatabaseRecord) -> Result<(), RequestError>,
     ) -> Result<(), RequestError> {
         for round_index in 0..MAX_ROUND_COUNT {
-            let mut stored = self.lifecycle.read_database(name).await?;
+            let mut stored = self.lifecycle.read_compared_database(name, revision).await?;
             if stored.record.move_target.is_some_and(|target| !destination.is_satisfied_by(target)) {
                 stored = self.lifecycle.advance_move(name, MoveSide::Source).await?;
             }

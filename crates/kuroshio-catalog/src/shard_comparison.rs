@@ -19,6 +19,7 @@ use crate::catalog_client::CatalogClient;
 use crate::database::PlannedChange;
 use crate::history::SEQUENCE_GAP;
 use crate::lifecycle::Lifecycle;
+use crate::lost_changes::build_silent_shard_error;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
 
 /// Covers a failover.
@@ -26,7 +27,7 @@ const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the round trips to a few shards and to the catalog.
 const ROUTE_CORRECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The databases that are described at the same time.
-const WINDOW_DATABASE_COUNT: usize = 1_000;
+pub(crate) const WINDOW_DATABASE_COUNT: usize = 1_000;
 /// A node compares one window per interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// The time in which a node's copy receives a deletion that its shard has already performed.
@@ -37,6 +38,24 @@ pub(crate) const DISCARDED_UPDATE_GAP: u64 = 10_000;
 
 /// By name, the records whose shards lacked the database, each with the monotonic time from which it is reported.
 pub(crate) type MissingDatabases = Mutex<BTreeMap<String, (Arc<DatabaseRecord>, u64)>>;
+
+/// What [`Lifecycle::correct_kept_records`] has done about one record.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Correction {
+    None,
+    /// The record must be read again.
+    Record,
+    /// In addition, the shard was told to create the missing database.
+    Creation,
+}
+
+/// What a node has left to compare.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ComparisonProgress {
+    /// The latest sequence number of the copy at which the databases of all led shards were queued, or 0.
+    queued_sequence: u64,
+    queued_name_count: usize,
+}
 
 /// What a shard reports about a database.
 #[derive(PartialEq)]
@@ -87,7 +106,7 @@ impl CatalogClient {
 
 impl DatabaseRecord {
     /// Returns the record of the database that the shard has.
-    fn adopt_status(&self, status: &DatabaseStatus) -> Self {
+    pub(crate) fn adopt_status(&self, status: &DatabaseStatus) -> Self {
         let (revision, settings) = (status.revision, (*status.settings).clone());
         Self { revision, settings, state: DatabaseState::Active, ..self.clone() }
     }
@@ -166,11 +185,7 @@ impl Lifecycle {
                     *record = record.adopt_status(&status)
                 }
                 Some(Presence::Unknown) => {
-                    let message = format!(
-                        "shard {} has not described the deleted database {:?}",
-                        record.route.shard, record.name
-                    );
-                    result = Err(Unknown::new(UnknownReason::Unavailable, message));
+                    result = Err(build_silent_shard_error(record));
                     return false;
                 }
                 _ if record.state == DatabaseState::Creating => {
@@ -184,28 +199,40 @@ impl Lifecycle {
         result
     }
 
-    /// Corrects those visible `records` whose shards contradict them, and returns which ones. A shard that lacks the
-    /// database gets its settings again. That creates a database whose creation the shard has lost, and records a
-    /// deletion that the catalog has lost.
+    /// Corrects those visible `records` whose shards contradict them. A shard that lacks the database gets its settings
+    /// again, unless `require_placement` refuses the index of its record. That creates a database whose creation the shard
+    /// has lost. Before cluster version 8, it also records a deletion that the catalog has lost.
     pub(crate) async fn correct_kept_records(
         &self,
         records: &[&DatabaseRecord],
-    ) -> Result<Vec<bool>, RequestError> {
+        require_placement: impl Fn(usize) -> Result<(), Unknown>,
+    ) -> Result<Vec<Correction>, RequestError> {
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
-        let (mut corrections, mut corrected_flags) = (Vec::new(), Vec::new());
-        for (&record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
-            let corrected = match presence {
-                Presence::Active(status) => record.correct_confirmed_record(&status),
-                Presence::Missing => {
-                    Some(record.build_next_revision(DatabaseState::Updating, record.settings.clone()))
+        let (mut replacements, mut corrections) = (Vec::new(), Vec::new());
+        for (index, presence) in self.client.fetch_presences(routes).await.into_iter().enumerate() {
+            let record = records[index];
+            let (correction, corrected) = match presence {
+                Presence::Active(status) => match record.correct_confirmed_record(&status) {
+                    None => (Correction::None, None),
+                    corrected => (Correction::Record, corrected),
+                },
+                Presence::Missing if self.adopt_lost_change(record, &presence).await? => {
+                    (Correction::Record, None)
                 }
-                Presence::Unknown => None,
+                Presence::Missing => {
+                    if self.get_cluster_version() >= ProtocolVersion::V8 {
+                        require_placement(index)?;
+                    }
+                    let corrected = record.build_next_revision(DatabaseState::Updating, record.settings.clone());
+                    (Correction::Creation, Some(corrected))
+                }
+                Presence::Unknown => (Correction::None, None),
             };
-            corrected_flags.push(corrected.is_some());
-            corrections.extend(corrected.map(|corrected| (record, corrected)));
+            corrections.push(correction);
+            replacements.extend(corrected.map(|corrected| (record, corrected)));
         }
-        self.correct_records(&corrections).await?;
-        Ok(corrected_flags)
+        self.correct_records(&replacements).await?;
+        Ok(corrections)
     }
 
     /// Replaces the first record of each pair by the second, unless it has changed.
@@ -279,6 +306,14 @@ impl Catalog {
         due_databases.map(|(name, _)| name.clone()).collect()
     }
 
+    /// Returns the databases that this node has yet to compare, if the catalog has ever lost commits. It is at least 1 until
+    /// they are queued.
+    pub fn count_uncompared_databases(&self) -> usize {
+        let (progress, sequence) = (*self.comparison_progress.lock(), self.get_replicated_sequence().unwrap_or(0));
+        let is_queued = sequence < progress.queued_sequence + SEQUENCE_GAP / 2;
+        if sequence < SEQUENCE_GAP { 0 } else { progress.queued_name_count.max(usize::from(!is_queued)) }
+    }
+
     /// Compares the databases of a shard whenever this node has become its leader, or the catalog has skipped its lost
     /// sequence numbers. Every resumption from old disks leads to one of the two. It also compares each database whose route
     /// changes later. It never returns.
@@ -304,6 +339,9 @@ impl Catalog {
                 .retain(|&shard, queued| is_leader(shard) && sequence < *queued + SEQUENCE_GAP / 2);
             let mut shards: Vec<_> = self.get_topology().shards.keys().copied().collect();
             shards.retain(|&shard| is_leader(shard) && !queued_sequences.contains_key(&shard));
+            if !shards.is_empty() {
+                self.comparison_progress.lock().queued_sequence = 0;
+            }
             if !shards.is_empty()
                 && let Ok(latest_sequence) = self.verify_history().await
                 && self.wait_for_copy(latest_sequence).await.is_ok()
@@ -314,7 +352,7 @@ impl Catalog {
                 names.sort_unstable();
                 names.dedup();
                 self.stray_copies.unsearched_shards.lock().extend(&shards);
-                queued_sequences.extend(shards.into_iter().map(|shard| (shard, sequence)));
+                queued_sequences.extend(shards.drain(..).map(|shard| (shard, sequence)));
             }
             for (name, [previous_shard, shard]) in self.cache.take_route_changes() {
                 if is_leader(previous_shard) {
@@ -329,6 +367,8 @@ impl Catalog {
                 (window, Vec::new())
             });
             names.extend(open_names);
+            let queued_sequence = if shards.is_empty() { sequence } else { 0 };
+            *self.comparison_progress.lock() = ComparisonProgress { queued_sequence, queued_name_count: names.len() };
             let report_us = self.client.cluster.read_clock().monotonic_us + MISSING_REPORT_DELAY_US;
             let entries =
                 missing_records.into_iter().map(|record| (record.name.clone(), (record, report_us)));

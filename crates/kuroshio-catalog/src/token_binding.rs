@@ -59,7 +59,7 @@ impl Grant {
 
 impl Catalog {
     /// Binds the exact names in the `scopes` of a new token.
-    pub(crate) async fn bind_scopes(&self, scopes: &mut [DatabaseScope]) -> Result<(), Unknown> {
+    pub(crate) async fn bind_scopes(&self, scopes: &mut [DatabaseScope]) -> Result<(), RequestError> {
         let scopes: Vec<_> = scopes.iter_mut().filter(|scope| scope.get_incarnation().is_some()).collect();
         let keys: Vec<_> =
             scopes.iter().map(|scope| Table::Database.build_key(scope.get_first_name())).collect();
@@ -67,7 +67,13 @@ impl Catalog {
             async { if keys.is_empty() { Ok(()) } else { self.lifecycle.refresh_loss_count().await } };
         let (records, ()) = try_join(self.client.read_records(&keys), refresh_loss_count).await?;
         for (scope, stored) in scopes.into_iter().zip(records) {
-            let record = stored.and_then(|stored| stored.record.into_database());
+            let mut record = stored.and_then(|stored| stored.record.into_database());
+            if self.lifecycle.has_catalog_lost_commits()
+                && let Some(record) = &mut record
+                && record.state == DatabaseState::Deleted
+            {
+                *record = self.lifecycle.read_compared_database(&record.name, None).await?.record;
+            }
             *scope = DatabaseScope::BoundName {
                 name: scope.get_first_name().into(),
                 incarnation: self.lifecycle.select_incarnation(record.as_deref()),
@@ -147,13 +153,13 @@ impl Catalog {
                 return Ok(false);
             }
             self.lifecycle.finish_changes(&[name]).await?;
-            let tombstone = self.lifecycle.read_database(name).await?;
+            self.lifecycle.refresh_loss_count().await?;
+            let tombstone = self.lifecycle.read_compared_database(name, None).await?;
             if (tombstone.record.state, tombstone.record.get_incarnation())
                 != (DatabaseState::Deleted, incarnation)
             {
                 return Ok(false);
             }
-            self.lifecycle.refresh_loss_count().await?;
             let next_incarnation = self.lifecycle.select_incarnation(Some(&tombstone.record));
             definition.get_creation_binding(next_incarnation).require_match(grant, name, next_incarnation)?;
             self.require_receipt_after_deletion(definition, &tombstone.record, received_us)?;

@@ -143,6 +143,7 @@ impl Node {
             is_serving: self.is_serving(&replicas, &problems),
             problems,
             warnings,
+            uncompared_database_count: self.get_catalog().count_uncompared_databases(),
             time_ms: now.wall_ms,
             used_cores: window.compute_used_cores(),
             is_slow: self.is_slow(),

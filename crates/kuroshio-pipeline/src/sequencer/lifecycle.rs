@@ -1,7 +1,7 @@
 //! Sequences the creation, settings, moves and deletion of a database, and the gap after an accepted loss.
 
 use kuroshio_proto::transfer::LoadEnd;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, LastDeletion, MoveStep, is_first_revision};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, LastDeletion, MoveStep, REVISIONS_PER_INCARNATION, is_first_revision};
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
 use crate::context::derive_epoch_id;
@@ -128,7 +128,10 @@ impl Sequencer {
                 if ends_load { FinalEffect::SequenceGap } else { FinalEffect::None }
             }
             Some(settings) => {
-                self.header.sequence = self.header.sequence.max(settings.initial_sequence);
+                // An update creates the database only if the shard has lost it, with the numbers that it had issued.
+                let is_update = revision % REVISIONS_PER_INCARNATION > 1;
+                let skipped_count = if is_update { self.header.skipped_sequence_count } else { 0 };
+                self.header.sequence = self.header.sequence.max(settings.initial_sequence + skipped_count);
                 self.header.creation_time_ms = time.clock_ms;
                 self.header.settings =
                     DatabaseSettings { initial_sequence: self.header.sequence, ..settings };

@@ -225,6 +225,8 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             rotation::verify_nodes(&session, &session.cluster, &[]).await?;
             session.confirm_fences().await?;
             session.confirm_copies().await?;
+            session.release_lock();
+            session.wait_for_comparison().await?;
             print_message!("All {} nodes have confirmed.", session.cluster.nodes.len());
             rotation::warn_of_unfinished_rotations(&session.founding);
         }

@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_ok;
 use kuroshio_catalog::{Finalization, MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::files::write_json_file;
+use kuroshio_progress::print_notice;
 use kuroshio_transport::list_external_authorities;
 use rustls::CertificateError;
 use serde::Deserialize;
@@ -23,6 +24,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REFUSAL_COUNT: usize = 3;
 /// The time without an answer after which twice as many further nodes are probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const COMPARISON_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time without progress after which the wait for the comparison fails.
+const COMPARISON_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 const CLUSTER_PATH: &str = "/v1/cluster";
 
@@ -154,6 +158,35 @@ impl Session {
     pub async fn confirm_copies(&self) -> Result<()> {
         let problem = "these nodes have not confirmed their copy of the catalog";
         self.require_confirmation("/v1/cluster/confirm", problem, "cluster confirm").await
+    }
+
+    /// Waits until the records have the changes that the catalog has lost. Each node's copy must already show the loss.
+    pub async fn wait_for_comparison(&self) -> Result<()> {
+        let (client, mut min_count, mut progress_time) = (AdminClient::new(&self.cluster)?, usize::MAX, Instant::now());
+        loop {
+            let answers = client.fetch_cluster_status().await.nodes;
+            // A node that has missed a poll may have databases left.
+            let counts = answers.iter().map(|answer| answer.status.as_ref().map_or(1, |status| status.uncompared_database_count));
+            let (names, counts): (Vec<_>, Vec<_>) =
+                answers.iter().map(|answer| answer.name.as_str()).zip(counts).filter(|&(_, count)| count > 0).unzip();
+            let count: usize = counts.into_iter().sum();
+            if count == 0 {
+                return Ok(());
+            }
+            if min_count == usize::MAX {
+                print_notice!("Waiting until the nodes have compared their databases with the catalog.");
+            }
+            if count < min_count {
+                (min_count, progress_time) = (count, Instant::now());
+            }
+            ensure!(
+                progress_time.elapsed() < COMPARISON_STALL_TIMEOUT,
+                "these nodes have not compared all their databases with the catalog: {}; run `kuroshio cluster confirm` \
+                 once `kuroshio status` succeeds",
+                names.join(", ")
+            );
+            tokio::time::sleep(COMPARISON_POLL_INTERVAL).await;
+        }
     }
 
     async fn require_confirmation(&self, path: &str, problem: &str, command: &str) -> Result<()> {
