@@ -397,7 +397,8 @@ impl Catalog {
         for _ in 0..MAX_ROUND_COUNT {
             let select_definition = |index: usize, current: Option<&DatabaseRecord>| {
                 let current = current.filter(|record| record.state.is_visible());
-                let is_current = |incarnation| current.is_some_and(|record| record.get_incarnation() == incarnation);
+                let is_current =
+                    |incarnation| current.is_some_and(|record| record.get_incarnation() == incarnation);
                 let entry = repaired.get(&index).filter(|(incarnation, _)| is_current(*incarnation));
                 entry.map_or(&definitions[index], |(_, definition)| definition)
             };
@@ -444,7 +445,8 @@ impl Catalog {
             let corrections = self.lifecycle.correct_kept_records(&kept_records, require_placement).await?;
             let mut new_repairs = Vec::new();
             for ((index, record), correction) in kept_indexes.into_iter().zip(kept_records).zip(corrections) {
-                let (definition, incarnation) = (select_definition(index, Some(record)), record.get_incarnation());
+                let (definition, incarnation) =
+                    (select_definition(index, Some(record)), record.get_incarnation());
                 if correction == Correction::Creation && definition.revision == Some(0) {
                     let (revision, definition) = (Some(record.revision), definition.clone());
                     let definition = DatabaseDefinition { revision, incarnation: None, ..definition };
@@ -592,7 +594,8 @@ impl Catalog {
                 && !record.state.is_pending()
                 && self.lifecycle.adopt_lost_changes(&[&record]).await.remove(0)?
             {
-                record = self.fetch_database_as(grant, name).await?.ok_or_else(|| self.describe_absence(name))?;
+                record =
+                    self.fetch_database_as(grant, name).await?.ok_or_else(|| self.describe_absence(name))?;
             }
             grant.authorize_incarnation(name, record.get_incarnation())?;
             // The name may have been deleted and created since the shard answered.

@@ -382,7 +382,11 @@ impl DatabaseDefinition {
         })
     }
 
-    pub(crate) fn require_same_placement(&self, home_region: RegionId, current: &DatabaseRecord) -> Result<(), Unknown> {
+    pub(crate) fn require_same_placement(
+        &self,
+        home_region: RegionId,
+        current: &DatabaseRecord,
+    ) -> Result<(), Unknown> {
         let difference = if current.home_region != home_region {
             format!("a home_region other than {:?}", self.home_region)
         } else if self.survive.is_some_and(|survive| survive != current.survive) {

@@ -223,7 +223,8 @@ impl Lifecycle {
                     if self.get_cluster_version() >= ProtocolVersion::V8 {
                         require_placement(index)?;
                     }
-                    let corrected = record.build_next_revision(DatabaseState::Updating, record.settings.clone());
+                    let corrected =
+                        record.build_next_revision(DatabaseState::Updating, record.settings.clone());
                     (Correction::Creation, Some(corrected))
                 }
                 Presence::Unknown => (Correction::None, None),
@@ -309,7 +310,8 @@ impl Catalog {
     /// Returns the databases that this node has yet to compare, if the catalog has ever lost commits. It is at least 1 until
     /// they are queued.
     pub fn count_uncompared_databases(&self) -> usize {
-        let (progress, sequence) = (*self.comparison_progress.lock(), self.get_replicated_sequence().unwrap_or(0));
+        let (progress, sequence) =
+            (*self.comparison_progress.lock(), self.get_replicated_sequence().unwrap_or(0));
         let is_queued = sequence < progress.queued_sequence + SEQUENCE_GAP / 2;
         if sequence < SEQUENCE_GAP { 0 } else { progress.queued_name_count.max(usize::from(!is_queued)) }
     }
@@ -368,7 +370,8 @@ impl Catalog {
             });
             names.extend(open_names);
             let queued_sequence = if shards.is_empty() { sequence } else { 0 };
-            *self.comparison_progress.lock() = ComparisonProgress { queued_sequence, queued_name_count: names.len() };
+            *self.comparison_progress.lock() =
+                ComparisonProgress { queued_sequence, queued_name_count: names.len() };
             let report_us = self.client.cluster.read_clock().monotonic_us + MISSING_REPORT_DELAY_US;
             let entries =
                 missing_records.into_iter().map(|record| (record.name.clone(), (record, report_us)));

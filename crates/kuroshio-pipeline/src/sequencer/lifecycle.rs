@@ -1,7 +1,9 @@
 //! Sequences the creation, settings, moves and deletion of a database, and the gap after an accepted loss.
 
 use kuroshio_proto::transfer::LoadEnd;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, LastDeletion, MoveStep, REVISIONS_PER_INCARNATION, is_first_revision};
+use kuroshio_proto::{
+    DatabaseId, DatabaseSettings, LastDeletion, MoveStep, REVISIONS_PER_INCARNATION, is_first_revision,
+};
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
 use crate::context::derive_epoch_id;

@@ -162,13 +162,20 @@ impl Session {
 
     /// Waits until the records have the changes that the catalog has lost. Each node's copy must already show the loss.
     pub async fn wait_for_comparison(&self) -> Result<()> {
-        let (client, mut min_count, mut progress_time) = (AdminClient::new(&self.cluster)?, usize::MAX, Instant::now());
+        let (client, mut min_count, mut progress_time) =
+            (AdminClient::new(&self.cluster)?, usize::MAX, Instant::now());
         loop {
             let answers = client.fetch_cluster_status().await.nodes;
             // A node that has missed a poll may have databases left.
-            let counts = answers.iter().map(|answer| answer.status.as_ref().map_or(1, |status| status.uncompared_database_count));
-            let (names, counts): (Vec<_>, Vec<_>) =
-                answers.iter().map(|answer| answer.name.as_str()).zip(counts).filter(|&(_, count)| count > 0).unzip();
+            let counts = answers
+                .iter()
+                .map(|answer| answer.status.as_ref().map_or(1, |status| status.uncompared_database_count));
+            let (names, counts): (Vec<_>, Vec<_>) = answers
+                .iter()
+                .map(|answer| answer.name.as_str())
+                .zip(counts)
+                .filter(|&(_, count)| count > 0)
+                .unzip();
             let count: usize = counts.into_iter().sum();
             if count == 0 {
                 return Ok(());

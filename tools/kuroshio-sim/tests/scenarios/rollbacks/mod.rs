@@ -6,6 +6,7 @@
 mod copies;
 mod disaster;
 mod identities;
+mod lifecycles;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -1,0 +1,202 @@
+//! Requests for a name whose deletions, creations and moves the catalog or its shard has lost.
+
+use kuroshio_catalog::{DatabaseDefinition, Grant, SettingsUpdate};
+use kuroshio_proto::*;
+use kuroshio_sim::RollbackScope;
+
+use super::disaster::*;
+use crate::scenario::*;
+
+const CATALOG_LOSS: Loss = Loss { has_catalog: true, has_source: false, has_target: false };
+const TARGET_LOSS: Loss = Loss { has_catalog: false, has_source: false, has_target: true };
+/// The comparison takes a second for each 1,000 of them, and reaches [`NAME`] afterwards.
+const EARLIER_NAME_COUNT: usize = 20_000;
+const INITIAL_SEQUENCE: u64 = 1 << 50;
+
+impl Gateway {
+    async fn create_database(&self, home: NodeId) {
+        self.catalog.create_databases(vec![build_definition(home)]).await.unwrap();
+    }
+
+    async fn delete_database(&self) {
+        self.catalog.delete_database(NAME, None).await.unwrap();
+    }
+
+    /// Binds a creation to the incarnation that the description of the absent database names, as the SDKs do.
+    async fn create_absent_database(
+        &self,
+        definition: DatabaseDefinition,
+    ) -> Result<Vec<bool>, RequestError> {
+        // The first description may only show the gateway a later incarnation.
+        self.catalog.describe_database(NAME).await.unwrap_err();
+        let Err(RequestError::Unknown(cause)) = self.catalog.describe_database(NAME).await else {
+            panic!("the description has not failed, expected an absent database");
+        };
+        assert_eq!(cause.reason, UnknownReason::DatabaseNotFound);
+        let definition =
+            DatabaseDefinition { revision: Some(0), incarnation: cause.incarnation, ..definition };
+        self.catalog.create_databases(vec![definition]).await
+    }
+
+    async fn fetch_sequence(&self) -> u64 {
+        self.catalog.describe_database(NAME).await.unwrap().sequence.unwrap()
+    }
+}
+
+fn lose_all_operations(disaster: &mut Disaster, operations: impl AsyncFnOnce(&Gateway) + 'static) {
+    disaster.simulation.run_for(2 * SECOND);
+    disaster.lose_operations(async move |gateway| {
+        operations(&gateway).await;
+        gateway.handle.sleep_for(3 * SECOND).await;
+    });
+    disaster.resume_from_images();
+}
+
+/// Returns a cluster whose catalog has the tombstone of [`NAME`], and whose source has its next database with the commit 0.
+fn lose_recreation() -> Disaster {
+    let mut disaster = start_disaster(CATALOG_LOSS, RollbackScope::DataDisk, None);
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        let build_earlier =
+            |index| DatabaseDefinition { name: format!("a{index}"), ..build_definition(SOURCE) };
+        gateway.catalog.create_databases((0..EARLIER_NAME_COUNT).map(build_earlier).collect()).await.unwrap();
+        gateway.create_database(SOURCE).await;
+        gateway.delete_database().await;
+    });
+    lose_all_operations(&mut disaster, async |gateway| {
+        gateway.create_database(SOURCE).await;
+        gateway.try_commit().await.unwrap();
+    });
+    let record = disaster.connect_gateway(CATALOG[0]).catalog.get_cached_record(NAME).unwrap();
+    assert!(!record.state.is_visible(), "the comparison has already reached the name");
+    disaster
+}
+
+#[test]
+fn lost_recreation_is_found_before_the_comparison() {
+    assert_eq!(lose_recreation().read_commits().unwrap().0, [0].into());
+}
+
+#[test]
+fn deletion_of_a_lost_recreation_deletes_it() {
+    let mut disaster = lose_recreation();
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        let revision = REVISIONS_PER_INCARNATION + 1;
+        gateway.catalog.delete_database_as(&Grant::ClusterAdmin, NAME, revision).await.unwrap();
+    });
+    disaster.run_operator(RECONCILIATION_TIME);
+    assert_eq!(disaster.read_copies(), []);
+}
+
+#[test]
+fn creation_in_another_region_does_not_move_a_lost_recreation() {
+    lose_recreation().call_gateway(CATALOG[0], async |gateway| {
+        let result = gateway.catalog.create_databases(vec![build_definition(TARGET)]).await;
+        assert!(
+            matches!(&result, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict),
+            "{result:?}"
+        );
+        assert_eq!(gateway.catalog.resolve_database(NAME).await.unwrap().home_region, SOURCE.get_region());
+    });
+}
+
+#[test]
+fn node_counts_uncompared_databases_until_the_records_are_corrected() {
+    let mut disaster = lose_recreation();
+    let catalog = disaster.connect_gateway(SOURCE).catalog;
+    disaster.simulation.wait_until("the comparison ends", |_| catalog.count_uncompared_databases() == 0);
+    assert!(catalog.get_cached_database(NAME).is_some());
+}
+
+#[test]
+fn creation_after_a_lost_move_and_deletion_has_the_requested_placement() {
+    for is_deletion_lost in [true, false] {
+        let mut disaster = start_disaster(CATALOG_LOSS, RollbackScope::DataDisk, None);
+        disaster.call_gateway(CATALOG[0], async move |gateway| {
+            gateway.create_database(SOURCE).await;
+            if !is_deletion_lost {
+                gateway.delete_database().await;
+            }
+        });
+        lose_all_operations(&mut disaster, async move |gateway| {
+            match is_deletion_lost {
+                true => gateway.move_database(TARGET).await,
+                false => gateway.create_database(TARGET).await,
+            }
+            gateway.delete_database().await;
+        });
+        disaster.run_operator(RECONCILIATION_TIME);
+        disaster.call_gateway(CATALOG[0], async |gateway| gateway.create_database(SOURCE).await);
+        disaster.simulation.kill_node(TARGET);
+        assert_eq!(disaster.call_gateway(CATALOG[0], async |gateway| gateway.try_commit().await), Some(0));
+    }
+}
+
+#[test]
+fn creation_succeeds_after_several_lost_deletions() {
+    for (version, home) in [
+        (ProtocolVersion::FIRST, SOURCE),
+        (ProtocolVersion::LATEST, SOURCE),
+        (ProtocolVersion::LATEST, TARGET),
+    ] {
+        let case = build_case(CATALOG_LOSS, RollbackScope::DataDisk, None);
+        let mut disaster = Disaster::start_at_version(case, version);
+        disaster.create_filled_database();
+        lose_all_operations(&mut disaster, async |gateway| {
+            gateway.delete_database().await;
+            gateway.create_database(SOURCE).await;
+            gateway.delete_database().await;
+        });
+        disaster.call_gateway(CATALOG[0], async move |gateway| {
+            assert_eq!(gateway.create_absent_database(build_definition(home)).await, Ok(vec![true]));
+        });
+        disaster.require_usable_name();
+    }
+}
+
+/// Returns a cluster whose target has lost the second database of [`NAME`], with the last sequence number of that.
+fn lose_database_on_target() -> (Disaster, u64) {
+    let mut disaster = start_disaster(TARGET_LOSS, RollbackScope::DataDisk, None);
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        let settings =
+            SettingsUpdate { initial_sequence: Some(INITIAL_SEQUENCE), ..SettingsUpdate::default() };
+        let definition = DatabaseDefinition { settings, ..build_definition(SOURCE) };
+        gateway.catalog.create_databases(vec![definition]).await.unwrap();
+        gateway.delete_database().await;
+        gateway.create_database(SOURCE).await;
+    });
+    let sequence = disaster.call_gateway(CATALOG[0], async |gateway| gateway.fetch_sequence().await);
+    lose_all_operations(&mut disaster, async |gateway| gateway.move_database(TARGET).await);
+    disaster.run_operator(RECONCILIATION_TIME);
+    assert!(disaster.is_reported_missing());
+    // The move has taken one number.
+    (disaster, sequence + 1)
+}
+
+#[test]
+fn creation_of_a_database_that_its_shard_has_lost_succeeds_or_has_no_effect() {
+    let (mut disaster, last_sequence) = lose_database_on_target();
+    disaster.call_gateway(CATALOG[0], async move |gateway| {
+        let result = gateway.create_absent_database(build_definition(SOURCE)).await;
+        assert!(
+            matches!(&result, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict),
+            "{result:?}"
+        );
+        let settings = SettingsUpdate { max_size_bytes: Some(1 << 20), ..SettingsUpdate::default() };
+        gateway
+            .create_absent_database(DatabaseDefinition { settings, ..build_definition(TARGET) })
+            .await
+            .unwrap();
+        assert_eq!(gateway.catalog.describe_database(NAME).await.unwrap().settings.max_size_bytes, 1 << 20);
+        assert!(gateway.fetch_sequence().await >= last_sequence);
+    });
+}
+
+#[test]
+fn successor_of_a_database_that_its_shard_has_lost_starts_above_its_numbers() {
+    let (mut disaster, last_sequence) = lose_database_on_target();
+    disaster.call_gateway(CATALOG[0], async move |gateway| {
+        gateway.delete_database().await;
+        gateway.create_database(TARGET).await;
+        assert!(gateway.fetch_sequence().await >= last_sequence);
+    });
+}
