@@ -84,7 +84,9 @@ fn build_endpoint(url: &str, config: &ClientConfig) -> Result<Endpoint, ConnectE
         Some("http") => {}
         Some("https") => {
             let tls_config = match &config.authority_pem {
-                Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+                Some(pem) => {
+                    ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem.replace('\u{feff}', "")))
+                }
                 None => ClientTlsConfig::new().with_native_roots(),
             };
             endpoint = endpoint.tls_config(tls_config).map_err(describe_error)?;

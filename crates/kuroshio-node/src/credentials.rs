@@ -22,6 +22,7 @@ use x509_parser::extensions::GeneralName;
 
 use crate::config::{ClientTlsConfig, NodeConfig};
 use crate::file_sync::read_synced_file;
+use crate::files::normalize_pem;
 use crate::node::Node;
 
 const DAY_S: i64 = 24 * 3600;
@@ -60,6 +61,10 @@ fn create_provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
+fn read_synced_pem(path: &Path) -> Result<String> {
+    read_synced_file(path).map(|text| normalize_pem(&text))
+}
+
 /// Parses the certificate chain in the file at `path`, and returns it with the Unix time of its first expiry.
 fn parse_chain(path: &Path, pem: &str) -> Result<(Vec<CertificateDer<'static>>, i64)> {
     let parse_pem = || {
@@ -90,10 +95,10 @@ fn is_alias_certificate(der: &CertificateDer<'_>) -> bool {
 /// Returns the key with the hash of its certificates, and the Unix time of their first expiry.
 fn load_client_key(config: &ClientTlsConfig) -> Result<((ClientKey, String), i64)> {
     let ClientTlsConfig { certificate_file, key_file } = config;
-    let pem = read_synced_file(certificate_file)?;
+    let pem = read_synced_pem(certificate_file)?;
     let (mut chain, expiry_s) = parse_chain(certificate_file, &pem)?;
     let alias_certificate = chain.extract_if(1.., |der| is_alias_certificate(der)).next();
-    let key = PrivateKeyDer::from_pem_slice(read_synced_file(key_file)?.as_bytes())
+    let key = PrivateKeyDer::from_pem_slice(read_synced_pem(key_file)?.as_bytes())
         .with_context(|| format!("cannot read {}", key_file.display()))?;
     let key = CertifiedKey::from_der(chain, key, &create_provider())
         .context("certificate_file and key_file do not form a valid pair")?;
@@ -128,7 +133,7 @@ impl Certificates {
         let load_peer_credentials = || {
             let [authority_pem, certificate_pem, key_pem] =
                 [&files.authority_file, &files.certificate_file, &files.key_file]
-                    .map(|path| read_synced_file(path));
+                    .map(|path| read_synced_pem(path));
             let peer = NodeCredentials {
                 authority_pem: authority_pem?,
                 certificate_pem: certificate_pem?,

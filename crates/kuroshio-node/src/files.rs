@@ -59,8 +59,20 @@ pub(crate) fn parse_versioned_file<T: DeserializeOwned>(path: &Path, text: &str)
 }
 
 /// Reads a text file.
-pub fn read_text_file(path: &Path) -> Result<String> {
+fn read_text_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a PEM file, in the form of [`normalize_pem`].
+pub fn read_pem_file(path: &Path) -> Result<String> {
+    read_text_file(path).map(|text| normalize_pem(&text))
+}
+
+/// Returns `text` in the form that `init` writes, so that its hash does not depend on an editor. A parser would skip a
+/// section after a byte-order mark, which a chain of concatenated files has in several lines.
+pub(crate) fn normalize_pem(text: &str) -> String {
+    let lines = text.lines().map(|line| line.trim_start_matches('\u{feff}').trim());
+    lines.filter(|line| !line.is_empty()).flat_map(|line| [line, "\n"]).collect()
 }
 
 /// Reads a JSON file.
@@ -69,7 +81,8 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 fn parse_json_file<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
-    serde_json::from_str(text).with_context(|| format!("{} is invalid", path.display()))
+    serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .with_context(|| format!("{} is invalid", path.display()))
 }
 
 /// Reads a TOML file. An error names the field and shows its line.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::RegionSpec;
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_node::files::read_text_file;
+use kuroshio_node::files::read_pem_file;
 use kuroshio_node::{
     ClusterStatus, DatabaseRanking, FORCE_RECOVERY_PATH, ForcedRecovery, INSPECTION_MESSAGE,
     NODE_NONCE_HEADER, NODE_PROOF_HEADER, NodeAnswer, NodeProofKey, NodeStatus,
@@ -99,7 +99,7 @@ impl<'a> AdminClient<'a> {
     pub fn load_proof_key(&self, node_name: &str) -> Result<Option<NodeProofKey>> {
         let path = self.get_key_path(node_name);
         let load_key = || {
-            NodeProofKey::from_pem(&read_text_file(&path)?)
+            NodeProofKey::from_pem(&read_pem_file(&path)?)
                 .with_context(|| format!("{} is invalid", path.display()))
         };
         path.exists().then(load_key).transpose()

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
 use kuroshio_client::{ClusterFile, ClusterNode, is_remote_plaintext_url};
 use kuroshio_node::files::{
-    create_directory, read_text_file, read_versioned_file, write_private_file, write_versioned_file,
+    create_directory, read_pem_file, read_versioned_file, write_private_file, write_versioned_file,
 };
 use kuroshio_node::{CredentialsDigest, DataDirectory, DiskOwner, NodeConfig};
 use kuroshio_progress::print_notice;
@@ -65,6 +65,9 @@ pub struct Founding {
     /// The ids that `spec` once had and the catalog later lacked, because it resumed from old disks.
     #[serde(default)]
     pub lost_node_ids: BTreeSet<NodeId>,
+    /// The plan's `[config]` as TOML, unless an earlier release wrote the file.
+    #[serde(default)]
+    pub planned_config: Option<String>,
 }
 
 /// The source of the certificates that clients see.
@@ -234,6 +237,7 @@ impl Founding {
             has_unwritten_files: false,
             earlier_secret_hashes: BTreeSet::new(),
             lost_node_ids: BTreeSet::new(),
+            planned_config: None,
         })
     }
 
@@ -343,7 +347,7 @@ impl Founding {
         digest: &CredentialsDigest,
     ) -> Result<bool> {
         let is_loaded = |name, hash: &String| {
-            let pem = read_text_file(&get_node_directory(directory, node_name).join(name));
+            let pem = read_pem_file(&get_node_directory(directory, node_name).join(name));
             pem.is_ok_and(|pem| CredentialsDigest::hash_certificate(&pem) == *hash)
         };
         let is_external = matches!(self.client_certificates, ClientCertificates::External { .. });

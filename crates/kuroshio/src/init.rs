@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_catalog::{NodeSpec, describe_region_limit};
-use kuroshio_node::files::{read_text_file, read_toml_file, write_json_file, write_private_file};
+use kuroshio_node::files::{read_pem_file, read_toml_file, write_json_file, write_private_file};
 use kuroshio_progress::print_message;
 use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;
@@ -82,7 +82,7 @@ fn choose_client_certificates(plan: &mut Plan, plan_path: &Path) -> Result<Clien
         );
         let authority_path =
             plan.client_authority_file.as_ref().map(|file| plan_path.with_file_name("").join(file));
-        let authority_pem = authority_path.as_deref().map(read_text_file).transpose();
+        let authority_pem = authority_path.as_deref().map(read_pem_file).transpose();
         return Ok(ClientCertificates::External {
             authority_pem: authority_pem.context("client_authority_file is invalid")?,
         });
@@ -150,6 +150,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         plan.shards_per_node.unwrap_or(min_core_count.div_ceil(2)),
     )?;
     founding.client_certificates = client_certificates;
+    founding.planned_config = Some(toml::to_string(&plan.config)?);
     let render_config = |founding: &Founding, node: &PlannedNode| {
         let ports = [node.client_port, node.peer_port];
         let settings = NodeSettings::new(&node.host, ports, node.memory_mib, node.core_count);

@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::{MembershipChange, NodeDefinition};
 use kuroshio_node::DataDirectory;
 use kuroshio_node::files::{read_toml_file, write_private_file};
-use kuroshio_progress::print_message;
+use kuroshio_progress::{print_message, print_notice};
 
 use super::session::Session;
 use crate::founding::{
-    CONFIG_FILE, DATA_DIRECTORY, NodeSettings, format_address, get_node_directory, merge_table,
-    validate_host, validate_node_name,
+    CONFIG_FILE, ClientCertificates, DATA_DIRECTORY, Founding, NodeSettings, build_client_tls_section,
+    format_address, get_node_directory, merge_table, validate_host, validate_node_name,
 };
 
 /// The fields of `node.toml` that a new node does not inherit.
@@ -56,6 +56,20 @@ pub struct JoinArguments {
     overrides: Vec<toml::Table>,
 }
 
+/// Returns the settings of a new node in a directory that has no `node.toml`, as after a restore of the founding file.
+fn build_founding_config(founding: &Founding) -> Result<toml::Table> {
+    let source =
+        if founding.planned_config.is_some() { "the plan's [config]" } else { "the default settings" };
+    print_notice!(
+        "warning: --directory has no {CONFIG_FILE} of an existing node, so the new one has {source} and those of --set"
+    );
+    Ok(match (&founding.planned_config, &founding.client_certificates) {
+        (Some(text), _) => text.parse().context("planned_config is invalid")?,
+        (None, ClientCertificates::Generated { .. }) => build_client_tls_section(),
+        (None, ClientCertificates::External { .. }) => toml::Table::new(),
+    })
+}
+
 /// Returns the settings of an existing node, preferably one of the same region, with those of `arguments`.
 fn build_overrides(session: &Session, arguments: &JoinArguments) -> Result<toml::Table> {
     let cluster = &session.cluster;
@@ -69,9 +83,10 @@ fn build_overrides(session: &Session, arguments: &JoinArguments) -> Result<toml:
             get_node_directory(&session.directory, &node.name).join(CONFIG_FILE),
         )
     });
-    let template = templates.filter(|(_, path)| path.exists()).min();
-    let mut table: toml::Table =
-        template.map(|(_, path)| read_toml_file(&path)).transpose()?.unwrap_or_default();
+    let mut table = match templates.filter(|(_, path)| path.exists()).min() {
+        Some((_, path)) => read_toml_file(&path)?,
+        None => build_founding_config(&session.founding)?,
+    };
     table.retain(|field, _| !INDIVIDUAL_FIELDS.contains(&field));
     if let Some(rtt_ms) =
         table.get_mut("testing").and_then(|testing| testing.get_mut("network")?.get_mut("rtt_ms"))
@@ -79,6 +94,12 @@ fn build_overrides(session: &Session, arguments: &JoinArguments) -> Result<toml:
         *rtt_ms = cluster.rtt_ms[region_index].clone().into();
     }
     arguments.overrides.iter().for_each(|overrides| merge_table(&mut table, overrides));
+    ensure!(
+        table.contains_key("client_tls")
+            || table.get("allow_plaintext_clients") == Some(&true.into())
+            || cluster.nodes.iter().any(|node| !node.url.starts_with("https:")),
+        "all nodes serve clients with TLS, expected --set for client_tls.certificate_file and client_tls.key_file"
+    );
     Ok(table)
 }
 

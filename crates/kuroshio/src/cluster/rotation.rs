@@ -12,6 +12,7 @@ use super::session::Session;
 use crate::admin_client::AdminClient;
 use crate::founding::{
     ClientCertificates, Founding, generate_admin_token, generate_authority, generate_client_authority,
+    get_node_directory,
 };
 use crate::rotating_secret::RotationStep;
 
@@ -118,6 +119,12 @@ pub async fn verify_nodes(session: &Session, cluster: &ClusterFile, absent_names
     let mut causes = Vec::new();
     for node in AdminClient::new(cluster, directory)?.fetch_cluster_status().await.nodes {
         match (node.status, node.error) {
+            (Some(_), _) if !get_node_directory(directory, &node.name).exists() => {
+                causes.push(format!(
+                    "{}: --directory lacks nodes/{0}; restore it, or run `rotate certificates`",
+                    node.name
+                ));
+            }
             (Some(status), _)
                 if !founding.is_digest_current(directory, &node.name, &status.credentials_digest)? =>
             {

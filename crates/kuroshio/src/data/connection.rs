@@ -111,7 +111,8 @@ impl CommonArguments {
     /// Returns the configurations to try, in order. There is at least 1.
     fn list_configs(&self, preferred_region: Option<&str>) -> Result<Vec<ClientConfig>> {
         let read_authority = |path: &PathBuf| {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read --authority {path:?}"))
+            kuroshio_node::files::read_pem_file(path)
+                .with_context(|| format!("cannot read --authority {path:?}"))
         };
         let authority_pem = self.authority.as_ref().map(read_authority).transpose()?;
         let total_timeout = self.timeout_s.map(|seconds| Duration::from_secs(seconds.into()));

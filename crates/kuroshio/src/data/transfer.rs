@@ -104,10 +104,15 @@ pub struct RestoreArguments {
 
 fn parse_time_ms(text: &str) -> Result<u64> {
     let parse_date = || u64::try_from(DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis()).ok();
-    text.parse()
-        .ok()
-        .or_else(parse_date)
-        .context("expected a time such as 2027-01-06T10:30:00Z or 1799231400000")
+    let Ok(time_ms) = text.parse() else {
+        return parse_date().context("expected a time such as 2027-01-06T10:30:00Z or 1799231400000");
+    };
+    // A number in another unit would select a time before the first database, or after the last commit.
+    ensure!(
+        (10u64.pow(12)..10u64.pow(13)).contains(&time_ms),
+        "expected Unix milliseconds, which have 13 digits, or a time such as 2027-01-06T10:30:00Z"
+    );
+    Ok(time_ms)
 }
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
@@ -281,4 +286,20 @@ fn report_summary(
     listing_error.map_or(Ok(()), Err)?;
     ensure!(failed_count == 0, "{failed_count} of the databases could not be restored");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_in_another_unit_than_milliseconds_is_refused() {
+        for text in ["1799231400000", "2027-01-06T10:30:00Z"] {
+            assert_eq!(parse_time_ms(text).unwrap(), 1_799_231_400_000);
+        }
+        for text in ["1799231400", "1799231400000000", "20270106", "20270106103000"] {
+            let message = parse_time_ms(text).unwrap_err().to_string();
+            assert!(message.contains("expected Unix milliseconds"), "{message}");
+        }
+    }
 }

@@ -449,3 +449,53 @@ async fn verify_status_of_isolated_image(cluster_version: u32) {
         "the retired token gets the status"
     );
 }
+
+#[tokio::test]
+async fn founding_file_alone_gives_a_new_node_tls_and_the_planned_settings() {
+    for has_planned_config in [true, false] {
+        let mut deployment = Deployment::found_cluster(&["east"], "config.stop_delay_ms = 7");
+        deployment.start_cluster().await;
+        if !has_planned_config {
+            deployment.edit_json("cluster/founding.json", |founding| {
+                founding.as_object_mut().unwrap().remove("planned_config");
+            });
+        }
+        fs::create_dir(deployment.resolve_path("restored")).unwrap();
+        let [source_path, path] =
+            ["cluster", "restored"].map(|name| deployment.resolve_path(&format!("{name}/founding.json")));
+        fs::copy(source_path, path).unwrap();
+        assert_failure(&deployment.run_in_directory("restored", "confirm"), "lacks nodes/n0");
+
+        let (port, _reservation) = reserve_base_port();
+        assert_success(&deployment.run_in_directory("restored", &format_addition(port)));
+        let nodes = deployment.read_json("restored/cluster.json")["nodes"].clone();
+        let node = nodes.as_array().unwrap().iter().find(|node| node["name"] == "added").unwrap();
+        assert_eq!(node["url"], format!("https://127.0.0.1:{port}"));
+        let config = fs::read_to_string(deployment.resolve_path("restored/nodes/added/node.toml")).unwrap();
+        assert!(config.contains("[client_tls]"), "{config}");
+        assert_eq!(config.contains("stop_delay_ms = 7"), has_planned_config, "{config}");
+    }
+}
+
+#[tokio::test]
+async fn files_with_a_byte_order_mark_and_crlf_equal_the_written_ones() {
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    let node_names =
+        ["node.toml", "spec.json", "authority.crt", "node.crt", "node.key", "gateway.crt", "gateway.key"];
+    let cluster_names =
+        ["founding.json", "cluster.json", "client-authority.crt", "nodes/n0/node.toml", "nodes/n0/node.crt"];
+    let node_paths = node_names.map(|name| format!("machines/n0/{name}"));
+    for path in node_paths.into_iter().chain(cluster_names.map(|name| format!("cluster/{name}"))) {
+        let path = deployment.resolve_path(&path);
+        // The second mark results from the concatenation of two files.
+        let text =
+            fs::read_to_string(&path).unwrap().replace("-----\n-----BEGIN", "-----\n\u{feff}-----BEGIN");
+        fs::write(&path, format!("\u{feff}{}", text.trim_end().replace('\n', "\r\n"))).unwrap();
+    }
+    deployment.start_cluster().await;
+    let authority_path = deployment.resolve_path("cluster/client-authority.crt");
+    assert_success(&deployment.run_client_command(&["db", "list", "--authority", &authority_path]));
+    assert_success(&deployment.run_in_directory("cluster", "confirm"));
+    let (port, _reservation) = reserve_base_port();
+    assert_success(&deployment.run_in_directory("cluster", &format_addition(port)));
+}
