@@ -51,6 +51,7 @@ impl ReplicaReport {
             missing_evidence: status.missing_evidence,
             lacks_remote_watermark: status.lacks_remote_watermark
                 && list_watermark_regions(topology, shard).iter().any(|&region| region != shard.get_region()),
+            lacks_snapshot_space: status.lacks_snapshot_space,
             retains_overridden_data: status.retains_overridden_data,
             lacks_vote: status.lacks_vote,
             lacks_second_voter: status.lacks_second_voter,
@@ -80,6 +81,10 @@ impl ReplicaReport {
             None if self.retains_overridden_data => Some(format!(
                 "shard {shard} has no leader (local role: {role}), and this node keeps its data from before an override, which \
                  may have commits that the shard lacks; if that lasts, save or erase this node's disk"
+            )),
+            _ if self.lacks_snapshot_space => Some(format!(
+                "shard {shard} is {role}, and this node's disk lacks the space for its snapshot; free space, enlarge the \
+                 disk or add a node"
             )),
             _ if self.missing_evidence == Some(MissingEvidence::Confirmation) => Some(format!(
                 "shard {shard} is {role}, and the other of its 2 voters has lost its replica; if this node runs on the disk \

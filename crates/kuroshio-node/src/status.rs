@@ -132,6 +132,8 @@ pub struct ReplicaReport {
     pub lacks_remote_watermark: bool,
     /// Whether an override has retired it, and it may have commits that the shard lacks.
     pub retains_overridden_data: bool,
+    /// Whether it waits for the disk space for a snapshot.
+    pub lacks_snapshot_space: bool,
     /// Whether it is no voter. The role `recovering` does not show that, and `voters` may name a lost replica of its node.
     pub lacks_vote: bool,
     /// Whether a leader refuses commits, because it is the only voter.

@@ -119,8 +119,7 @@ impl Replica {
             log_stall_us: self.context.budget.get_log_stall_us(),
             is_probe_durable: self.probe_log(heartbeat.is_voter_stopping),
             install: self.get_install_state(),
-            disk_credit: (!self.is_install_paused() && !self.install_backoff.is_suspended())
-                .then(|| self.context.config.disk_budget.get_credit()),
+            disk_credit: (!self.lacks_snapshot_space()).then(|| self.context.config.disk_budget.get_credit()),
             copy_bytes: self.get_follower().0.copy_bytes,
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
             is_stopping: self.handover.is_some(),

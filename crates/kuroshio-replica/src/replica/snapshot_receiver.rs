@@ -188,6 +188,11 @@ impl Replica {
         self.incoming_snapshot.as_ref().is_some_and(|incoming| incoming.paused_since_us.is_some())
     }
 
+    /// Returns whether the install is paused, or was abandoned and is not yet repeated.
+    pub(super) fn lacks_snapshot_space(&self) -> bool {
+        self.is_install_paused() || self.install_backoff.is_suspended()
+    }
+
     /// Deletes the partial copy once the install has been paused for as long as its sources wait.
     fn abandon_paused_install(&mut self) {
         let time_us = self.context.clock.time_us;

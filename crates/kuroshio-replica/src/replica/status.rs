@@ -50,6 +50,8 @@ pub struct ReplicaStatus {
     pub is_ready: bool,
     /// Whether the store holds an incomplete snapshot.
     pub is_installing_snapshot: bool,
+    /// Whether it waits for the disk space for a snapshot. The disk is above its reserve once it has deleted a partial copy.
+    pub lacks_snapshot_space: bool,
     /// The nodes whose answer the recovery needs.
     pub waiting_for: Vec<NodeId>,
     /// Whether the log lacks an entry that a watermark or the catalog shows to be committed.
@@ -219,6 +221,7 @@ impl Replica {
             voters: list_nodes(&self.context.membership.voters),
             previous_voters: list_nodes(&self.context.membership.previous_voters),
             is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader && !is_removal_imminent,
+            lacks_snapshot_space: self.lacks_snapshot_space(),
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
             lacks_commits: self.is_log_outdated() || self.has_lost_commits(),

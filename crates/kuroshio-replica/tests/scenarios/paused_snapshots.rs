@@ -35,9 +35,11 @@ fn snapshot_that_did_not_fit_is_repeated_after_a_change_of_size_or_a_delay() {
         fail_attempt(&mut cluster);
         cluster.run_for(20 * SECOND);
         assert_eq!(count_sent_snapshots(&cluster), 2);
+        assert!(cluster.get_status(LEARNER).lacks_snapshot_space);
         change_cluster(&mut cluster);
         assert!(cluster.run_until(timeout_us, |cluster| count_sent_snapshots(cluster) == 3));
         cluster.assert_convergence(&[0, 1, 2, LEARNER]);
+        assert!(!cluster.get_status(LEARNER).lacks_snapshot_space);
     }
 }
 

@@ -230,6 +230,11 @@ async fn abandoned_snapshot_does_not_flush_without_space() {
     fixture.cluster.signal_node(&fixture.follower, Signal::CONT);
     fixture.wait_for_log_line(&fixture.follower, "abandoning a snapshot").await;
     sleep(Duration::from_secs(2)).await;
+    let problems = fixture.cluster.read_status(&fixture.follower).await.problems;
+    assert!(
+        problems.iter().any(|problem| problem.contains("lacks the space for its snapshot")),
+        "{problems:?}"
+    );
     fixture.disk.remove_foreign_file();
     fixture.wait_for_catch_up().await;
 }
