@@ -163,7 +163,7 @@ impl Session {
     /// Waits until the records have the changes that the catalog has lost. Each node's copy must already show the loss.
     pub async fn wait_for_comparison(&self) -> Result<()> {
         let (client, mut min_count, mut progress_time) =
-            (AdminClient::new(&self.cluster)?, usize::MAX, Instant::now());
+            (AdminClient::new(&self.cluster, &self.directory)?, usize::MAX, Instant::now());
         loop {
             let answers = client.fetch_cluster_status().await.nodes;
             // A node that has missed a poll may have databases left.
