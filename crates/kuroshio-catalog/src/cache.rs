@@ -18,6 +18,7 @@ use futures::future::Shared;
 use kuroshio_proto::{DatabaseId, FenceSet, FenceSubject, Key, Route, SecretId, ShardId};
 use parking_lot::{Mutex, RwLock};
 
+use crate::lost_changes::LossProbe;
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
 use crate::succession::SuccessionLog;
 use crate::{DatabaseRecord, Freshness, TokenHash, TokenRecord, Topology};
@@ -35,6 +36,7 @@ pub(crate) struct CatalogCache {
     pub(crate) successions: SuccessionLog,
     /// The losses of commits that the catalog had at this node's latest creation of a database or token.
     pub(crate) loss_count: AtomicU64,
+    pub(crate) loss_probe: LossProbe,
     /// The previous and the new shard of each name whose route has changed since they were last taken.
     route_changes: Mutex<BTreeMap<String, [ShardId; 2]>>,
 }
@@ -100,6 +102,7 @@ impl CatalogCache {
             topology_subscribers: Mutex::default(),
             successions: SuccessionLog::new(|| 0),
             loss_count: AtomicU64::new(0),
+            loss_probe: LossProbe::default(),
             route_changes: Mutex::default(),
         }
     }

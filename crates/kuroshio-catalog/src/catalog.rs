@@ -325,9 +325,9 @@ impl Catalog {
             let finished = self.finish_change(name.into(), record.revision).await?;
             self.cache.merge_database(&finished.record, finished.versionstamp.sequence);
         }
-        if self.lifecycle.has_catalog_lost_commits()
-            && let Some(tombstone) = self.cache.get_database(name)
+        if let Some(tombstone) = self.cache.get_database(name)
             && tombstone.state == DatabaseState::Deleted
+            && self.lifecycle.probe_catalog_loss().await?
             && self.lifecycle.adopt_lost_changes(&[&tombstone]).await.remove(0)?
         {
             self.lifecycle.read_compared_database(name, None).await?;

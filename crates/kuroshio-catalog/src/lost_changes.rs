@@ -5,16 +5,30 @@
 //! changes it. So does a request that names a revision which the catalog has not issued.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::future::try_join;
 use futures::{StreamExt, stream};
-use kuroshio_proto::{ProtocolVersion, RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{
+    Operation, ProtocolVersion, RequestError, Response, ShardRequest, Unknown, UnknownReason,
+};
 
-use crate::catalog_client::Stored;
+use crate::catalog_client::{CATALOG_ROUTE, Stored, build_catalog_error, build_response_type_error};
 use crate::history::SEQUENCE_GAP;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::shard_comparison::{Presence, WINDOW_DATABASE_COUNT};
 use crate::{DatabaseRecord, DatabaseState};
+
+/// The age up to which a probe counts. The catalog needs longer to stop and to resume from old disks.
+const PROBE_LIFETIME_US: u64 = 1_000_000;
+
+/// What the catalog itself has told this node about its losses. The node's copy shows a loss only after a snapshot.
+#[derive(Default)]
+pub(crate) struct LossProbe {
+    has_found_loss: AtomicBool,
+    /// The monotonic time at which the latest probe ended. It is locked during a probe.
+    end_us: futures::lock::Mutex<Option<u64>>,
+}
 
 pub(crate) fn build_silent_shard_error(record: &DatabaseRecord) -> Unknown {
     let message = format!("shard {} has not described database {:?}", record.route.shard, record.name);
@@ -24,7 +38,31 @@ pub(crate) fn build_silent_shard_error(record: &DatabaseRecord) -> Unknown {
 impl Lifecycle {
     /// Returns whether this node knows that the catalog has ever lost commits.
     pub(crate) fn has_catalog_lost_commits(&self) -> bool {
-        self.cache.get_sequence() >= Some(SEQUENCE_GAP) || self.cache.loss_count.load(Ordering::Relaxed) > 0
+        self.cache.get_sequence() >= Some(SEQUENCE_GAP)
+            || self.cache.loss_count.load(Ordering::Relaxed) > 0
+            || self.cache.loss_probe.has_found_loss.load(Ordering::Relaxed)
+    }
+
+    /// Like [`Self::has_catalog_lost_commits`], after asking the catalog at most once per [`PROBE_LIFETIME_US`].
+    pub(crate) async fn probe_catalog_loss(&self) -> Result<bool, RequestError> {
+        let LossProbe { has_found_loss, end_us } = &self.cache.loss_probe;
+        let read_time_us = || self.client.cluster.read_clock().monotonic_us;
+        let (call_us, mut end_us) = (read_time_us(), end_us.lock().await);
+        if !self.has_catalog_lost_commits()
+            && end_us.is_none_or(|end_us| end_us + PROBE_LIFETIME_US < call_us)
+        {
+            let result = self
+                .client
+                .call_requests(&[ShardRequest::new(CATALOG_ROUTE, &Operation::Describe)])
+                .await
+                .remove(0);
+            let Response::Database(status) = result.map_err(build_catalog_error)? else {
+                return Err(build_response_type_error().into());
+            };
+            has_found_loss.store(status.sequence >= SEQUENCE_GAP, Ordering::Relaxed);
+            *end_us = Some(read_time_us());
+        }
+        Ok(self.has_catalog_lost_commits())
     }
 
     /// Like [`Self::read_database`], with the lost changes, for a request that names `revision`. If the shard is silent, it
@@ -35,10 +73,10 @@ impl Lifecycle {
         revision: Option<u64>,
     ) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
-            let stored = self.read_database(name).await?;
+            let (stored, has_loss) = try_join(self.read_database(name), self.probe_catalog_loss()).await?;
             let record = &*stored.record;
             let is_outdated = revision > Some(record.revision);
-            if !is_outdated && !self.has_catalog_lost_commits() {
+            if !is_outdated && !has_loss {
                 return Ok(stored);
             }
             if record.state.is_pending() {
