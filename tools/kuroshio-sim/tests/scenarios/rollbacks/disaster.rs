@@ -271,8 +271,14 @@ impl Disaster {
         result
     }
 
-    /// Starts the nodes on their images, beside the isolated node of the case.
+    /// Performs [`Self::start_from_images`], and accepts the losses.
     pub fn resume_from_images(&mut self) {
+        self.start_from_images();
+        self.run_operator(8 * SECOND);
+    }
+
+    /// Starts the nodes on their images, beside the isolated node of the case.
+    pub fn start_from_images(&mut self) {
         self.simulation.roll_back_shards(std::mem::take(&mut self.images), self.case.scope);
         self.simulation.end_faults();
         // A gateway compares its copy with the catalog at each renewal.
@@ -280,7 +286,6 @@ impl Disaster {
             self.simulation.spawn_task(Some(node), async move { catalog.run_lease_renewal().await });
         }
         self.simulation.partition_nodes(self.case.isolated_node.as_slice(), LinkFault::Drop);
-        self.run_operator(8 * SECOND);
     }
 
     /// Runs for `duration`, and meanwhile accepts the loss of commits in every replica that waits.

@@ -77,6 +77,35 @@ fn lost_recreation_is_found_before_the_comparison() {
 }
 
 #[test]
+fn lost_recreation_is_found_by_a_node_whose_copy_lacks_the_loss() {
+    let mut disaster = start_disaster(CATALOG_LOSS, RollbackScope::DataDisk, None);
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        gateway.create_database(SOURCE).await;
+        gateway.delete_database().await;
+    });
+    disaster.simulation.run_for(2 * SECOND);
+    disaster.lose_operations(async |gateway| {
+        gateway.create_database(SOURCE).await;
+        gateway.handle.sleep_for(3 * SECOND).await;
+    });
+    disaster.start_from_images();
+    let lookups = CATALOG.map(|node| {
+        let catalog = disaster.connect_gateway(node).catalog;
+        let handle = disaster.simulation.get_handle();
+        disaster.simulation.spawn_task(Some(node), async move {
+            loop {
+                if let Ok(record) = catalog.fetch_database(NAME).await {
+                    return record.is_some();
+                }
+                handle.sleep_for(MILLISECOND).await;
+            }
+        })
+    });
+    disaster.run_operator(8 * SECOND);
+    assert_eq!(lookups.map(|lookup| disaster.simulation.wait_for_task(lookup)), [true; 3]);
+}
+
+#[test]
 fn deletion_of_a_lost_recreation_deletes_it() {
     let mut disaster = lose_recreation();
     disaster.call_gateway(CATALOG[0], async |gateway| {
