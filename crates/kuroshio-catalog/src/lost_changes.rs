@@ -9,11 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::try_join;
 use futures::{StreamExt, stream};
-use kuroshio_proto::{
-    Operation, ProtocolVersion, RequestError, Response, ShardRequest, Unknown, UnknownReason,
-};
+use kuroshio_proto::{ProtocolVersion, RequestError, Unknown, UnknownReason};
 
-use crate::catalog_client::{CATALOG_ROUTE, Stored, build_catalog_error, build_response_type_error};
+use crate::catalog_client::Stored;
 use crate::history::SEQUENCE_GAP;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::shard_comparison::{Presence, WINDOW_DATABASE_COUNT};
@@ -51,15 +49,7 @@ impl Lifecycle {
         if !self.has_catalog_lost_commits()
             && end_us.is_none_or(|end_us| end_us + PROBE_LIFETIME_US < call_us)
         {
-            let result = self
-                .client
-                .call_requests(&[ShardRequest::new(CATALOG_ROUTE, &Operation::Describe)])
-                .await
-                .remove(0);
-            let Response::Database(status) = result.map_err(build_catalog_error)? else {
-                return Err(build_response_type_error().into());
-            };
-            has_found_loss.store(status.sequence >= SEQUENCE_GAP, Ordering::Relaxed);
+            has_found_loss.store(self.fetch_total_loss_count().await? > 0, Ordering::Relaxed);
             *end_us = Some(read_time_us());
         }
         Ok(self.has_catalog_lost_commits())
