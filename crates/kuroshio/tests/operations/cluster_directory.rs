@@ -453,7 +453,7 @@ async fn verify_status_of_isolated_image(cluster_version: u32) {
 #[tokio::test]
 async fn founding_file_alone_gives_a_new_node_tls_and_the_planned_settings() {
     for has_planned_config in [true, false] {
-        let mut deployment = Deployment::found_cluster(&["east"], "config.stop_delay_ms = 7");
+        let mut deployment = Deployment::found_cluster(&["east", "west"], "config.stop_delay_ms = 7");
         deployment.start_cluster().await;
         if !has_planned_config {
             deployment.edit_json("cluster/founding.json", |founding| {
@@ -479,7 +479,7 @@ async fn founding_file_alone_gives_a_new_node_tls_and_the_planned_settings() {
 
 #[tokio::test]
 async fn files_with_a_byte_order_mark_and_crlf_equal_the_written_ones() {
-    let mut deployment = Deployment::found_cluster(&["east"], "");
+    let mut deployment = Deployment::found_cluster(&["east", "west"], "");
     let node_names =
         ["node.toml", "spec.json", "authority.crt", "node.crt", "node.key", "gateway.crt", "gateway.key"];
     let cluster_names =
