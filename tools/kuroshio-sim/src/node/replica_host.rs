@@ -226,7 +226,15 @@ impl ReplicaHost {
             && status.missing_evidence == Some(MissingEvidence::Confirmation)
             && status.missing_evidence != previous.missing_evidence
         {
-            environment.schedule_confirmation(self.handle.shard, self.process.node);
+            let (shard, node) = (self.handle.shard, self.process.node);
+            let has_lost_disk =
+                |voter| voter != node && environment.fault_model.list_damaged_shards(voter).contains(&shard);
+            assert!(
+                status.voters.iter().copied().any(has_lost_disk),
+                "liveness: shard {shard} awaits a confirmation, but no other of the voters {:?} has lost its disk",
+                status.voters
+            );
+            environment.schedule_confirmation(shard, node);
         }
         let get_phase =
             |status: &ReplicaStatus| (status.role, status.voters.len(), status.is_installing_snapshot);
