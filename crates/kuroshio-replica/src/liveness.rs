@@ -18,6 +18,8 @@ pub(crate) const PROBE_INTERVAL_US: u64 = 25_000;
 const MIN_PROBE_TIMEOUT_US: u64 = 100_000;
 /// The silence after which a busy peer counts as failed.
 const MAX_BUSY_SILENCE_US: u64 = 3_000_000;
+/// The longest pause of a leader in another region that causes no election. Tolerating a pause delays the failover by as much.
+const MAX_REMOTE_PAUSE_US: u64 = 1_000_000;
 const MAX_PROBED_ROUND_TRIP_US: u64 = 5_000;
 
 /// The probes of one peer since its last message.
@@ -58,10 +60,11 @@ impl Context {
         self.detector.record_message(node, was_paused || is_remote, &self.clock);
     }
 
-    /// Returns whether the connection to `node` in another region has stalled for longer than its recent delays, or for as long as
-    /// removes a member.
+    /// Returns whether the connection to `node` in another region has stalled for longer than its recent delays, or than
+    /// `MAX_REMOTE_PAUSE_US`.
     pub fn has_stall_timed_out(&self, node: NodeId) -> bool {
-        let timeout_us = self.get_probe_timeout_us().min(self.config.timing.stalled_member_timeout_us);
+        let max_silence_us = MAX_REMOTE_PAUSE_US + self.config.timing.heartbeat_interval_us;
+        let timeout_us = self.get_probe_timeout_us().min(max_silence_us);
         self.outages.get_failure(node) == Some(ConnectionFailure::Stall)
             && self.outages.measure_silence_us(node, self.clock.age_us) >= timeout_us
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kuroshio_proto::{NodeId, RegionId};
+use kuroshio_replica::Role;
 use kuroshio_sim::SimulationConfig;
 
 use crate::scenario::*;
@@ -77,6 +78,17 @@ fn repeated_pauses_of_a_remote_leader_stop_causing_elections() {
     let scenario = start_after_pauses(70, &[900; 30]);
     let term = scenario.get_status(A).term;
     assert!(term <= start_after_pauses(70, &[]).get_status(A).term + 3, "the term is {term}");
+}
+
+#[test]
+fn long_pauses_delay_the_next_election_by_at_most_a_second() {
+    let mut scenario = start_after_pauses(40, &[700, 1_500, 1_500, 2_500, 2_500]);
+    let leader = scenario.simulation.find_leader(scenario.shard).unwrap();
+    let term = scenario.get_status(leader).term;
+    silence_node(&mut scenario, leader, 40, 1_400 * MILLISECOND);
+    let mut statuses = [A].into_iter().chain(FOLLOWERS).map(|voter| scenario.get_status(voter));
+    assert!(statuses.any(|status| status.role == Role::Leader && status.term > term));
+    scenario.finish();
 }
 
 #[test]
