@@ -13,7 +13,7 @@ are plain readings (`docs/internals/replication.md`, "Time").
 | Use the faster of two clocks as the commit time | Keeps `deadline = time_ms + ttl_ms`, but one fast clock then expires all other keys |
 | Remember which clock was the outlier before a voter failed | Avoids late expiry beside a fast clock, but is unsafe if two clocks are wrong in turn, and is lost with the leader |
 | Count a TTL from the later of the gateway's and the leader's clocks | They are no quorum of the shard, and for a local request often one clock |
-| Let the append be the round: a follower accepts a TTL only if its clock is within a margin of the commit time, and the leader stores its copy after one has | Probably safe, but every deadline grows by the margin, and any longer delay of both followers ends the epoch |
+| Let the append be the round: a follower accepts a TTL only if its clock is within a margin of the commit time, and the leader stores its copy after one has | Probably safe with three voters, but [not with five](../bugs/open/ttl-commit-takes-three-round-trips.md). Every deadline grows by the margin, and any longer delay of both followers ends the epoch |
 | Run the round beside the append, and extend the deadlines afterwards if it ends late | A new leader cannot know the result, so it must find and rewrite the keys of the last entries before any reader passes a deadline |
 | A round for bundles with a TTL, and confirmation before a deadline passes | Chosen. The others were only reasoned about |
 

@@ -16,3 +16,12 @@ clocks stopped during a pause cannot know such a time without reading another cl
 | The highest of the extrapolated clocks | All depend on the leader's monotonic clock, so a frozen leader shortens a lock by its pause |
 | Stamp at once, and verify with the acknowledgments | The next leader can commit the entry unverified. A follower cannot refuse it, because a late valid entry looks the same |
 | The gateway's clock as the second reading | Its reading is half a round trip older than the leader's, so the bounds never cross. While keys expire, which is always in a rate limiter, the bundle still waits, or its deadline is not the commit time plus `ttl_ms` |
+
+**The append as the round** was examined again for version 8, and not built, so no simulation has tested it. In that design a follower stores an entry with a TTL only if its clock is within a margin of the commit time.
+
+| Obstacle | Reason |
+|---|---|
+| It is unsafe with five voters | A slow leader and one slow follower are a minority. That follower stores the entry, the leader fails, and the follower wins the election with the longest log. It commits the entry although no correct clock has checked it, and the key expires early. It would have to be limited to three voters, and wait for its entries before each membership change |
+| It changes every deadline | The margin must cover the one-way delay, a retransmission and the skew. The guarantees and the checker require the commit time plus `ttl_ms` |
+| A delay becomes an outage | After a delay beyond the margin, both followers refuse an entry on which later ones were speculated. The leader cannot tell that from a lost acknowledgment, so it needs a new term, for all databases of the shard |
+| The leader's log must trail | It may store the entry only after a follower has, or its own reelection would commit it unchecked. Later entries wait behind it |

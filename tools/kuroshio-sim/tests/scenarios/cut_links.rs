@@ -39,14 +39,26 @@ fn next_leader_adds_no_learner_beside_a_stopping_voter() {
     assert_commit_after_restart(scenario);
 }
 
-#[test]
-fn recovery_reaches_a_learner_beyond_the_cut_through_a_relay() {
-    let mut scenario = cut_member_with_backlog(ProtocolVersion::V8);
+/// Returns a shard whose voters are A and C, while C sends its backlog to the learner B.
+fn add_learner_beyond_cut(cluster_version: ProtocolVersion) -> Scenario {
+    let mut scenario = cut_member_with_backlog(cluster_version);
     scenario.simulation.transfer_leadership(scenario.shard, C);
     scenario.wait_for_status(A, |status| status.members.contains(&B));
     scenario.simulation.run_for(100 * MILLISECOND);
     assert_eq!(scenario.get_status(C).voters, [A, C]);
-    assert_commit_after_restart(scenario);
+    scenario
+}
+
+#[test]
+fn recovery_reaches_a_learner_beyond_the_cut_through_a_relay() {
+    assert_commit_after_restart(add_learner_beyond_cut(ProtocolVersion::V8));
+}
+
+/// See `journal/bugs/open/restart-waits-for-cut-learner-until-finalize.md`.
+#[test]
+#[should_panic(expected = "is not a commit")]
+fn recovery_needs_no_link_to_a_learner_before_version_8() {
+    assert_commit_after_restart(add_learner_beyond_cut(ProtocolVersion::FIRST));
 }
 
 #[test]
