@@ -60,7 +60,7 @@ Eleven of the removed scripts of known issues ran unchanged against the new code
 
 ## Three further verdicts of that review
 
-- The new path scenarios got a request timeout of 10 s, and the one with 40% loss a reaction bound of 6 s. The aim of 3 s is missed there.
+- The new path scenarios got a request timeout of 10 s, and the one with 40% loss a reaction bound of 6 s. That is [now 3 s](../bugs/fixed/requests-return-to-lossy-path.md).
 - "One wrong clock does not keep a key" became a bound of about two round trips. The earlier promise was already false.
 - `skipped-fsync.patch` also accepts the log's own check, which ends nearly every run first. It no longer shows that the auditor catches the loss.
 

@@ -2,7 +2,7 @@
 //!
 //! | The router is | Candidates |
 //! |---|---|
-//! | In the shard's home region, or has a replica | The preferred readers; the leader; other readers; members that reach a failed leader |
+//! | In the shard's home region, or has a replica | The preferred readers; the leader; other readers; members that reach a failed leader; a detour to the members |
 //! | Elsewhere | A leader that has left its home; the ingresses; detours; the members of a region-survivable shard |
 //!
 //! A *reader* is a replica that may answer in place of the leader. Requests to system databases may also use a neighbor.
@@ -226,7 +226,28 @@ impl PathTable {
             )
         });
         candidates.extend(views.into_iter().map(|(member, _)| self.build_candidate(Hop::Relay(member))));
+        if request.scope == RelayScope::All && have_all_failed(&candidates) {
+            candidates.extend(self.find_member_detour(now_us, shard));
+        }
         candidates
+    }
+
+    /// Returns a detour to the region of a failed member, unless a majority of the members answers. Only a majority is
+    /// certain to name the next leader, so the relay must find it.
+    fn find_member_detour(&mut self, now_us: u64, shard: &ShardState) -> Option<Candidate> {
+        let mut failed_members = shard.members.clone();
+        failed_members.retain(|&member| self.has_failed(member));
+        if 2 * failed_members.len() < shard.members.len() {
+            return None;
+        }
+        failed_members.retain(|member| member.get_region() != self.node.get_region());
+        failed_members.into_iter().find_map(|member| {
+            // Direct requests do not test the ingresses, whose failure starts the search for detours.
+            self.probe_overdue_peer(now_us, member, true);
+            let region = member.get_region();
+            find_best_candidate(&self.list_region_paths(now_us, region, RelayScope::All))
+                .filter(|path| path.hop.get_node().get_region() != region)
+        })
     }
 
     /// Returns the replicas that `request` tries before the leader.

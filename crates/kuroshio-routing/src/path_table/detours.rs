@@ -55,7 +55,7 @@ impl PathTable {
         direct: &[Candidate],
     ) -> Vec<Candidate> {
         let local_region = self.node.get_region();
-        let max_latency_us = self.get_region_rtt_us(local_region, destination) + DETOUR_PENALTY_US;
+        let max_latency_us = self.get_max_direct_latency_us(destination);
         let is_good = |relay: &Candidate| !relay.is_silent() && relay.latency_us <= Some(max_latency_us);
         if direct.is_empty() || direct.iter().any(is_good) {
             return Vec::new();
@@ -103,6 +103,25 @@ impl PathTable {
             )
         });
         candidates
+    }
+
+    /// Records that the path through `relay` has lost a message. If losses have made it slower than a detour may be, all relays
+    /// of its region are presumed to share them. Each would otherwise look good after a few lucky probes, and be tried in turn.
+    pub fn record_loss(&mut self, now_us: u64, relay: NodeId) {
+        let region = relay.get_region();
+        let max_latency_us = self.get_max_direct_latency_us(region);
+        if region != self.node.get_region()
+            && self.get_peer(relay).latency.get_estimate_us() > Some(max_latency_us)
+        {
+            for node in self.get_relays(region).to_vec() {
+                self.get_peer(node).lateness.presume_loss(now_us);
+            }
+        }
+    }
+
+    /// Returns the latency to `destination` up to which no detour is considered.
+    fn get_max_direct_latency_us(&self, destination: RegionId) -> u64 {
+        self.get_region_rtt_us(self.node.get_region(), destination) + DETOUR_PENALTY_US
     }
 
     /// Returns the latest report from the region of `relay`, and asks for the next one if that is due.

@@ -69,9 +69,17 @@ impl Lateness {
             (self.penalty_end_us.max(now_us) + PENALTY_DURATION_US).min(now_us + MAX_PENALTY_DURATION_US);
     }
 
-    /// Removes the penalty of the latest late reply.
-    pub fn remove_penalty(&mut self) {
-        self.penalty_end_us = self.penalty_end_us.saturating_sub(PENALTY_DURATION_US);
+    /// Removes the penalty of the reply that was late at `late_us`, unless the peer had another. On a lossy path, several lost
+    /// probes in a row look like an outage.
+    pub fn remove_sole_penalty(&mut self, late_us: u64) {
+        if self.penalty_end_us <= late_us + PENALTY_DURATION_US {
+            self.penalty_end_us = 0;
+        }
+    }
+
+    /// Ensures a penalty that lasts until enough probes have tested the peer's loss rate.
+    pub fn presume_loss(&mut self, now_us: u64) {
+        self.penalty_end_us = self.penalty_end_us.max(now_us + 2 * PENALTY_DURATION_US);
     }
 
     pub fn set_max_penalty(&mut self, now_us: u64) {

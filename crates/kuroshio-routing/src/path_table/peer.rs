@@ -88,8 +88,10 @@ impl PeerState {
 
     pub fn record_answer(&mut self, now_us: u64) {
         (self.answered_us, self.awaited_since_us) = (Some(now_us), None);
-        if self.lateness.late_us.take().is_some_and(|late_us| late_us + MIN_OUTAGE_US <= now_us) {
-            self.lateness.remove_penalty();
+        if let Some(late_us) =
+            self.lateness.late_us.take().filter(|late_us| late_us + MIN_OUTAGE_US <= now_us)
+        {
+            self.lateness.remove_sole_penalty(late_us);
         }
         if self.failed_us.take().is_some() {
             (self.monitoring_end_us, self.stopping_us) = (0, None);

@@ -157,6 +157,7 @@ impl<C> Router<C> {
             && hold_us <= max_hold_us
         {
             self.retry_budget.record_recovery(now_us, request.operation.len());
+            self.paths.record_loss(now_us, relay);
         }
     }
 

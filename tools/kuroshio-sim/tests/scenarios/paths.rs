@@ -161,7 +161,7 @@ fn commits_leave_a_slow_or_lossy_path_and_stay_away() {
     for (fault, reaction_s) in [
         (LinkFault::Delay(80 * MILLISECOND), 2),
         (LinkFault::Delay(SECOND), 3),
-        (LinkFault::DropPercent(40), 6),
+        (LinkFault::DropPercent(40), 3),
     ] {
         for directions in CUT_DIRECTIONS {
             let mut scenario = start_regions(|_| {});
@@ -181,6 +181,25 @@ fn region_survivable_database_commits_from_a_cut_region_with_and_without_a_repli
             let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 50);
             disrupt_region(&mut scenario.simulation, REMOTE, directions, LinkFault::Drop);
             commits.assert_latencies(scenario, &[(1..30, DETOUR_RTT_MS + 70 + 2 * COMMIT_MS)]);
+        }
+    }
+}
+
+#[test]
+fn member_that_reaches_no_other_region_commits_through_a_neighbor() {
+    let founders = [A, NodeId::new(REMOTE, 0), NodeId::new(NEAR, 1)];
+    for (gateway, leader) in [(A, A), (A, founders[2]), (founders[2], A), (founders[2], founders[2])] {
+        for directions in CUT_DIRECTIONS {
+            let mut scenario = start_regions(|setup| setup.founders = founders.into());
+            scenario.make_leader(leader);
+            let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
+            let mut remote_nodes = scenario.simulation.list_nodes();
+            remote_nodes.retain(|node| node.get_region() != gateway.get_region());
+            let sides = [vec![gateway], remote_nodes];
+            for index in (0..2).filter(|&index| directions[index]) {
+                scenario.simulation.disrupt_links(&sides[index], &sides[1 - index], LinkFault::Drop);
+            }
+            commits.assert_latencies(scenario, &[(4..30, 70 + 2 * DIRECT_RTT_MS + 2 * COMMIT_MS)]);
         }
     }
 }
