@@ -335,7 +335,7 @@ async fn status_names_a_database_before_it_outgrows_the_disk_of_a_follower() {
     })
     .await;
     assert!(!has_notice().await);
-    // The rows and the feed each have 180 MB.
-    write_bundles(database, 1..190).await;
+    // The rows and the feed each have 144 MB. The follower reaches its reserve at about 175 MB.
+    write_bundles(database, 1..150).await;
     wait_until("the status names the database", has_notice).await;
 }
