@@ -97,4 +97,4 @@ Of the simulator's seeds 3,000 to 12,999, two fail. Neither is a wrong answer.
 - 12148: a node fills its disk, with 723 free bytes for a flush of 3,449. [Fixed](fixed/leader-proposes-beyond-free-space.md).
 
 [Later campaigns](../measurements/simulator-seeds.md) list their failing seeds and the causes. Of 80,600 seeds at `cb015e0d`, three failed. One was a wrong answer, which is
-[fixed](fixed/recreation-releases-erased-outcome.md), one an error of a check, and one is [open](open/saturated-leader-is-judged-slow.md): a needless leadership transfer.
+[fixed](fixed/recreation-releases-erased-outcome.md), one an error of a check, and one, [fixed later](fixed/saturated-leader-is-judged-slow.md), a needless leadership transfer.

@@ -28,7 +28,7 @@ Only the chosen options were built. [The measurements](../measurements/slow-node
 | A peer counted as late after any late sample | On a busy host, a node that sent 60 ms late went unnoticed for 6 s | Only repeated delays count |
 | Equal intervals between rounds | They fell between periodic pauses, and 1 of 500 simulated runs missed 3 s | The interval varies by 25% |
 | Both gateways of a comparison always got its result | A busy TypeScript client avoided a healthy gateway in 2 of 12 runs | Concurrent comparisons count one pause once |
-| A planted bug that counts a node's own load as slowness | The simulator's hot shard did not change its leader with it | A unit test covers that rule |
+| A planted bug that counts a node's own load as slowness | The simulator's hot shard did not change its leader with it | Seeds beyond the first hundreds do, so it is planted again |
 
 ## A starved leader among noisy nodes
 
@@ -56,7 +56,7 @@ Compilers shared the host.
 | The same, with all nodes starved | None | 201,770 | Unanswered |
 | The same, with loops that follow the leader | 1.0, and no second one during the fault | 98,234 | Unanswered |
 
-**Seed 7159 had another cause.** At 200 commits/s a node has a round every 180 ms, and ten in a row missed the periodic pauses by chance. A node that is not idle now also
+**Seed 7159 had another cause.** At 200 commits/s a node has a round every 180 ms, and ten in a row missed the periodic pauses by chance. Every node now also
 checks its timer every 70 ms, without a message, and starts a round if the check is late.
 
 ## Limits

@@ -31,7 +31,7 @@ fix of 1004245, which is the code of `b10c0d68`. Three failed.
 |---|---|---|
 | 1004245, at `cb015e0d` | A retry returned an erased value | The product, and a wrong answer. [Fixed](../bugs/fixed/recreation-releases-erased-outcome.md) in `b10c0d68` |
 | 1011654 | A commit time preceded the bound of a listed head | The check. Two clocks had stopped during pauses, and those nodes became a quorum. Its time stepped back to the slower clock, and the check allowed only the error of the other |
-| 1049111 | The leadership moved during `HotShard` | The product. [Open](../bugs/open/saturated-leader-is-judged-slow.md); it costs one needless transfer |
+| 1049111 | The leadership moved during `HotShard` | The product. [Fixed later](../bugs/fixed/saturated-leader-is-judged-slow.md); it costs one needless transfer |
 
 With a wrong majority, the check of heads now allows a step of the largest skew, which is wider than before. With at most one wrong clock it still allows none.
 `head-ignores-uncommitted-time` fails 12 of the first 32 seeds.
@@ -43,5 +43,5 @@ Three of 100,000 failed. None was a wrong answer or lost a commit. Only `5120ffb
 
 | Seeds | Violation | Cause |
 |---|---|---|
-| 1089367, 1120567 | The leadership moved during `SlowRegion(Pauses)` | The product. [Open](../bugs/open/saturated-leader-is-judged-slow.md) |
-| 1109791 | The placement did not settle | Not traced. [Open](../bugs/open/placement-keeps-changing-leaders.md) |
+| 1089367, 1120567 | The leadership moved during `SlowRegion(Pauses)` | The product. [Fixed later](../bugs/fixed/saturated-leader-is-judged-slow.md) |
+| 1109791 | The placement did not settle | The product. [Fixed later](../bugs/fixed/removal-leaves-silent-second-voter.md) |

@@ -194,6 +194,7 @@ impl NodeCore {
         if !self.config.has_several_cores() {
             config.pipeline.parallel_bundle_count = usize::MAX;
         }
+        config.node_speed = self.node_speed.clone();
         (self.config.adjust_replica_config)(&mut config);
         config
     }
@@ -206,7 +207,6 @@ impl NodeCore {
             (topology.get_founders(handle.shard), topology.list_replica_peers(handle.shard, sender));
         let mut config = self.build_replica_config(handle.shard, topology, &peers, seed);
         config.waker = handle.clone().into();
-        config.node_speed = self.node_speed.clone();
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
         replica.set_catalog_view(view.build_catalog_view(handle.shard));

@@ -21,7 +21,8 @@ const INPUTS_PER_ROUND: u64 = 100;
 const MIN_ROUND_INTERVAL_US: u64 = 50_000;
 const MAX_ROUND_INTERVAL_US: u64 = 500_000;
 const DOUBTFUL_ROUND_INTERVAL_US: u64 = 25_000;
-/// Between the rounds of a node that is not idle, a timer of this interval finds every pause of 100 ms.
+/// Between rounds, a timer of this interval finds every pause of 100 ms. An idle node needs it too, because its peers
+/// compare themselves with it.
 const PAUSE_CHECK_INTERVAL_US: u64 = 70_000;
 const QUERIED_PEER_COUNT: usize = 2;
 const LATE_SAMPLE_US: u64 = 25_000;
@@ -46,6 +47,8 @@ const RELAPSE_INTERVAL_US: u64 = 300_000_000;
 /// The node is saturated while an event loop or all cores are this busy with its own work, over at least that window.
 const SATURATED_PERCENT: u64 = 75;
 const CPU_WINDOW_US: u64 = 200_000;
+/// It stays saturated for this long after such a window, because a queue outlasts the gaps between them.
+const SATURATION_HOLD_US: u64 = 1_000_000;
 /// A query and its answer wait for at most this many passes over the run queue, and the timer of a round for one.
 const PASSES_PER_SAMPLE: u64 = 8;
 /// The sync time is the lowest mean of this many rounds with syncs, and is unknown after this time without one.
@@ -80,8 +83,10 @@ pub(crate) struct SpeedMonitor {
     next_round_us: Option<u64>,
     /// The time of the next call, at most `next_round_us`.
     next_check_us: u64,
-    /// The moving average of the time by which rounds start late.
+    /// The time by which rounds start late. It follows a rise at once, and a fall as a moving average.
     timer_delay_us: u64,
+    /// Its highest value for a round since the last sample. The answers to that round may arrive after those to a later one.
+    unsampled_delay_us: u64,
     /// The planned start of the round of the last sample, and the time of its answer.
     sampled_round_us: u64,
     sample_us: u64,
@@ -103,7 +108,7 @@ pub(crate) struct SpeedMonitor {
     recovery_us: u64,
     probation_us: u64,
     cpu_window: (u64, Vec<u64>),
-    is_saturated: bool,
+    saturation_end_us: u64,
     sync_totals: (u64, u64),
     sync_means_us: [Option<u32>; SYNC_ROUND_COUNT],
     last_sync_us: u64,
@@ -119,10 +124,13 @@ impl SpeedMonitor {
     fn record_usage(&mut self, now_us: u64, usage: HostUsage) {
         let window_us = now_us - self.cpu_window.0;
         if window_us >= CPU_WINDOW_US {
-            self.is_saturated =
+            let is_saturated =
                 (usage.cpu_times_us.iter().zip(&self.cpu_window.1)).any(|(end_us, &start_us)| {
                     end_us.saturating_sub(start_us) * 100 >= window_us * SATURATED_PERCENT
                 });
+            if is_saturated {
+                self.saturation_end_us = now_us + SATURATION_HOLD_US;
+            }
             self.cpu_window = (now_us, usage.cpu_times_us);
         }
         let (sync_count, sync_time_us) =
@@ -150,10 +158,11 @@ impl SpeedMonitor {
     /// Returns the planned start of the round, and the peers to query.
     fn start_round(&mut self, now_us: u64, input_count: u64) -> (u64, Vec<NodeId>) {
         let round_us = self.next_round_us.map_or(now_us, |round_us| round_us.min(now_us));
-        self.timer_delay_us = (3 * self.timer_delay_us + now_us - round_us) / 4;
+        let delay_us = now_us - round_us;
+        self.timer_delay_us = delay_us.max((3 * self.timer_delay_us + delay_us) / 4);
+        self.unsampled_delay_us = self.unsampled_delay_us.max(delay_us);
         let elapsed_us = now_us - std::mem::replace(&mut self.last_round_us, now_us);
-        let is_doubtful =
-            (self.lateness_us > 0 || now_us - round_us >= LATE_SAMPLE_US) && !self.are_peers_late();
+        let is_doubtful = (self.lateness_us > 0 || delay_us >= LATE_SAMPLE_US) && !self.are_peers_late();
         let interval_us = match (is_doubtful || now_us < self.comparison_end_us) && !self.peers.is_empty() {
             true => DOUBTFUL_ROUND_INTERVAL_US,
             false => (elapsed_us * INPUTS_PER_ROUND / input_count.max(1))
@@ -163,10 +172,7 @@ impl SpeedMonitor {
         self.round_count += 1;
         let next_round_us = now_us + interval_us * (75 + self.round_count * 31 % 51) / 100;
         self.next_round_us = Some(next_round_us);
-        self.next_check_us = match interval_us {
-            MAX_ROUND_INTERVAL_US => next_round_us,
-            _ => next_round_us.min(now_us + PAUSE_CHECK_INTERVAL_US),
-        };
+        self.next_check_us = next_round_us.min(now_us + PAUSE_CHECK_INTERVAL_US);
         let peers = Vec::from_iter(self.peers.iter().copied().take(QUERIED_PEER_COUNT));
         self.peers.rotate_left(peers.len());
         (round_us, peers)
@@ -200,7 +206,8 @@ impl SpeedMonitor {
         if round_us <= self.sampled_round_us || round_us > self.last_round_us.min(now_us) {
             return;
         }
-        let (delay_us, interval_us) = (now_us - round_us, now_us.saturating_sub(self.sample_us));
+        let delay_us = (now_us - round_us).max(std::mem::take(&mut self.unsampled_delay_us));
+        let interval_us = now_us.saturating_sub(self.sample_us);
         (self.sampled_round_us, self.sample_us) = (round_us, now_us);
         self.record_delay(now_us, delay_us, interval_us);
         let add_sample = |lateness_us: u64, is_late| match is_late {
@@ -212,7 +219,8 @@ impl SpeedMonitor {
         if self.is_sample_late && self.total_lateness_us >= REPORTED_LATENESS_US {
             self.late_report_end_us = now_us + LATE_REPORT_DURATION_US;
         }
-        let own_delay_us = if self.is_saturated { PASSES_PER_SAMPLE * self.timer_delay_us } else { 0 };
+        let own_delay_us =
+            if now_us < self.saturation_end_us { PASSES_PER_SAMPLE * self.timer_delay_us } else { 0 };
         self.lateness_us = match delay_us >= LATE_SAMPLE_US + own_delay_us {
             true if self.are_peers_late() && !self.is_slow => self.lateness_us / 2,
             is_late => add_sample(self.lateness_us, is_late),
@@ -336,9 +344,12 @@ mod tests {
 
     #[test]
     fn pause_between_sparse_rounds_starts_a_late_round() {
-        for pause_start_us in (200_000..500_000).step_by(5_000) {
+        let pause_starts_us = (200_000..500_000).step_by(5_000);
+        for (pause_start_us, input_count) in
+            pause_starts_us.flat_map(|start_us| [(start_us, 50), (start_us, 0)])
+        {
             let mut monitor = SpeedMonitor { peers: vec![NodeId(1)], ..Default::default() };
-            monitor.start_round(200_000, 50);
+            monitor.start_round(200_000, input_count);
             while monitor.next_check_us < pause_start_us {
                 assert!(!monitor.check_timer(monitor.next_check_us));
             }
@@ -346,6 +357,34 @@ mod tests {
             assert!(monitor.check_timer(now_us));
             let delay_us = now_us - monitor.start_round(now_us, 50).0;
             assert!(delay_us >= LATE_SAMPLE_US, "delay_us is {delay_us} at pause_start_us {pause_start_us}");
+        }
+    }
+
+    #[test]
+    fn late_round_counts_if_a_later_one_is_answered_first() {
+        let mut monitor = SpeedMonitor { peers: vec![NodeId(1)], ..Default::default() };
+        monitor.start_round(200_000, 1_000);
+        monitor.start_round(monitor.next_round_us.unwrap() + 80_000, 1_000);
+        let (round_us, _) = monitor.start_round(monitor.next_round_us.unwrap(), 1_000);
+        monitor.record_answer(round_us + 1_000, round_us, Some(0));
+        assert!(monitor.late_report_end_us > round_us);
+    }
+
+    /// Each round starts 60 ms late and is answered after 300 ms, and only every third CPU window is saturated.
+    #[test]
+    fn sudden_load_with_uneven_cpu_windows_is_no_slowness() {
+        let mut monitor = SpeedMonitor { peers: vec![NodeId(1)], ..Default::default() };
+        let mut cpu_time_us = 0;
+        for round_index in 0..20 {
+            let now_us = 360_000 * (round_index + 1);
+            cpu_time_us += if round_index % 3 == 1 { 360_000 } else { 240_000 };
+            monitor.record_usage(now_us, HostUsage { cpu_times_us: vec![cpu_time_us], ..Default::default() });
+            if round_index > 0 {
+                monitor.next_round_us = Some(now_us - 60_000);
+                let (round_us, _) = monitor.start_round(now_us, 1_000);
+                monitor.record_answer(round_us + 300_000, round_us, Some(0));
+            }
+            assert_eq!(monitor.lateness_us, 0, "round_index is {round_index}");
         }
     }
 

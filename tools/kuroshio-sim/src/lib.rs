@@ -41,6 +41,7 @@ mod run;
 mod simulation;
 mod slow_leader;
 mod small_disks;
+mod suspended_leader;
 mod trace;
 mod workload;
 

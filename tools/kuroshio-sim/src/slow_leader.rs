@@ -8,6 +8,7 @@ use rand::Rng;
 
 use crate::lasting_fault::create_databases;
 use crate::random::{Draw, Random};
+use crate::suspended_leader::read_from_suspended_leader;
 use crate::{FixedRateLoad, FixedRateOptions, LinkFault, OperationKind, Simulation, SimulationConfig};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -122,6 +123,9 @@ pub(crate) fn simulate_slow_leader(run_number: u64, random: &mut Random) -> (Sim
             statistics.error_count + statistics.refusal_count == 0,
             "leadership: {condition:?} caused {statistics:?}"
         );
+    }
+    if condition == silence {
+        read_from_suspended_leader(&mut simulation, &client, random);
     }
     let history = client.check_history(&mut simulation);
     simulation.wait_until_settled();

@@ -30,33 +30,3 @@ fn seed_replays_exactly_on_another_thread() {
         assert_ne!(std::mem::replace(&mut previous_digest, report.digest), report.digest);
     }
 }
-
-/// Runs `seed_count` seeds of the same kind of run as `first_seed`, which repeats every `seed_interval`, up to the first failure.
-/// Each count is over ten times the mean distance between failures, so that the result does not depend on one seed.
-fn assert_runs_pass(first_seed: u64, seed_interval: u64, seed_count: u64) {
-    let report =
-        run_campaign((0..seed_count).map(|index| first_seed + index * seed_interval), 4, 1, |_, _| {});
-    assert!(report.failures.is_empty(), "{:?}", report.failures);
-}
-
-/// A known issue: see `journal/bugs/open/saturated-leader-is-judged-slow.md`.
-#[test]
-#[should_panic(expected = "during HotShard")]
-fn leader_that_its_own_load_saturates_keeps_its_shards() {
-    assert_runs_pass(1_049_111, 160, 8_000);
-}
-
-/// The same known issue, in a region whose nodes are all slow.
-#[test]
-#[should_panic(expected = "during SlowRegion")]
-fn leader_in_a_slow_region_keeps_its_shards() {
-    assert_runs_pass(1_089_367, 160, 8_000);
-}
-
-/// A known issue: see `journal/bugs/open/placement-keeps-changing-leaders.md`.
-#[test]
-#[ignore = "about one run in 5,000 fails, and each takes a second"]
-#[should_panic(expected = "is not placed")]
-fn placement_settles_with_loads_near_the_hot_threshold() {
-    assert_runs_pass(1_109_791, 32, 60_000);
-}

@@ -2,7 +2,7 @@
 //!
 //! In order of priority it leaves a joint membership, records a new target, removes a member that is lost or dead, adds
 //! or removes a learner, and changes the voters. It proposes a change of the voters only if a quorum of the result is
-//! healthy, and never removes itself. Only a target of one node leaves a sole voter.
+//! healthy and has just answered, and never removes itself. Only a target of one node leaves a sole voter.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -255,8 +255,15 @@ impl Leader {
     fn plan_change(&self, context: &Context) -> Option<Membership> {
         let current = &context.membership;
         let is_target = |member: &Address| current.target.contains(&member.node);
-        let keeps_quorum =
-            |next: &Membership| next.has_quorum(|voter| self.is_member_healthy(context, voter));
+        // A healthy member may have been silent for a raised timeout, or throughout a quiescence.
+        let has_answered = |voter: Address| {
+            voter.id == context.raft.id
+                || context.outages.measure_silence_us(voter.node, context.clock.age_us)
+                    < context.config.timing.election_timeout_us
+        };
+        let keeps_quorum = |next: &Membership| {
+            next.has_quorum(|voter| self.is_member_healthy(context, voter) && has_answered(voter))
+        };
         let remove_member = |member: Address| Some(current.remove_member(member)).filter(keeps_quorum);
 
         if current.is_joint() {

@@ -7,6 +7,7 @@
 
 use super::Leader;
 use super::replication::Peer;
+use crate::Slowness;
 use crate::context::Context;
 use crate::failure_detector::DecayingMaximum;
 use crate::membership::Address;
@@ -18,6 +19,8 @@ const STALL_BACKOFF_RESET_US: u64 = 60_000_000;
 const STORAGE_STALL_FACTOR: u64 = 4;
 /// A slow job is a stall only if it has taken this multiple of the leader's longest recent job, fsync or apply.
 const JOB_STALL_FACTOR: u64 = 2;
+/// It must also exceed this multiple of the mean delay of a node that is only saturated, as any successor would be.
+const QUEUE_STALL_FACTOR: u64 = 16;
 
 pub(super) struct Transfer {
     target: Address,
@@ -150,7 +153,11 @@ impl Leader {
             .job_durations
             .get_duration_us(context.clock.age_us)
             .max(context.get_recent_storage_delay_us());
-        let is_job_stalled = job_delay_us >= timeout_us.max(JOB_STALL_FACTOR * recent_delay_us);
+        let speed = context.config.node_speed.get_speed();
+        let queue_delay_us =
+            u64::from(speed.slowness != Slowness::Current) * QUEUE_STALL_FACTOR * u64::from(speed.delay_us);
+        let is_job_stalled =
+            job_delay_us >= timeout_us.max(JOB_STALL_FACTOR * recent_delay_us).max(queue_delay_us);
         let faster_successor = self
             .find_successor(context, storage_delay_us / STORAGE_STALL_FACTOR)
             .filter(|_| storage_delay_us >= timeout_us);

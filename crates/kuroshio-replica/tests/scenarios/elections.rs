@@ -1,7 +1,7 @@
 //! Failover, stalls and leadership transfer. All durations are in virtual time.
 
 use kuroshio_proto::{Operation, ShardOperation, ShardReply};
-use kuroshio_replica::{JobKind, Role};
+use kuroshio_replica::{JobKind, NodeSpeed, Role};
 
 use crate::cluster::*;
 
@@ -142,6 +142,24 @@ fn leader_with_a_stalled_evaluator_steps_down() {
     cluster.call_replica(0, |replica, now| replica.abort_epoch(now));
     assert!((SECOND..1_300 * MS).contains(&cluster.commit_once().1));
     assert_eq!((cluster.get_metrics(0).stall_count, cluster.get_status(0).role), (1, Role::Follower));
+}
+
+#[test]
+fn job_that_waits_on_a_saturated_node_is_no_stall() {
+    for (job_duration_us, expected_count) in [(1_500 * MS, 0), (20 * SECOND, 1)] {
+        let mut cluster = Cluster::start(3, |config| {
+            config.node_speed.replace_speed(NodeSpeed { delay_us: 150_000, ..NodeSpeed::default() });
+        });
+        cluster.nodes[0].store.set_not_cached_probability(1.0);
+        cluster.nodes[0].job_durations_us.insert(JobKind::Evaluate, job_duration_us);
+        cluster.call_replica(0, |replica, now| replica.abort_epoch(now));
+        cluster.commit_once();
+        assert_eq!(
+            cluster.get_metrics(0).stall_count,
+            expected_count,
+            "job_duration_us is {job_duration_us}"
+        );
+    }
 }
 
 #[test]

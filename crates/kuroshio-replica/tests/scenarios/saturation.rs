@@ -173,6 +173,21 @@ fn silent_leader_is_replaced_within_a_second_after_saturation() {
 }
 
 #[test]
+fn raised_timeout_does_not_leave_a_silent_node_as_the_second_voter() {
+    let mut cluster = Cluster::start(3, disable_quiescence);
+    let [leader, killed_node, silent_node] = [0, 1, 2];
+    for _ in 0..5 {
+        cluster.nodes[silent_node].paused_until_us = cluster.time_us + 600 * MS;
+        cluster.run_for(SECOND);
+    }
+    cluster.kill_node(killed_node);
+    cluster.run_for(500 * MS);
+    cluster.power_off(silent_node);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_status(leader).voters.len(), 3);
+}
+
+#[test]
 fn long_turn_of_the_leader_or_of_both_followers_causes_no_election() {
     for busy_nodes in [0..1, 1..3] {
         let mut cluster = Cluster::start(3, disable_quiescence);

@@ -820,7 +820,8 @@ fn build_core_config(
                 silent_member_timeout_us: template.timing.silent_member_timeout_us,
                 ..timing
             };
-            *config = ReplicaConfig { shard, node, disk, seed, timing, ..template.clone() };
+            let node_speed = config.node_speed.clone();
+            *config = ReplicaConfig { shard, node, disk, seed, timing, node_speed, ..template.clone() };
         }),
         ..defaults
     }

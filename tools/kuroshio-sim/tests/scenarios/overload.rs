@@ -221,7 +221,11 @@ fn gateways_with_equal_callers_get_similar_shares_of_commits() {
 
 #[test]
 fn slow_leader_keeps_committing_and_recovers() {
-    let mut scenario = start_scenario();
+    (0..8).for_each(slow_down_leader_under_load);
+}
+
+fn slow_down_leader_under_load(seed: u64) {
+    let mut scenario = start_seeded_scenario(seed);
     let (start_us, simulation) = (scenario.simulation.get_time_us(), &mut scenario.simulation);
     let options = build_options(OperationKind::Commit, 2_000, 9);
     let load = FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options);
@@ -234,7 +238,11 @@ fn slow_leader_keeps_committing_and_recovers() {
     let [before, during, after] =
         [0..1, 1..5, 7..9].map(|seconds| compute_statistics(&load, start_us, seconds));
     assert!(during.p99_success_us > 5 * before.p99_success_us, "the leader was not slow: {during:?}");
-    assert!(during.success_count > 1_000 && during.error_count == 0, "{during:?}");
+    // The successor refuses a part of the backlog, which the slow leader has received too. That may not count as `overloaded`.
+    assert!(
+        during.success_count > 1_000 && during.error_count == during.uncertain_refusal_count,
+        "{during:?}"
+    );
     assert_recovery(&before, &after);
     scenario.finish();
 }
