@@ -4,46 +4,57 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Open
 
+- [A backup lacks the commits that the feed has lost before a pass](open/backup-lacks-unread-commits.md)
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
+- [A claim never delivers a key above 2,022 bytes](open/claim-passes-long-keys.md)
+- [A paused database that was idle during an outage can wait behind 200 later stalls](open/cold-database-waits-behind-later-stalls.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
-- [A distant subscriber that is behind a busy feed never catches up](open/distant-subscriber-never-catches-up.md)
+- [A shard loses its leader if a second disk fills during the handover from a full one](open/disk-fills-during-handover.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
+- [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](open/earlier-gateway-rebinds-imported-token.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
-- [`backup --all` does not end while a follower adds new, active databases to its location](open/follower-keeps-backup-running.md)
-- [A member that reaches no other region refuses a region-survivable database that its neighbors serve](open/gateway-without-wan-refuses-home-shard.md)
-- [One gateway's callers can time out while others saturate the database](open/gateways-get-unequal-shares.md)
+- [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
+- [With a wrong clock, a delayed commit under a UUIDv7 applies in the next database of its name](open/fast-uuid-reaches-successor.md)
+- [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
+- [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
+- [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)
+- [Voters on machine images resume while the region of their watermark is silent](open/images-resume-beside-silent-watermark.md)
 - [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
-- [After a loss of the catalog, `restore --keep-tokens` of a backup without tokens can rebind another tenant's imported token](open/imported-token-reaches-copy-of-lost-database.md)
-- [An isolated node on an old image gives a retired admin token its status and metrics](open/isolated-image-serves-status-to-retired-token.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
+- [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](open/kv-write-follows-recreation-until-finalize.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
-- [A node without a quorum refuses its metrics to a monitor token, so the alerts for a lost quorum cannot fire](open/lost-quorum-hides-metrics.md)
+- [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
+- [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
-- [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused](open/multiplexed-burst-is-refused.md)
-- [A database that is created during a first `backup --all` leaves no time that `restore --all --time` accepts](open/new-database-voids-first-backup.md)
+- [Many overloaded region-survivable databases still get others of their shard refused](open/many-databases-delay-remote-log.md)
+- [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
+- [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
-- [Outages multiply the memory of `restore --all`](open/outages-grow-restore-memory.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
-- [Placement can keep changing preferred leaders](open/placement-keeps-changing-leaders.md)
-- [A purge of a range leaves the claimed entries of its queues](open/purge-leaves-claimed-entries.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
+- [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
-- [Node, region and shard ids can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
+- [Until `cluster finalize`, one of two voters that crashes waits for a learner beyond a cut link](open/restart-waits-for-cut-learner-until-finalize.md)
+- [After a restore, an earlier UUIDv7 gets `request_id_expired` within its retention](open/restore-expires-earlier-uuids.md)
+- [A restore starts below a source whose skip it cannot see](open/restore-starts-below-unseen-skip.md)
+- [An id can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
+- [Before the finalization, the retirement of a move's source loses the database](open/retired-source-loses-target-before-finalization.md)
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
-- [A leader that its own load saturates can be judged slow](open/saturated-leader-is-judged-slow.md)
+- [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
+- [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
-- [An `h2` client closes its connection beside many unread gRPC replies](open/unread-grpc-replies-close-connection.md)
+- [An isolated node on an image from before `cluster finalize` gives a retired admin token its status and metrics](open/unfinalized-image-serves-status.md)
 
 ## Fixed
 
@@ -52,6 +63,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An accepted loss hid a whole database that the resumed disks held](fixed/accepted-loss-hides-moved-database.md)
 - [`restore --keep-tokens` gave a token another tenant's data after a loss of the catalog's commits](fixed/accepted-loss-rebinds-foreign-token.md)
 - [An activated target stayed unreachable while its source was down](fixed/activated-move-needs-source.md)
+- [`add-node` failed in a directory that was restored from `founding.json`](fixed/add-node-needs-node-directories.md)
 - [An extreme round-trip time kept nodes from starting](fixed/add-region-rtt-crash-loop.md)
 - [`backup --all` and `restore --all` never left a region that was cut off](fixed/all-databases-stay-in-cut-off-region.md)
 - [Compressed header lists took over 2 GiB without a token](fixed/anonymous-header-lists-memory.md)
@@ -79,6 +91,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A burst of single calls beyond a gateway's memory share was refused](fixed/burst-beyond-gateway-memory.md)
 - [Half of a burst timed out while its link was idle](fixed/burst-times-out-on-idle-link.md)
 - [A gateway alternated between two ingresses that were cut off from their region](fixed/bypassed-ingresses-alternate.md)
+- [A byte-order mark or CRLF in a node's files broke its start, its certificate or `cluster confirm`](fixed/byte-order-mark-in-node-files.md)
 - [The cache recipe served a value for 5 s after its TTL had ended](fixed/cache-recipe-serves-expired-value.md)
 - [A cancellation got the quota refusal of the commit that it cancelled](fixed/cancel-shares-refusal.md)
 - [Cancelled HTTP/2 replies exhausted their token's share](fixed/cancelled-replies-exhaust-share.md)
@@ -110,6 +123,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One batch of counting reads delays the commits of the shard's other databases by seconds](fixed/counting-reads-delay-other-databases.md)
 - [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](fixed/create-token-fails-during-rolling-restart.md)
 - [On Deno, one `createToken` call issued two tokens](fixed/create-token-resent-on-deno.md)
+- [The creation of a database that its shard had lost failed with an effect, or repeated sequence numbers](fixed/creation-of-lost-database-fails-and-repeats-numbers.md)
 - [Starting the current disk beside two old ones ended every shard](fixed/current-disk-ends-old-voters.md)
 - [A cut link between two regions made healthy nodes fail `/readyz`](fixed/cut-link-fails-readiness.md)
 - [In a cut-off region, each eventual read waited for its timeout](fixed/cut-off-eventual-read-waits-for-timeout.md)
@@ -133,22 +147,26 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A deleted database with large values kept over half of its space](fixed/deleted-database-keeps-blob-space.md)
 - [A deleted database answered retries with their outcomes](fixed/deleted-database-returns-outcome.md)
 - [The history of a deleted database stayed on the disk if it was under an eighth of the node's history](fixed/deleted-database-space-stays.md)
+- [A followed backup lacked the commits just before a deletion](fixed/deletion-discards-followed-commits.md)
 - [Deleting a small database below the disk reserve stopped every node](fixed/deletion-fills-low-disk.md)
 - [On a nearly full disk, deleting a quarter of the data returned no space](fixed/deletion-frees-nothing-on-low-disk.md)
 - [A deletion did not ask a former replica](fixed/deletion-omits-former-replica.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](fixed/deno-client-stays-on-cut-off-node.md)
 - [Sequential calls from Deno over HTTP/2 took 45 ms](fixed/deno-delayed-acknowledgment.md)
 - [No Deno KV URL of a recreated name worked on both programs of an upgrade](fixed/deno-has-no-url-for-rolling-upgrade.md)
+- [On Deno, the SDK sent the token of a loopback `http` URL to `HTTP_PROXY`](fixed/deno-sends-loopback-token-to-proxy.md)
 - [Deno's `sum` took a further round trip between regions](fixed/deno-sum-crosses-regions-twice.md)
 - [A recreated database was described with the revision and settings of the deleted one](fixed/description-of-deleted-database.md)
 - [A refused `kuroshio dev` deleted the `cluster.json` of a deployed cluster](fixed/dev-deletes-cluster-file.md)
 - [A distant subscriber of a busy feed falls behind](fixed/distant-subscriber-falls-behind.md)
+- [A distant subscriber that was behind a busy feed never caught up](fixed/distant-subscriber-never-catches-up.md)
 - [A leader with a slow clock returned an expired key if the third voter was distant](fixed/distant-voter-misses-read-clock-timeout.md)
 - [While DNS failed, connected nodes timed out on every commit and read above 128 KiB](fixed/dns-outage-blocks-large-messages.md)
 - [While DNS failed, a region did not resume after a partition of 5 s](fixed/dns-outage-prevents-reconnection.md)
 - [While DNS was silent, an open status page stalled the databases that its node led](fixed/dns-timeouts-block-job-threads.md)
 - [The loss of one failure domain during a replacement ended the shard](fixed/domain-loss-with-four-voters.md)
 - [One upgraded node rewrote admin tokens, and a downgrade did not undo that](fixed/downgrade-keeps-token-rebound.md)
+- [A Rust client kept refusing a database whose stalled call was dropped](fixed/dropped-call-keeps-database-stalled.md)
 - [On a limited link the leader sent each large entry many times](fixed/duplicate-appends-stall-shard.md)
 - [A gateway repeated a feed poll while its page was in transit](fixed/duplicate-results-stall-remote-feed.md)
 - [After a confirmation, the command line of `08ba9a9b` could not rotate the admin token](fixed/earlier-command-line-cannot-rotate-admin-token.md)
@@ -175,6 +193,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The `Exchange` streams of one token stalled a node's event loops](fixed/exchange-streams-starve-event-loops.md)
 - [One large `delete_range` on a slow link stops another shard's database for 20 s](fixed/expansion-budget-blocks-other-database.md)
 - [Expired keys kept a low disk full, and `delete_range` did not remove them](fixed/expired-keys-cannot-be-deleted.md)
+- [Each strong read of an expired key wrote its own entry to a full disk](fixed/expired-reads-take-space-of-deletions.md)
 - [Connections of expired tokens stayed protected](fixed/expired-token-keeps-connections.md)
 - [Keys that expired at the disk reserve stopped all replicas](fixed/expiry-fills-low-disk.md)
 - [A backup was extended from another cluster's database](fixed/extend-foreign-database.md)
@@ -203,8 +222,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A followed backup did not read the feed before its first report](fixed/follow-start-not-buffered.md)
 - [`backup NAME --follow` stayed in the cut-off home region of a region-survivable database](fixed/follow-stays-in-cut-off-home-region.md)
 - [A followed backup of a moving database stopped during an outage of the catalog](fixed/follow-stops-without-catalog.md)
+- [`backup --all` did not end while a follower added new, active databases to its location](fixed/follower-keeps-backup-running.md)
+- [Below cluster version 8, a false step of both followers lengthened a lock](fixed/followers-step-lengthens-lock-before-finalization.md)
 - [`force-recovery` reported success, but the survivor of two voters waited for an absent learner](fixed/force-recovery-ignores-absent-learner.md)
 - [The snapshot that replaced a withheld backlog erased an intact voter and filled its disk](fixed/forced-snapshot-fills-low-disk.md)
+- [A foreign file ended a node during a flush or a compaction](fixed/foreign-file-ends-flush.md)
 - [A foreign file on one disk made its shards refuse all removals](fixed/foreign-file-refuses-removals.md)
 - [A node did not start on a disk that a foreign file had filled](fixed/full-disk-prevents-start.md)
 - [With two full disks, the follower begins a snapshot and aborts](fixed/full-follower-aborts-on-snapshot.md)
@@ -215,6 +237,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A full leader handed over although no quorum could store a vote](fixed/full-quorum-loses-leader.md)
 - [A full node kept another region's replica if the nodes with space were farther away](fixed/full-region-blocks-remote-writes.md)
 - [A gateway answered retries with `unavailable` behind unread large outcomes](fixed/gateway-refuses-large-retries.md)
+- [A member that reached no other region refused a region-survivable database that its neighbors served](fixed/gateway-without-wan-refuses-home-shard.md)
+- [One gateway's callers timed out while others saturated the database](fixed/gateways-get-unequal-shares.md)
 - [The generation of an override's sole voter retired histories with commits](fixed/generation-of-a-sole-voter-retires-commits.md)
 - [A busy node closed connections between bursts, which failed writes on Node.js 26](fixed/goaway-fails-node26-writes.md)
 - [A graceful stop lost the new secret of a rotation](fixed/graceful-stop-drops-rotated-secret.md)
@@ -235,10 +259,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A token's idle streams excluded its commits](fixed/idle-streams-refuse-commits.md)
 - [Idle streams excluded large gRPC commits](fixed/idle-streams-refuse-large-grpc-commits.md)
 - [Images from before `add-region` resumed beside the added region](fixed/image-before-added-region.md)
+- [A region on machine images accepted a revoked token although it reached a region that knew the revocation](fixed/images-ignore-fences-of-third-region.md)
 - [Drained nodes on machine images served a second history](fixed/images-of-drained-nodes-commit.md)
 - [An import accepted stale replies of KV Connect](fixed/import-accepts-stale-source.md)
 - [`import` gave up on a URL after 6 s](fixed/import-gives-up-on-short-outage.md)
 - [A resumed import did not fence the earlier run](fixed/import-mixed-snapshots.md)
+- [After a loss of the catalog, `restore --keep-tokens` could rebind another tenant's token](fixed/imported-token-reaches-copy-of-lost-database.md)
 - [Incomplete request heads took a node beyond `memory_mib`](fixed/incomplete-heads.md)
 - [A host with a trailing dot founded a cluster that no command could reach](fixed/init-accepts-trailing-dot.md)
 - [A snapshot waited for minutes because earlier ones had not fitted on the disk](fixed/install-backoff-never-resets.md)
@@ -248,6 +274,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Three commands failed when they were repeated after an interruption](fixed/interrupted-command-cannot-be-repeated.md)
 - [A restore that was interrupted twice was refused, and the backup reported a lost database](fixed/interrupted-restore-counts-as-lost-database.md)
 - [One invalid filter ends the other feed iterators that share its poll](fixed/invalid-filter-ends-other-iterators.md)
+- [An isolated node on an old image gave a retired admin token its status and metrics](fixed/isolated-image-serves-status-to-retired-token.md)
 - [One token's concurrent requests delayed another token on the event loops](fixed/json-flood-delays-other-token.md)
 - [Two voters with an empty and an old disk lost commits silently](fixed/kb1-two-voters-empty-and-old-disk.md)
 - [A delayed `PUT` changed the next database, and a delayed rotation replaced the next secret](fixed/kb10-delayed-administration.md)
@@ -306,6 +333,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a rollback of the manifest, a restore ended at a lost object](fixed/kn7-restore-ends-early-at-lost-object.md)
 - [One Deno KV write under a string id applied in two databases](fixed/kn9-deno-rebinds-to-recreated-database.md)
 - [Deno KV clients lost a proxy's path prefix](fixed/kv-proxy-path-prefix.md)
+- [A Deno write beyond the size quota threw without its cause](fixed/kv-quota-error-lacks-cause.md)
 - [The retry of an identical Deno KV write got `request_id_conflict`](fixed/kv-retry-conflict.md)
 - [Three lagging `kv.watch` consumers blocked every KV call of a Deno process](fixed/kv-watch-blocks-connection.md)
 - [One commit ended the nodes that had its watches](fixed/kv-watch-ends-node.md)
@@ -325,11 +353,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One node that was cut off from its own region made its region-survivable databases unavailable](fixed/leader-cut-off-from-own-region.md)
 - [A leader proposed entries that did not fit on its disk](fixed/leader-proposes-beyond-free-space.md)
 - [A leader without a copy of the catalog dropped all requests](fixed/leader-without-catalog-copy.md)
+- [The ranking by size listed a database without a leader last](fixed/leaderless-database-ranks-last.md)
 - [One uncommitted entry of a shard without a quorum made the node's log grow until healthy shards got `disk_full`](fixed/leaderless-shard-pins-log.md)
+- [Voters without a leader yielded to a history that lacked their commits](fixed/leaderless-voters-yield-to-override.md)
 - [With a `spec.json` of `08ba9a9b` and no floor, a restarted node refused every scoped token until the catalog returned](fixed/legacy-spec-without-floor-refuses-tokens.md)
 - [A returning member's catch-up filled its disk](fixed/log-catch-up-fills-low-disk.md)
 - [A node aborted or hung when its log output failed](fixed/log-output-failure.md)
 - [`createDatabases` of over 64 names got a false `conflict` while a gateway was down](fixed/long-creation-list-conflicts-after-refused-connection.md)
+- [The last extension of a follower with a long `--interval-ms` failed](fixed/long-interval-fails-last-extension.md)
 - [A long poll confirmed its empty page at the former home of a moved database](fixed/long-poll-confirms-at-former-home.md)
 - [A cut-off or stopping gateway answered long polls with an empty page](fixed/long-poll-false-empty-page.md)
 - [After several failovers, a long poll overran `wait_ms` and ended as `timeout`](fixed/long-poll-times-out-after-failovers.md)
@@ -339,12 +370,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A database whose creation the catalog had lost was unreachable and unreported](fixed/lost-creation-hides-database.md)
 - [A loss went unreported if the lost history had skipped more terms](fixed/lost-history-term-exceeds-skip.md)
 - [A later database got the incarnation and revision of a lost one](fixed/lost-incarnation-is-issued-again.md)
+- [A node without a quorum refused its metrics to a monitor token, so the alerts for a lost quorum could not fire](fixed/lost-quorum-hides-metrics.md)
 - [A secret became valid again after the catalog had lost its revocation](fixed/lost-revocation-revives-secret.md)
 - [Requests waited for an activation that the target had lost](fixed/lost-target-holds-requests.md)
 - [After a start on machine images, a later ordinary restart stopped the shard](fixed/lost-watermark-stops-resumed-shard.md)
 - [`force-recovery` lost commits without an error if the survivor ran on an old image of its whole machine](fixed/machine-image-passes-override.md)
 - [A malformed retry of a committed bundle was `not_committed`](fixed/malformed-read-gives-false-not-committed.md)
 - [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
+- [Many overloaded region-survivable databases got the shard's other databases refused](fixed/many-databases-fill-remote-log.md)
 - [One token's commits to many databases got other tenants refused](fixed/many-databases-fill-router.md)
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
@@ -358,7 +391,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
 - [The automatic move of a busy database took its nodes to the disk reserve](fixed/move-fills-disk-to-reserve.md)
 - [A move filled the disks of its target](fixed/move-log-fills-target-disks.md)
+- [A move or a shutdown ended caught-up filtered subscribers with `feed_trimmed`](fixed/move-trims-waiting-filtered-poll.md)
 - [A name that was created again had the deleted rows, after its shard resumed from old disks](fixed/new-database-has-deleted-rows.md)
+- [A database that was created during a first `backup --all` left no time that `restore --all --time` accepted](fixed/new-database-voids-first-backup.md)
 - [`backup --all` never ended while new, active databases kept appearing](fixed/new-databases-keep-backup-running.md)
 - [A new machine beside an old image of a whole machine lost commits](fixed/new-machine-beside-machine-image.md)
 - [A new region is stuck for ever if its first node never runs on its original `data/`](fixed/new-region-stuck-without-first-node.md)
@@ -374,11 +409,13 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A silent outage of S3 raised the upload timeout to 10 minutes](fixed/outage-raises-upload-timeout.md)
 - [While two regions were dead, a gateway of 512 MiB refused every large read of a healthy database](fixed/outage-refuses-large-requests.md)
 - [At the start of a region's outage, a gateway refuses large requests to healthy databases](fixed/outage-start-refuses-large-requests.md)
+- [Outages multiplied the memory of `restore --all`](fixed/outages-grow-restore-memory.md)
 - [Two runs of `backup --all --follow` on one location restarted each other's scans without end](fixed/overlapping-backups-restart-scans.md)
 - [An overtaken `finalize` reported a cluster version that no longer held](fixed/overlapping-finalize-reports-old-version.md)
 - [An overloaded database made a gateway refuse idle databases](fixed/overload-refuses-unrelated-databases.md)
 - [Callers that retried at once blocked the event loop during an overload](fixed/overloaded-callers-block-event-loop.md)
 - [A batched commit got `overloaded` after it had committed](fixed/overloaded-commit-has-effect.md)
+- [An overridden source committed to a database that the catalog routed elsewhere](fixed/overridden-source-commits-to-moved-database.md)
 - [After the replacement of a node, the override could not resume earlier disks](fixed/override-cannot-name-removed-node.md)
 - [`force-recovery` chose a restarted learner as the survivor, and overrode no replica](fixed/override-chooses-restarted-learner.md)
 - [`force-recovery --accept-data-loss` elected two leaders of every shard](fixed/override-elects-two-leaders.md)
@@ -411,8 +448,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A popped member's row leaves a set without a tree](fixed/popped-member-leaves-set-without-tree.md)
 - [Concurrent pops with `into` at the disk reserve stopped all replicas](fixed/pops-with-into-fill-all-disks.md)
 - [A feed position of one database is accepted by another database of its shard](fixed/position-accepted-by-other-database.md)
+- [After a pause, the large calls of healthy databases waited behind those of a failed region](fixed/preempted-databases-wait-behind-one-stalled.md)
 - [A Deno KV write without a request id applied twice behind a proxy that a setting admitted](fixed/proxied-kv-write-applies-twice.md)
+- [Behind a proxy that retries, a commit that ended as `overloaded` or `rate_limited` could still apply](fixed/proxy-copy-applies-after-refusal.md)
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
+- [A purge and an erasure of a range left the claimed entries of its queues](fixed/purge-leaves-claimed-entries.md)
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
 - [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
 - [A gateway missed the quick restart of its ingress, and most of the requests that it held timed out](fixed/quick-restart-hides-lost-requests.md)
@@ -445,10 +485,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A rejected override left a remote watermark that stopped the next restart](fixed/rejected-override-leaves-watermark.md)
 - [A rejected override made the quorum skip 2^32 numbers and trim its feeds](fixed/rejected-override-trims-feeds.md)
 - [One batch of rejected patches blocks a shard's loop, and ends two of three nodes](fixed/rejected-patches-block-shard-loop.md)
+- [The outcomes that an ingress relayed had no memory bound](fixed/relayed-outcomes-fill-ingress.md)
 - [Results that an ingress relayed got local reads of other databases refused](fixed/relayed-results-refuse-local-reads.md)
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
 - [A saturation delayed the failover of a region-survivable database](fixed/remote-failover-is-slow-after-saturation.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
+- [A leader removed a live voter beside a dead one, and the shard stopped](fixed/removal-leaves-silent-second-voter.md)
 - [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
 - [A deletion did not wait for the read lease of a node that was just removed](fixed/removed-node-serves-deleted-database.md)
 - [Two removed nodes that reached no other peer supplied a trusted copy of the catalog](fixed/removed-nodes-supply-catalog-copy.md)
@@ -469,7 +511,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
 - [The overload of one region-survivable database got the shard's other databases refused](fixed/replication-backlog-refuses-other-databases.md)
+- [After a loss of the catalog, requests trusted a record that its shard contradicted](fixed/request-trusts-record-after-catalog-loss.md)
 - [A move that could not fit made the target's tenants refuse writes for a minute](fixed/requested-move-fills-target.md)
+- [Requests left a path with 40% loss late, and returned to it](fixed/requests-return-to-lossy-path.md)
 - [A backlog that commits needed filled the disk of a voter below its reserve](fixed/required-backlog-fills-low-disk.md)
 - [On Deno, a commit that ended as `rate_limited` could still apply](fixed/resent-commit-ends-as-rate-limited.md)
 - [A commit got `overloaded` for a retransmission while its first transmission committed](fixed/resent-commit-refused-after-effect.md)
@@ -488,15 +532,19 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --all --time` included a later database](fixed/restore-includes-later-database.md)
 - [A restore after corrected clocks executed an included UUIDv7 again](fixed/restore-repeats-fast-request.md)
 - [Restores failed with a false error while one node was cut off](fixed/restore-stale-description.md)
+- [A restore started below a deleted source that had skipped numbers](fixed/restore-starts-below-deleted-source.md)
 - [A restore started below a source in its own cluster](fixed/restore-starts-below-live-source.md)
 - [A restore starts below a source that has skipped sequence numbers](fixed/restore-starts-below-skipped-source.md)
 - [`restore --keep-tokens` ended the streams of a valid token](fixed/restore-suspends-valid-token.md)
+- [`restore --all --time` with Unix seconds restored nothing and succeeded](fixed/restore-time-in-seconds.md)
 - [A restore to a time omitted a commit before that time](fixed/restore-time-omits-commits.md)
 - [A restore to a deleted name never uploads its request ids](fixed/restore-to-deleted-name-hangs.md)
 - [`restore` and `import` depended on the clock of their machine](fixed/restore-uses-local-clock.md)
 - [A restored copy with string ids could exceed its quota](fixed/restored-copy-exceeds-quota.md)
 - [The feed of a restored database showed erased values](fixed/restored-feed-exposes-erased-values.md)
+- [The transfer recipe deposited twice from a source that was restored under another name](fixed/restored-source-repeats-transfer.md)
 - [A token worked after its confirmed revocation, once the catalog had resumed from old disks](fixed/resumed-catalog-diverges-from-copies.md)
+- [A resumed catalog issued the next node or region id again](fixed/resumed-catalog-repeats-node-and-region-ids.md)
 - [A new database had another tenant's rows after the catalog resumed from old disks](fixed/resumed-catalog-reuses-database-id.md)
 - [A resumed catalog issued a node id again](fixed/resumed-catalog-reuses-node-id.md)
 - [A resumed catalog issued the id of a shard or region again](fixed/resumed-catalog-reuses-shard-id.md)
@@ -545,7 +593,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Idle `watch_changes` streams stalled all other calls of a Rust client](fixed/rust-watchers-block-commits.md)
 - [Every 404 of an S3 endpoint counted as a missing object](fixed/s3-404-page-ends-backup.md)
 - [Below about 9 Mbit/s to S3, `restore` and `backup` transferred the same objects repeatedly](fixed/s3-timeout-livelock.md)
+- [A leader transferred its shards without a gain](fixed/saturated-leader-is-judged-slow.md)
 - [A scoped token's list showed a deleted database and old settings](fixed/scoped-list-stale-copy.md)
+- [The TypeScript SDK's requests violated `openapi.yaml`](fixed/sdk-quotes-bounded-integers.md)
 - [A resumed move could seal an idle database toward a target without a quorum](fixed/seal-without-target-quorum.md)
 - [A second `restore --keep-tokens` locked the tokens out](fixed/second-restore-does-not-rebind-tokens.md)
 - [Another token's idle streams excluded a token's commits](fixed/second-token-streams-refuse-commits.md)
@@ -582,8 +632,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A member with a stalled disk was never removed, so a restart of another node stopped all their shards](fixed/stalled-disk-blocks-restart.md)
 - [When a move's target failed, the source's node refused all other databases for 16 s](fixed/stalled-move-fills-router.md)
 - [While one region's disks stalled, gateways of another refused healthy databases](fixed/stalled-region-fills-router.md)
+- [Beyond 2,048 stalled databases, `restore --all` delayed the others of their placement](fixed/stalled-restores-block-placement.md)
 - [A node without replicas that reached no other node was ready and healthy](fixed/status-healthy-with-isolated-node.md)
 - [`status` was healthy while links within a region were down](fixed/status-healthy-with-local-link-down.md)
+- [`status` did not name the disk on which a snapshot did not fit](fixed/status-omits-disk-of-joining-replica.md)
 - [`status` was healthy while a listed database was missing from its shard](fixed/status-omits-missing-database.md)
 - [The status page showed wrong or stale figures, and its searches delayed each other](fixed/status-page-misleads.md)
 - [A node that had just accepted an invitation became a voter during its graceful stop](fixed/stop-during-promotion.md)
@@ -629,12 +681,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](fixed/unfinished-purges-exceed-memory.md)
 - [A node that the catalog had lost served reads, although no revocation waited for it](fixed/unlisted-node-serves-tokens.md)
 - [A large database without space for its move blocked the balance](fixed/unmovable-database-blocks-balance.md)
+- [An `h2` client closed its connection beside many unread gRPC replies](fixed/unread-grpc-replies-close-connection.md)
 - [One unreadable sector in an owner, identity or watermark file ended every start](fixed/unreadable-metadata-crash-loop.md)
 - [An unreadable sector was never repaired](fixed/unreadable-sector-crash-loop.md)
 - [Unsent outcomes counted toward no budget](fixed/unreserved-outcome-memory.md)
 - [One read token took unlimited memory on one connection](fixed/unreserved-stream-memory.md)
 - [A power loss soon after the installation lost every commit](fixed/unsynced-identity-loses-commits.md)
 - [A restarted node never rejoined if the peers' names also had a silent address](fixed/unused-address-splits-region.md)
+- [The watchdog took a shard whose task was never woken for an idle one](fixed/unwoken-shard-looks-idle.md)
 - [The first start after the upgrade accepted a truncated `MANIFEST`](fixed/upgrade-accepts-truncated-manifest.md)
 - [The first start after the upgrade adopted another cluster's replicas if their catalog was gone](fixed/upgrade-adopts-foreign-replicas.md)
 - [A future UUIDv7 executed again after a restore by the first release](fixed/upgrade-future-id-executes-again.md)
