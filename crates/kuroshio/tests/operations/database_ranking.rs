@@ -112,11 +112,13 @@ async fn database_without_a_leader_keeps_its_rank_by_size() {
     cluster.send_request(&followers[0], "POST", "/v1/databases/large/read", Some(read)).await;
     // A follower applies its log every 250 ms.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    cluster.kill_node(&leader).await;
+    // In this order, the remaining node never leads.
     cluster.kill_node(&followers[1]).await;
+    cluster.kill_node(&leader).await;
     wait_until("the database without a leader is the first", async || {
         let first = fetch_json("/v1/cluster/databases/status?sort=size&limit=1").await["databases"][0].take();
         first["name"] == "large"
+            && first["leader"].is_null()
             && first["size_bytes"].as_u64() > Some(50_000)
             && first["is_size_unknown"] == false
     })
