@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::chain::{ChainState, validate_succession};
 use crate::connection::is_retryable;
 use crate::feed_object::FeedObject;
+use crate::late_pass::{Coverage, ForeignPasses};
 use crate::manifest::ConcurrentCreation;
 use crate::object::ObjectDirectory;
 use crate::reader::{ALL_DATABASES_INTERVAL, Batch, Reader, RecordQueue};
@@ -39,6 +40,7 @@ pub struct Backup {
     directory: ObjectDirectory,
     manifest: Manifest,
     queue: RecordQueue,
+    foreign_passes: ForeignPasses,
     /// The time of the last write of the manifest, and the feed objects that it counted.
     checkpoint: (Instant, u64),
     idle_manifest_interval: Duration,
@@ -144,6 +146,7 @@ impl Backup {
             directory: directory.clone(),
             manifest,
             queue,
+            foreign_passes: ForeignPasses::default(),
             checkpoint,
             idle_manifest_interval: MAX_MANIFEST_INTERVAL,
             has_warned_of_clock: true,
@@ -244,7 +247,7 @@ impl Backup {
                     _ = &mut end_receiver => return Ok(()),
                     batch = self.queue.take_batch() => batch?,
                 };
-                let is_current = self.store_batch(batch).await?.is_some();
+                let is_current = self.store_batch(batch, false).await?.is_some();
                 if let Some((_, interval)) = self.startup.take_if(|_| is_current) {
                     interval.into_iter().for_each(|interval| self.queue.set_interval(interval));
                     self.store_current_manifest().await?;
@@ -268,7 +271,8 @@ impl Backup {
         }
         loop {
             let batch = self.queue.take_batch().await?;
-            if self.store_batch(batch).await? >= Some(start_time) {
+            let is_last = batch.current_at >= Some(start_time);
+            if self.store_batch(batch, is_last).await? >= Some(start_time) {
                 break;
             }
             self.store_due_manifest().await?;
@@ -288,30 +292,37 @@ impl Backup {
 
     /// Adopts the objects of other processes, and removes the records of the unstored `batch` that those have made void.
     async fn adopt_objects(&mut self, batch: &mut Batch) -> Result<()> {
+        let coverage = Coverage::from_manifest(&self.manifest);
         let changes = self.manifest.adopt_objects(&self.directory, None).await?;
+        self.foreign_passes.record_adoption(coverage, &self.manifest);
         self.store_receipt().await?;
         self.manifest.require_extensible()?;
         self.queue.adopt_changes(changes, &self.manifest, batch);
         Ok(())
     }
 
-    /// Returns [`Batch::current_at`], unless a part of the batch has become void.
-    async fn store_batch(&mut self, batch: Batch) -> Result<Option<Instant>> {
-        let current_at = self.store_records(batch).await?;
+    /// Returns [`Batch::current_at`], unless a part of the batch has become void. If it `is_last` of an extension, even an idle
+    /// pass gets a feed object, because an overlapping run can overwrite every other file.
+    async fn store_batch(&mut self, batch: Batch, is_last: bool) -> Result<Option<Instant>> {
+        let current_at = self.store_records(batch, is_last).await?;
         current_at.inspect(|&time| self.queue.confirm_storage(time));
         Ok(current_at)
     }
 
-    async fn store_records(&mut self, mut batch: Batch) -> Result<Option<Instant>> {
-        // The reader may wait for the scan of another process, and then has no object to store.
+    async fn store_records(&mut self, mut batch: Batch, is_last: bool) -> Result<Option<Instant>> {
+        let needs_object = is_last && self.manifest.is_stored();
+        // Otherwise only a failed write shows the objects of another process. The reader may wait for that one's scan, and an idle
+        // pass counts only if it follows all objects.
         if matches!(self.manifest.scope, Scope::All { .. })
-            && self.manifest.chains.values().any(|chain| chain.state == ChainState::Scanning)
+            && (!batch.records.iter().any(|record| self.requires_object(record))
+                || self.manifest.chains.values().any(|chain| chain.state == ChainState::Scanning))
         {
             self.adopt_objects(&mut batch).await?;
         }
         loop {
+            self.foreign_passes.merge_batch(&mut batch, &self.manifest);
             let mut records = self.select_new_records(std::mem::take(&mut batch.records))?;
-            if !records.iter().any(|record| self.requires_object(record)) {
+            if !needs_object && !records.iter().any(|record| self.requires_object(record)) {
                 records.into_iter().try_for_each(|record| self.manifest.apply_record(record))?;
                 let Manifest { scope, feed, progress, .. } = &self.manifest;
                 if self.reports_passes && matches!(scope, Scope::All { .. }) {

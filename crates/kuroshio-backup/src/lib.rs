@@ -15,6 +15,7 @@ mod deletion;
 mod directory;
 mod feed_object;
 mod import;
+mod late_pass;
 mod load;
 mod location;
 mod manifest;

@@ -357,7 +357,7 @@ impl Manifest {
         for chain in self.chains.values_mut().filter(|chain| chain.state == ChainState::Open && time_ms > 0) {
             // A bound decreases only after a correction of the clocks. A concurrent process may report a slightly earlier one.
             if !(time_ms..time_ms + HORIZON_MARGIN_MS).contains(&chain.min_next_time_ms)
-                && progress.lagging_names.binary_search(&chain.database).is_err()
+                && !progress.is_lagging(&chain.database)
             {
                 chain.set_time_bound(time_ms);
             }
@@ -373,7 +373,7 @@ impl Manifest {
         }
         let pass = self.binding_history.end_pass(self.progress.catalog_time_ms);
         for chain in self.chains.values_mut().filter(|chain| chain.state == ChainState::Open) {
-            if self.progress.lagging_names.binary_search(&chain.database).is_err() {
+            if !self.progress.is_lagging(&chain.database) {
                 chain.last_pass = Some(pass);
             }
         }

@@ -67,7 +67,17 @@ pub(crate) struct Progress {
     pub lagging_names: Vec<String>,
 }
 
+impl Progress {
+    pub fn is_lagging(&self, name: &str) -> bool {
+        self.lagging_names.binary_search_by(|other| other.as_str().cmp(name)).is_ok()
+    }
+}
+
 impl Record {
+    pub fn as_progress(&self) -> Option<&Progress> {
+        if let Self::Progress(progress) = self { Some(progress) } else { None }
+    }
+
     /// Returns the block of a feed object that holds the record. All records of one name share a block.
     pub fn get_block(&self) -> u16 {
         match self {

@@ -98,8 +98,7 @@ impl<'a> Timeline<'a> {
             candidates.push(Candidate::new(chain, deletions, &candidates));
         }
         let scan = manifest.iter_named_chains(name).find(|chain| chain.state == ChainState::Scanning);
-        let is_lagging =
-            manifest.progress.lagging_names.binary_search_by(|other| other.as_str().cmp(name)).is_ok();
+        let is_lagging = manifest.progress.is_lagging(name);
         let lagging_absent_at_ms = candidates.last().map_or(0, |last| match last.deleted_at_ms {
             Some(time_ms) => time_ms.saturating_sub(1),
             None => last.chain.absent_at_ms,

@@ -45,6 +45,11 @@ impl StoredToken {
         self.database_names.iter().filter_map(find_binding).collect()
     }
 
+    /// Returns whether it is a revocation or a rotation of `stored`. Other changes do not show their order.
+    pub fn invalidates_secret(&self, stored: &Self) -> bool {
+        self.is_revoked() || self.issued_at_ms > stored.issued_at_ms
+    }
+
     /// A revocation or a rotation stays known, also if the source's catalog loses it.
     pub fn is_successor_of(&self, stored: &Self) -> bool {
         !stored.is_revoked()

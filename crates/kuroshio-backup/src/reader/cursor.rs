@@ -74,8 +74,7 @@ impl Cursor {
         let last_chain = (chains.filter(|chain| !matches!(chain.state, ChainState::DeletedAtMs(_))))
             .max_by_key(|chain| chain.generation);
         let Some(chain) = last_chain else {
-            let names = &manifest.progress.lagging_names;
-            return names.binary_search_by(|other| other.as_str().cmp(name)).is_ok().then(Self::default);
+            return manifest.progress.is_lagging(name).then(Self::default);
         };
         Some(Self {
             settings: Some(chain.get_settings(None).clone()),

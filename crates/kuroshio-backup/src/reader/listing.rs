@@ -123,6 +123,9 @@ impl Reader {
                 }
             }
             (self.complete_listed_at, self.listing_failing_since) = (Some(start_time), None);
+            if self.omission_time_ms.is_none() && catalog_time_ms > Some(0) {
+                self.covered_at = Some(start_time);
+            }
             self.catalog_time_ms =
                 catalog_time_ms.filter(|&time_ms| time_ms > 0).unwrap_or(self.catalog_time_ms.max(1));
         } else {

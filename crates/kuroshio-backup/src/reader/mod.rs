@@ -30,7 +30,7 @@ use self::cursor::{Cursor, OpenChain};
 use self::lease::Lease;
 pub(crate) use self::overlap::ForeignChanges;
 use self::overlap::{ExtensionListing, FIRST_FOREIGN_SCAN_TIMEOUT};
-pub(crate) use self::queue::{Batch, RecordQueue};
+pub(crate) use self::queue::{Batch, PassTimes, RecordQueue};
 use self::queue::{Command, QueueSender};
 use self::tasks::{FETCH_PERMIT_COUNT, MAX_SCAN_COUNT, TaskOutput};
 use crate::chain::ChainId;
@@ -88,6 +88,8 @@ pub(crate) struct Reader {
     listed_incarnations: HashMap<Arc<str>, Option<u64>>,
     /// The `catalog_time_ms` before the first omission.
     omission_time_ms: Option<u64>,
+    /// The start of the listing of [`Self::get_coverage_time_ms`], unless that is the manifest's.
+    covered_at: Option<Instant>,
     /// The time without a page after which the scan of another process is replaced.
     foreign_scan_timeout: Duration,
     /// The latest deletion of each name.
@@ -143,6 +145,7 @@ impl Reader {
             extension_listing: watch::Sender::new(None),
             listed_incarnations: HashMap::new(),
             omission_time_ms: None,
+            covered_at: None,
             foreign_scan_timeout: FIRST_FOREIGN_SCAN_TIMEOUT,
             deletions: (manifest.deletions.iter())
                 .filter_map(|(name, deletions)| Some((name.clone(), *deletions.last()?)))
@@ -307,6 +310,7 @@ impl Reader {
             }
         }
         progress.min_next_time_ms = min_next_time_ms.unwrap_or(0);
-        self.queue.send_progress(Record::Progress(progress), current_at);
+        let pass = PassTimes { listed_at: self.listed_at, covered_at: self.covered_at };
+        self.queue.send_progress(Record::Progress(progress), pass, current_at);
     }
 }

@@ -1,6 +1,6 @@
 //! Overlapping runs on one location. The records that reach the log first decide which chain a name has.
 //!
-//! When another process has begun, completed or ended a chain, only the cursor of that name starts again from the manifest.
+//! When another process has begun, completed or ended a chain, or recorded a deletion, only the cursor of that name starts again from the manifest.
 //! The records that the reader has queued before that are filtered.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -38,6 +38,12 @@ impl ForeignChanges {
             Record::End { name, .. } => name,
             Record::Complete { chain, .. } => {
                 return self.names.extend(manifest.chains.get(chain).map(|chain| chain.database.clone()));
+            }
+            // The other process stores no `End` for a database that it has not listed.
+            Record::Deletion(name, deletion) => {
+                let has_later_chain = (manifest.iter_named_chains(name))
+                    .any(|chain| chain.get_incarnation() > Some(deletion.incarnation));
+                return self.names.extend((!has_later_chain).then(|| name.clone()));
             }
             _ => return,
         };

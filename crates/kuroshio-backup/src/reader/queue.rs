@@ -15,12 +15,23 @@ use crate::record::Record;
 
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
+/// The starts of the listings behind a [`Record::Progress`].
+#[derive(Clone, Copy)]
+pub(crate) struct PassTimes {
+    /// That of its heads.
+    pub listed_at: Option<Instant>,
+    /// That of its `catalog_time_ms`.
+    pub covered_at: Option<Instant>,
+}
+
 /// Records, which count toward [`MAX_QUEUED_BYTES`] until the batch is dropped.
 #[derive(Default)]
 pub(crate) struct Batch {
     pub records: Vec<Record>,
     /// If set, every commit that was acknowledged before this time is in this batch or an earlier one.
     pub current_at: Option<Instant>,
+    /// Those of the first [`Record::Progress`].
+    pub first_pass: Option<PassTimes>,
     memory: Option<OwnedSemaphorePermit>,
     /// The [`QueueSender::replacement_count`] when it was sent.
     replacement_count: usize,
@@ -58,17 +69,19 @@ impl QueueSender {
         _ = self.batches.send(Batch {
             records: vec![record],
             current_at: None,
+            first_pass: None,
             memory,
             replacement_count: self.replacement_count,
         });
     }
 
     /// Drops `record` if the queue is full, because a later one replaces it.
-    pub fn send_progress(&self, record: Record, current_at: Option<Instant>) {
+    pub fn send_progress(&self, record: Record, pass: PassTimes, current_at: Option<Instant>) {
         if let Ok(memory) = self.memory.clone().try_acquire_many_owned(record.measure_memory() as u32) {
             _ = self.batches.send(Batch {
                 records: vec![record],
                 current_at,
+                first_pass: Some(pass),
                 memory: Some(memory),
                 replacement_count: self.replacement_count,
             });
@@ -126,10 +139,11 @@ impl RecordQueue {
             let Some(mut next) = next else { break };
             self.filters.drain(..self.filters.len() - (self.filter_count - next.replacement_count));
             self.filters.iter_mut().for_each(|filter| filter.filter_batch(&mut next));
-            let Batch { records, current_at, memory, .. } = next;
+            let Batch { records, current_at, first_pass, memory, .. } = next;
             has_ended_pass |= matches!(records[..], [Record::Progress(_)]);
             batch.records.extend(records);
             batch.current_at = current_at.or(batch.current_at);
+            batch.first_pass = batch.first_pass.or(first_pass);
             match (&mut batch.memory, memory) {
                 (Some(total), Some(memory)) => total.merge(memory),
                 (total, memory) => *total = total.take().or(memory),

@@ -27,6 +27,18 @@ pub(super) const MAX_SCAN_COUNT: usize = 64;
 /// The time after which the confirmation of a deletion releases its permit. The next pass repeats it.
 const DELETION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Returns whether `error` is a refusal that no later pass avoids. The next listing shows that a database was deleted or replaced, or
+/// that the token no longer reaches it.
+fn is_permanent_refusal(error: &anyhow::Error) -> bool {
+    use UnknownReason::*;
+    let concerns_database = |reason| {
+        matches!(reason, DatabaseNotFound | PermissionDenied | Conflict | IncarnationRequired | FeedTrimmed)
+    };
+    error.is::<RequestError>()
+        && !is_retryable(error)
+        && !get_unknown_reason(error).is_some_and(concerns_database)
+}
+
 pub(super) enum TaskOutput {
     /// With the start of the fetch.
     Fetch(Instant, Result<FetchedPage>),
@@ -191,6 +203,14 @@ impl Reader {
         }
         self.has_unreported_progress = true;
         match (output, &mut cursor.chain) {
+            (
+                TaskOutput::Fetch(_, Err(error))
+                | TaskOutput::Scan(Err(error))
+                | TaskOutput::DeletionCheck(Err(error)),
+                _,
+            ) if is_permanent_refusal(&error) => {
+                return Err(error);
+            }
             (TaskOutput::Fetch(_, Ok(FetchedPage { events, head, memory })), Some(chain)) => {
                 cursor.failing_since = None;
                 if let Some(scan) = &mut chain.scan {

@@ -9,7 +9,9 @@ use rustix::process::Signal;
 use serde_json::Value as Json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::backup_locations::{is_trimmed, push_value, restore_copy, start_follower, stop_follower};
+use crate::backup_locations::{
+    is_trimmed, push_value, read_manifest, restore_copy, start_follower, stop_follower,
+};
 use crate::backup_points::create_database_at_sequence;
 use crate::common::{TestCluster, assert_failure, resolve_repository_path, send_signal, wait_until};
 use crate::model::*;
@@ -110,9 +112,11 @@ async fn both_commands_count_the_commits_that_a_deletion_has_removed() {
         stderr.contains("\"recreated\" was deleted, and the backup lacks its last 2 commits"),
         "{stderr}"
     );
-    let object_count = list_objects(&location, "feed-").len();
+    let (object_count, manifest) = (list_objects(&location, "feed-").len(), read_manifest(&location));
     assert!(!back_up_all(&cluster, &location).await.contains("warning"));
-    assert_eq!(list_objects(&location, "feed-").len(), object_count);
+    // An idle run stores only its times.
+    assert_eq!(list_objects(&location, "feed-").len(), object_count + 1);
+    assert_eq!(read_manifest(&location)["deletions"], manifest["deletions"]);
     assert_failure(&run_command(&cluster, &format!("restore game --from {location}")).await, loss);
     for (flags, expected) in [
         ("--source game --sequence 1".to_owned(), &state),

@@ -133,7 +133,7 @@ async fn restore_waits_for_a_directory_that_is_unmounted_during_it() {
     assert_eq!(parse_lines(&wait_for_output(restore).await, 0)[0]["source_sequence"], 2);
 }
 
-fn read_manifest(location: &str) -> Json {
+pub fn read_manifest(location: &str) -> Json {
     serde_json::from_slice::<Json>(&fs::read(format!("{location}/manifest.json")).unwrap()).unwrap()["backup"]
         .take()
 }
