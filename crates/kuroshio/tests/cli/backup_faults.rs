@@ -1,12 +1,17 @@
-//! Damaged backups, trimmed feeds and interrupted restores.
+//! Damaged backups, trimmed feeds, refused tokens and interrupted restores.
 
 use std::fs;
+use std::future::pending;
 use std::path::PathBuf;
 
-use kuroshio_client::{BundleBuilder, ChangesRequest, key};
+use kuroshio_backup::{Backup, Connection, Location};
+use kuroshio_client::{Access, BundleBuilder, ChangesRequest, ClientConfig, key};
+use kuroshio_proto::transfer::Partition;
 use rustix::process::Signal;
 
-use crate::common::{assert_failure, send_signal, wait_until};
+use crate::backup_all::issue_token;
+use crate::backup_locations::push_value;
+use crate::common::{WAIT_TIMEOUT, assert_failure, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
 
@@ -153,4 +158,32 @@ async fn interrupted_restore_serves_no_client_and_is_fenced_by_the_next() {
         &read_state(&open_database(&cluster, "copy").await).await,
         &read_state(&database).await,
     );
+}
+
+#[tokio::test]
+async fn follower_ends_if_only_its_fetches_have_an_invalid_token() {
+    let cluster = start_cluster().await;
+    let (client, database) =
+        (cluster.connect_client(REGION).await, cluster.create_database("game", REGION).await);
+    let (issued, config) =
+        (issue_token(&client, &["*"], Access::Read).await, cluster.file.build_client_config(REGION));
+    // Only the connections for the data prefer a region.
+    let list_configs = move |region: Option<&str>| {
+        let token = if region.is_some() { &issued.token } else { &config.token }.clone();
+        Ok(vec![ClientConfig { token, ..config.clone() }])
+    };
+    let connection = Connection::connect("", None, WAIT_TIMEOUT, list_configs).await.unwrap();
+    let (location, partition) =
+        (Location::open(&build_path(&cluster, "backup")).unwrap(), Partition { number: 1, count: 1 });
+    let mut backup = Backup::create_or_extend_all(connection, location, partition, true).await.unwrap();
+    let first_report = backup.follow_feed(None, pending(), |backup| {
+        anyhow::ensure!(backup.get_manifest().get_end_time_ms().is_none(), "scanned");
+        Ok(())
+    });
+    assert_eq!(first_report.await.unwrap_err().to_string(), "scanned");
+    client.revoke_token(&issued.record.id).await.unwrap();
+    push_value(&database).await;
+    let result = tokio::time::timeout(WAIT_TIMEOUT, backup.follow_feed(None, pending(), |_| Ok(()))).await;
+    let error = result.expect("the follower still runs").unwrap_err();
+    assert!(error.to_string().contains("token"), "{error}");
 }
