@@ -28,7 +28,9 @@ use crate::stall::StallDetector;
 
 /// The time without an answer after which the regions are probed, and the pause between two such searches.
 pub const FAILOVER_DELAY: Duration = Duration::from_secs(3);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Four times the highest round-trip time that a cluster permits.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time for which only the preferred region is probed.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The time for which a backup waits for a description that needs the catalog.
@@ -68,6 +70,8 @@ struct SharedState {
 struct RegionSelector {
     list_configs: Arc<ConfigLister>,
     selected: Selection,
+    /// It doubles after a search in which no region has answered in time.
+    probe_timeout: Duration,
 }
 
 /// The settings whose change in the cluster file requires a new client.
@@ -158,27 +162,32 @@ struct ProbeResult {
 /// Returns `None` for an error that a repetition would not change.
 async fn wait_for_probe<T>(
     name: &str,
+    probe_timeout: Duration,
     call: impl Future<Output = Result<T, RequestError>>,
 ) -> Result<Option<T>, RequestError> {
-    match timeout(PROBE_TIMEOUT, call).await {
-        Err(_) => Err(build_timeout_error(name, PROBE_TIMEOUT)),
+    match timeout(probe_timeout, call).await {
+        Err(_) => Err(build_timeout_error(name, probe_timeout)),
         Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => Err(cause.into()),
         Ok(result) => Ok(result.ok()),
     }
 }
 
 /// Connects to a region that answers `probe`.
-async fn probe_region(config: ClientConfig, Probe { name, is_shared }: Probe<'_>) -> Result<ProbeResult> {
+async fn probe_region(
+    config: ClientConfig,
+    Probe { name, is_shared }: Probe<'_>,
+    probe_timeout: Duration,
+) -> Result<ProbeResult> {
     let client = Client::connect(config).await?;
-    let describe_database = wait_for_probe(name, fetch_description(&client, name, true));
+    let describe_database = wait_for_probe(name, probe_timeout, fetch_description(&client, name, true));
     if !is_shared {
         let home_region = describe_database.await?.map(|description| description.record.home_region);
         return Ok(ProbeResult { client, home_region, reach: (true, true) });
     }
-    let (page, reaches_database) =
-        tokio::join!(wait_for_probe(name, client.list_heads(build_catalog_request())), async {
-            name.is_empty() || describe_database.await.is_ok()
-        });
+    let (page, reaches_database) = tokio::join!(
+        wait_for_probe(name, probe_timeout, client.list_heads(build_catalog_request())),
+        async { name.is_empty() || describe_database.await.is_ok() }
+    );
     let reaches_catalog = page?.is_none_or(|page| page.catalog_time_ms.is_some());
     Ok(ProbeResult { client, home_region: None, reach: (reaches_catalog, reaches_database) })
 }
@@ -191,13 +200,16 @@ impl RegionSelector {
         probe: Probe<'_>,
         preferred_region: Option<&str>,
     ) -> Result<ProbeResult> {
-        let mut results = FuturesOrdered::new();
+        let (mut results, probe_timeout) = (FuturesOrdered::new(), self.probe_timeout);
         for config in (self.list_configs)(preferred_region)? {
             let ClientConfig { gateway_urls, token, authority_pem, .. } = config.clone();
             let delay = if results.is_empty() { Duration::ZERO } else { PROBE_HEDGE_DELAY };
             results.push_back(async move {
                 sleep(delay).await;
-                (Selection { gateway_urls, token, authority_pem }, probe_region(config, probe).await)
+                (
+                    Selection { gateway_urls, token, authority_pem },
+                    probe_region(config, probe, probe_timeout).await,
+                )
             });
         }
         let (mut best, mut first_error) = (None::<(Selection, ProbeResult)>, None);
@@ -215,11 +227,14 @@ impl RegionSelector {
             }
         }
         let Some((selection, result)) = best else {
+            if first_error.as_ref().and_then(get_unknown_reason) == Some(UnknownReason::Timeout) {
+                self.probe_timeout = MAX_PROBE_TIMEOUT.min(probe_timeout * 2);
+            }
             return Err(
                 first_error.unwrap_or_else(|| anyhow!("the cluster has 0 regions, expected at least 1"))
             );
         };
-        self.selected = selection;
+        (self.selected, self.probe_timeout) = (selection, MIN_PROBE_TIMEOUT);
         Ok(result)
     }
 }
@@ -247,7 +262,8 @@ impl Connection {
         request_timeout: Duration,
         list_configs: Arc<ConfigLister>,
     ) -> Result<Self> {
-        let mut selector = RegionSelector { list_configs, selected: Selection::default() };
+        let mut selector =
+            RegionSelector { list_configs, selected: Selection::default(), probe_timeout: MIN_PROBE_TIMEOUT };
         let start_time = Instant::now();
         let client = loop {
             match selector
@@ -369,6 +385,11 @@ impl Connection {
     /// Returns a description that the database's leader has confirmed.
     pub(crate) async fn describe_database(&self) -> Result<DatabaseDescription, RequestError> {
         self.request_description(false).await
+    }
+
+    /// Returns the first description. It lacks the sequence number if the leader has not answered the gateway in time.
+    pub(crate) async fn describe_database_once(&self) -> Result<DatabaseDescription, RequestError> {
+        self.send_request(|client| async move { client.request_description(&self.name, false).await }).await
     }
 
     /// Describes the source of a backup, also during an outage of the catalog. The identity, sequence number and time

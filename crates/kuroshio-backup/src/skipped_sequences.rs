@@ -11,8 +11,8 @@ use crate::chain::ChainId;
 use crate::load::SEQUENCE_LEAD_UNIT;
 use crate::{Chain, Connection, Manifest, Restorer};
 
-/// The wait for the source, which may be unavailable.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// It exceeds a listing at the highest round-trip time. The gateway ends the wait for an unavailable shard earlier.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Returns the numbers that a database has skipped between `first_sequence` and `last_sequence`, if it may lead the clock by them.
 fn count_skipped_sequences(first_sequence: u64, last_sequence: u64) -> u64 {
@@ -45,7 +45,7 @@ impl Manifest {
 }
 
 async fn fetch_live_count(source: &Connection) -> Option<u64> {
-    let description = timeout(SOURCE_TIMEOUT, source.describe_database()).await.ok()?.ok()?;
+    let description = timeout(SOURCE_TIMEOUT, source.describe_database_once()).await.ok()?.ok()?;
     Some(count_skipped_sequences(description.record.settings.initial_sequence, description.sequence?))
 }
 

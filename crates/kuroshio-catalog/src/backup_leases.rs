@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kuroshio_proto::{BackupPass, DatabaseId, Operation, ProtocolVersion, Response, Route, ShardId};
+use kuroshio_proto::{
+    BackupPass, DatabaseId, Operation, ProtocolVersion, RequestError, Response, Route, ShardId,
+};
 
-use crate::heads::HEAD_TIMEOUT;
 use crate::{Catalog, DatabaseRecord, Grant, ShardPurpose};
 
-/// The longest delay of a deletion. It exceeds the 4 s between two listings of a backup.
-const BACKUP_TIMEOUT: Duration = Duration::from_secs(7);
+/// The longest delay of a deletion at any round-trip time. A client must still get the reply within its default of 30 s.
+const MAX_BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Catalog {
@@ -21,29 +22,33 @@ impl Catalog {
         if self.get_cluster_version() < ProtocolVersion::V8 {
             return;
         }
+        let query_timeout = self.compute_query_timeout();
         let close_database = async {
             if self.get_cached_record(name).is_none_or(|record| record.revision < revision) {
                 self.synchronize_copy().await;
             }
-            let Some(record) = self.get_cached_database(name).filter(|record| {
+            let is_deletable = |record: &Arc<DatabaseRecord>| {
                 record.revision == revision
                     && record.settings.load_id.is_none()
                     && grant.authorize_incarnation(name, record.get_incarnation()).is_ok()
                     && !self.get_topology().is_shard_lost(record.route.shard)
-            }) else {
-                return;
             };
-            let route = Route { shard: record.route.shard, database: DatabaseId::TOKEN_FENCES };
-            let operation = Operation::Close { database: record.route.database, name: name.into(), revision };
-            // A shard that does not answer will have a new leader, which has no lease.
-            let cluster = &self.client.cluster;
-            while let Ok(Response::Closure { is_stored: false }) =
-                cluster.call_operation(route, &operation, HEAD_TIMEOUT).await
-            {
-                cluster.sleep_for(POLL_INTERVAL).await;
+            // The database may move or get a new leader meanwhile.
+            while let Some(record) = self.get_cached_database(name).filter(is_deletable) {
+                let route = Route { shard: record.route.shard, database: DatabaseId::TOKEN_FENCES };
+                let operation =
+                    Operation::Close { database: record.route.database, name: name.into(), revision };
+                match self.client.cluster.call_operation(route, &operation, query_timeout).await {
+                    Ok(Response::Closure { is_stored: false }) => {}
+                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {}
+                    _ => return,
+                }
+                self.client.cluster.sleep_for(POLL_INTERVAL).await;
             }
         };
-        if self.client.run_with_timeout(BACKUP_TIMEOUT, close_database).await.is_none() {
+        // At least 7 s, which exceeds the 4 s between two listings. A confirmation takes three listings and a fetch.
+        let timeout = MAX_BACKUP_TIMEOUT.min(query_timeout * 7 / 2);
+        if self.client.run_with_timeout(timeout, close_database).await.is_none() {
             tracing::warn!(
                 database = name,
                 "deleting a database whose last commits a backup has not confirmed"
@@ -65,10 +70,11 @@ impl Catalog {
             .collect();
         let (client, operation) =
             (self.client.clone(), Operation::FollowHeads { databases: Vec::new(), pass });
+        let timeout = self.compute_query_timeout();
         async move {
             let renew_lease = |shard| {
                 let route = Route { shard, database: DatabaseId::TOKEN_FENCES };
-                client.cluster.call_operation(route, &operation, HEAD_TIMEOUT)
+                client.cluster.call_operation(route, &operation, timeout)
             };
             join_all(shards.into_iter().map(renew_lease)).await;
         }

@@ -46,8 +46,6 @@ use crate::{
 const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
 /// The definitions of a bulk creation that are applied together, which takes about 3 KiB of memory for each.
 pub const CREATION_GROUP_LENGTH: usize = 10_000;
-/// The time after which a description reports that the shard has no leader.
-const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The polls for 10 s, which covers the change from a silent parent to another.
 const REPLICATION_POLL_COUNT: usize = 500;
@@ -551,18 +549,14 @@ impl Catalog {
     ) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database_as(grant, name).await?;
         let authorized = self.authorize_database(grant, &record)?;
-        let cluster = &self.client.cluster;
+        let (cluster, timeout) = (&self.client.cluster, self.compute_query_timeout());
         let (database_result, mut shard_result, read_replica_result) = future::join3(
-            cluster.call_operation(authorized.route, &Operation::Describe, DESCRIBE_TIMEOUT),
-            cluster.call_operation(
-                record.route,
-                &Operation::Shard(ShardOperation::Describe),
-                DESCRIBE_TIMEOUT,
-            ),
+            cluster.call_operation(authorized.route, &Operation::Describe, timeout),
+            cluster.call_operation(record.route, &Operation::Shard(ShardOperation::Describe), timeout),
             cluster.call_operation(
                 record.route,
                 &Operation::Shard(ShardOperation::ListReadReplicas),
-                DESCRIBE_TIMEOUT,
+                timeout,
             ),
         )
         .await;
@@ -602,7 +596,7 @@ impl Catalog {
             database.take_if(|status| status.revision < record.get_incarnation().get_first_revision());
             if record.route != described_route {
                 let operation = Operation::Shard(ShardOperation::Describe);
-                shard_result = cluster.call_operation(record.route, &operation, DESCRIBE_TIMEOUT).await;
+                shard_result = cluster.call_operation(record.route, &operation, timeout).await;
             }
         }
 

@@ -11,7 +11,6 @@ use kuroshio_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::catalog_client::{CatalogClient, build_catalog_error};
-use crate::heads::HEAD_TIMEOUT;
 use crate::record::Table;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
 
@@ -102,7 +101,11 @@ impl Catalog {
         }
         // Before cluster version 8, only a repetition of the deletion describes a tombstone. It changes nothing.
         let operation = record.build_shard_operation();
-        let identity = match self.client.cluster.call_operation(record.route, &operation, HEAD_TIMEOUT).await
+        let identity = match self
+            .client
+            .cluster
+            .call_operation(record.route, &operation, self.compute_query_timeout())
+            .await
         {
             Ok(Response::Database(status)) => DatabaseIdentity::new(&record, Some(&status)),
             _ => DatabaseIdentity::new(&record, None),

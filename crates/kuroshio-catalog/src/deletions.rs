@@ -6,7 +6,6 @@ use futures::future::join;
 use futures::stream::{self, StreamExt};
 use kuroshio_proto::{DatabaseHead, Operation, RequestError, Response};
 
-use crate::heads::HEAD_TIMEOUT;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
 
 /// A description loads its database.
@@ -55,8 +54,9 @@ impl Catalog {
         let heads = if is_lost { None } else { self.list_shard_heads(records, None).await.0 };
         let heads = heads.unwrap_or_else(|| vec![None; records.len()]);
         let fetch_evidence = async |(record, head): (&Arc<DatabaseRecord>, _)| {
-            let count =
-                self.client.run_with_timeout(HEAD_TIMEOUT, self.client.count_incomplete_loads(record));
+            let count = self
+                .client
+                .run_with_timeout(self.compute_query_timeout(), self.client.count_incomplete_loads(record));
             match join(Box::pin(count), self.fetch_deletion(record, head)).await {
                 (Some(Ok(incomplete_count)), deletion) => DatabaseDeletion { incomplete_count, ..deletion },
                 // A backup asks again about a deletion without evidence.
@@ -104,7 +104,7 @@ impl Catalog {
         if current.get_loss_count() == 0 {
             return Ok(None);
         }
-        let deletion = self.lifecycle.fetch_last_deletion(record.route, HEAD_TIMEOUT).await?;
+        let deletion = self.lifecycle.fetch_last_deletion(record.route, self.compute_query_timeout()).await?;
         Ok(deletion.map(|deletion| Incarnation::from_revision(deletion.revision)).filter(|deleted| {
             let next = deleted.get_successor();
             next < current && next.skip_losses(current.get_loss_count()) == current
@@ -114,8 +114,11 @@ impl Catalog {
     /// Returns the last sequence number of the predecessor of `record`. A database starts at the number of that deletion,
     /// unless its creation has requested a higher one.
     async fn fetch_preceding_sequence(&self, record: &DatabaseRecord) -> Option<u64> {
-        let result =
-            self.client.cluster.call_operation(record.route, &Operation::Describe, HEAD_TIMEOUT).await;
+        let result = self
+            .client
+            .cluster
+            .call_operation(record.route, &Operation::Describe, self.compute_query_timeout())
+            .await;
         let Ok(Response::Database(status)) = result else { return None };
         let is_continued = Incarnation::from_revision(status.revision) == record.get_incarnation()
             && status.settings.initial_sequence > record.settings.initial_sequence;

@@ -1,15 +1,18 @@
 //! The latest feed position of many databases, with one request per shard. A backup finds the changed databases by it.
 
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_proto::{BackupPass, ChangesRequest, DatabaseHead, DatabaseId, Operation, Response, Route};
 
+use crate::catalog_client::CATALOG_ROUTE;
 use crate::{Catalog, DatabaseRecord, Grant, Incarnation};
 
-/// The time after which the catalog or a shard counts as unavailable.
-pub(crate) const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A listing of heads takes one round trip, and one for each of up to 3 read barriers. The rest is a margin.
+const QUERY_TIMEOUT_RTT_COUNT: f64 = 6.0;
 /// It bounds the time for which one request occupies the event loops of the leader and the gateway.
 const MAX_GROUP_LENGTH: usize = 256;
 
@@ -25,14 +28,26 @@ pub fn group_by_shard(mut records: Vec<Arc<DatabaseRecord>>) -> Vec<Vec<Arc<Data
 }
 
 impl Catalog {
+    /// Returns the time after which the catalog or a shard counts as unavailable for a description or a listing.
+    pub(crate) fn compute_query_timeout(&self) -> Duration {
+        let topology = self.get_topology();
+        let pairs = (topology.iter_current_regions())
+            .flat_map(|from| repeat(from).zip(topology.iter_current_regions()));
+        let max_rtt_ms = pairs.map(|(from, to)| topology.get_rtt_ms(from, to)).fold(0.0, f64::max);
+        MIN_QUERY_TIMEOUT.max(Duration::from_millis((QUERY_TIMEOUT_RTT_COUNT * max_rtt_ms) as u64))
+    }
+
     /// Waits until this node's copy has every change that returned before the call. Returns a Unix time before which the
     /// copy lacks no change, or `None` if the catalog is unavailable.
     pub async fn synchronize_copy(&self) -> Option<u64> {
+        let timeout = self.compute_query_timeout();
         let synchronize = async {
-            let status = self.fetch_own_status().await.ok()?;
+            let result =
+                self.client.cluster.call_operation(CATALOG_ROUTE, &Operation::Describe, timeout).await;
+            let Ok(Response::Database(status)) = result else { return None };
             self.wait_for_copy(status.sequence).await.ok().map(|()| status.min_next_time_ms)
         };
-        self.client.run_with_timeout(HEAD_TIMEOUT, synchronize).await.flatten()
+        self.client.run_with_timeout(timeout, synchronize).await.flatten()
     }
 
     /// Returns the heads that the shard of `records` has, and the databases whose deletion waits for the backup of `pass`.
@@ -47,7 +62,7 @@ impl Catalog {
             Some(pass) => Operation::FollowHeads { databases, pass },
             None => Operation::ListHeads(databases),
         };
-        match self.client.cluster.call_operation(route, &operation, HEAD_TIMEOUT).await {
+        match self.client.cluster.call_operation(route, &operation, self.compute_query_timeout()).await {
             Ok(Response::Heads(heads)) if heads.len() == records.len() => (Some(heads), Vec::new()),
             Ok(Response::FollowedHeads { heads, closed_databases }) if heads.len() == records.len() => {
                 (Some(heads), closed_databases)
@@ -81,11 +96,12 @@ impl Catalog {
     async fn fetch_moved_head(&self, record: &DatabaseRecord) -> Option<DatabaseHead> {
         let (cluster, database) =
             (&self.client.cluster, self.authorize_database(&Grant::ClusterAdmin, record).ok()?);
-        let status = cluster.call_operation(database.route, &Operation::Describe, HEAD_TIMEOUT).await;
+        let status =
+            cluster.call_operation(database.route, &Operation::Describe, self.compute_query_timeout()).await;
         let Ok(Response::Database(status)) = status else { return None };
         let operation =
             Operation::Changes(ChangesRequest { min_revision: database.min_revision, ..Default::default() });
-        let page = cluster.call_operation(database.route, &operation, HEAD_TIMEOUT).await;
+        let page = cluster.call_operation(database.route, &operation, self.compute_query_timeout()).await;
         let Ok(Response::Changes(page)) = page else { return None };
         Some(DatabaseHead {
             revision: status.revision,

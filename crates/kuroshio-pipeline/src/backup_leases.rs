@@ -1,7 +1,8 @@
 //! The leases through which a followed backup delays the deletion of a database until it has stored the last commit.
 //!
 //! Each listing of a backup renews its leases. A deletion first closes a leased database, which then refuses new bundles, so that
-//! its head stops changing. The state is in the leader's memory: a new leader has no lease until the next listing.
+//! its head stops changing. The state is in the leader's memory. So after a change of the leader or a move, every deletion waits
+//! until each backup has had the time to renew its leases.
 
 use foldhash::HashMap;
 use kuroshio_proto::transfer::Partition;
@@ -11,6 +12,8 @@ use kuroshio_proto::{BackupPass, DatabaseId};
 const LEASE_US: u64 = 10_000_000;
 /// The time after a `Close` within which its deletion arrives. The database then takes bundles again.
 const CLOSURE_US: u64 = 5_000_000;
+/// The time within which a backup lists its databases again, at an interval of 4 s.
+const RENEWAL_US: u64 = 5_000_000;
 /// A further backup gets no lease on the database.
 const MAX_DATABASE_LEASE_COUNT: usize = 8;
 const MAX_PARTITION_LEASE_COUNT: usize = 1024;
@@ -45,10 +48,31 @@ pub(crate) struct BackupLeases {
     partitions: HashMap<u64, PartitionLease>,
     /// The time at which each closed database opens again.
     closures: HashMap<DatabaseId, u64>,
+    /// The time until which a backup may only have a lease at an earlier leader.
+    complete_at_us: u64,
+    /// The same for each database that has moved, and for the leader of its other shard.
+    moved_databases: HashMap<DatabaseId, u64>,
     next_sweep_us: u64,
 }
 
 impl BackupLeases {
+    /// Records that this leader has replaced another at `now_us`.
+    pub fn record_leader_change(&mut self, now_us: u64) {
+        self.complete_at_us = now_us + RENEWAL_US;
+    }
+
+    /// Records that `database` is arriving or departing.
+    pub fn record_move(&mut self, database: DatabaseId, now_us: u64) {
+        self.remove_expired_leases(now_us);
+        self.moved_databases.insert(database, now_us + RENEWAL_US);
+    }
+
+    /// Returns whether a backup may have a lease on `database` that only another leader knows.
+    pub fn may_lack_lease(&self, database: DatabaseId, now_us: u64) -> bool {
+        now_us < self.complete_at_us
+            || self.moved_databases.get(&database).is_some_and(|&end_us| now_us < end_us)
+    }
+
     /// Renews the leases of `pass`, which has listed `heads` with these sequence numbers. Returns the closed databases among them
     /// that wait for this backup.
     pub fn renew_leases(
@@ -97,7 +121,7 @@ impl BackupLeases {
         awaited_databases
     }
 
-    /// Closes `database`, which has `name`, if a backup has a lease on it. Returns whether each such backup has stored
+    /// Closes `database`, which has `name`, if a backup may have a lease on it. Returns whether each such backup has stored
     /// `last_sequence`, the last number that the sequencer has issued.
     pub fn close_database(
         &mut self,
@@ -109,11 +133,12 @@ impl BackupLeases {
         self.remove_expired_leases(now_us);
         let leases = self.databases.get(&database).map_or(&[][..], Vec::as_slice);
         let mut live_leases = leases.iter().filter(|lease| lease.expires_at_us > now_us).peekable();
-        let is_unlisted = self.partitions.iter().any(|(&backup_id, lease)| {
-            lease.expires_at_us > now_us
-                && lease.partition.contains_name(name)
-                && leases.iter().all(|lease| lease.backup_id != backup_id)
-        });
+        let is_unlisted = self.may_lack_lease(database, now_us)
+            || self.partitions.iter().any(|(&backup_id, lease)| {
+                lease.expires_at_us > now_us
+                    && lease.partition.contains_name(name)
+                    && leases.iter().all(|lease| lease.backup_id != backup_id)
+            });
         if is_unlisted || live_leases.peek().is_some() {
             self.closures.insert(database, now_us + CLOSURE_US);
         }
@@ -137,6 +162,7 @@ impl BackupLeases {
         self.next_sweep_us = now_us + LEASE_US;
         self.databases.retain(|_, leases| leases.iter().any(|lease| lease.expires_at_us > now_us));
         self.partitions.retain(|_, lease| lease.expires_at_us > now_us);
+        self.moved_databases.retain(|_, end_us| *end_us > now_us);
         self.closures.retain(|_, end_us| *end_us > now_us);
     }
 }

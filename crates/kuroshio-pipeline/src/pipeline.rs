@@ -138,6 +138,14 @@ impl Pipeline {
         self
     }
 
+    /// States whether the shard has had a leader before, which may have had leases of backups.
+    pub fn with_previous_leader(mut self, has_previous_leader: bool) -> Self {
+        if has_previous_leader {
+            self.context.backup_leases.record_leader_change(self.context.now.monotonic_us);
+        }
+        self
+    }
+
     /// States whether the shard's entries are replicated to other regions.
     pub fn with_remote_replicas(mut self, spans_regions: bool) -> Self {
         self.context.spans_regions = spans_regions;

@@ -250,6 +250,7 @@ impl Leader {
                     config,
                     context.clock.now,
                 )
+                .with_previous_leader(self.first_index > 1)
                 .with_remote_replicas(spans_regions)
                 .with_disk_budget(&context.config.disk_budget)
                 .with_waker(context.config.waker.clone())

@@ -16,6 +16,6 @@ It renews its lease every 4 s whatever its interval is. A follower whose token r
 
 **Costs and limits.** The deletion of a followed database with recent commits takes up to about 4 s longer, and 7 s if a follower is stalled, has just ended, or lags in any database. Every deletion makes one more request to its shard.
 A deletion that fails after the closure leaves the database without commits for 5 s. A leader keeps about 100 bytes per followed database.
-A new leader has no lease until the next listing; the commits are then [counted](../open/backup-lacks-unread-commits.md), as they are without a follower.
+Without a follower the commits are [counted](../open/backup-lacks-unread-commits.md). A [later fix](new-leader-lacks-backup-leases.md) covers changes of the leader and moves.
 
 **Tests.** `followers_store_every_commit_before_a_deletion`, and `crates/kuroshio-pipeline/src/tests/backup_leases.rs`.

@@ -6,4 +6,3 @@ What remains after [deletions wait for followers](../fixed/deletion-discards-fol
 |---|---|---|
 | The feed is trimmed before the backup reads it | `feed_retention_ms` is the time after which the feed holds no erased value, and `max_feed_bytes` bounds its disk space. A lease that held the trim point would let any read token extend both | `follower_has_the_points_of_a_feed_that_is_trimmed_between_its_passes` |
 | A deletion without a follower, or with one that is stalled for 7 s | A deletion must free the disk in bounded time | `follower_of_one_database_records_its_deletion` passes with the count |
-| A deletion within 4 s of a change of the leader or a move | The leases are in the leader's memory. A fix must replicate them, or delay every deletion after an election, also in clusters without a backup | `deletion_waits_for_a_backup_after_a_change_of_the_leader` |

@@ -649,6 +649,7 @@ impl Database {
         writes: &[u8],
         context: &mut Context,
     ) {
+        context.backup_leases.record_move(self.id, context.now.monotonic_us);
         let predecessor = DatabasePosition::from(&self.evaluated);
         (self.evaluated.header, self.evaluated.contents) = (header, contents);
         let batch = ResolvedBatch::from_writes(writes.to_vec());

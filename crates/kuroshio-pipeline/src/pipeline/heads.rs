@@ -69,11 +69,13 @@ impl Pipeline {
     /// Returns whether no backup with a lease lacks a commit of the database.
     fn close_database(&mut self, id: DatabaseId, name: &str, revision: u64) -> bool {
         let revisions = revision - revision % REVISIONS_PER_INCARNATION..=revision;
-        let Some(head) =
-            self.find_head(id).filter(|head| !head.is_deleted() && revisions.contains(&head.revision))
-        else {
-            return true;
+        let Some(head) = self.find_head(id) else {
+            // The caller learns the next shard of a database that has departed.
+            return !self.context.backup_leases.may_lack_lease(id, self.context.now.monotonic_us);
         };
+        if head.is_deleted() || !revisions.contains(&head.revision) {
+            return true;
+        }
         let stamped_sequence = self.databases.get(&id).map_or(0, |database| database.get_stamped_sequence());
         let last_sequence = head.position.sequence.max(stamped_sequence);
         self.context.backup_leases.close_database(id, name, last_sequence, self.context.now.monotonic_us)

@@ -68,6 +68,7 @@ impl Sequencer {
         let was_active = self.header.is_active();
         cut.batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, step));
         if was_active && self.header.is_sealed() && *step == MoveStep::Seal {
+            cut.context.backup_leases.record_move(cut.database, cut.context.now.monotonic_us);
             // The seal is a system bundle without changes.
             self.stamp_work(Work::Expiry(Vec::new()), None, cut);
         }

@@ -94,7 +94,6 @@ fn unlisted_database_waits_only_for_a_backup_of_its_partition() {
 }
 
 #[test]
-#[should_panic(expected = "the new leader has no lease")]
 fn deletion_waits_for_a_backup_after_a_change_of_the_leader() {
     let mut host = start_default_host();
     host.follow_head(1, 10, 0);
@@ -102,4 +101,11 @@ fn deletion_waits_for_a_backup_after_a_change_of_the_leader() {
     host.change_epoch(0);
     host.run_until_idle();
     assert!(!host.close_revision(1), "the new leader has no lease");
+    host.advance_time(4000);
+    assert_eq!(host.follow_head(1, 20, 10), (1, true));
+    host.advance_time(1000);
+    assert!(!host.close_revision(1));
+    assert_eq!(host.follow_head(1, 30, 20), (1, true));
+    assert_eq!(host.follow_head(1, 40, 30), (1, false));
+    assert!(host.close_revision(1));
 }

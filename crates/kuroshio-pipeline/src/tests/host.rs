@@ -218,6 +218,7 @@ impl Host {
         self.unreported_count = 0;
         let (store, budget, config) = (self.replica.store.clone(), self.budget.clone(), self.config.clone());
         let mut pipeline = Pipeline::new(SHARD, self.term, self.term as u16, store, budget, config, self.now)
+            .with_previous_leader(true)
             .with_disk_budget(&self.disk_budget);
         pipeline.set_quorum_time(self.now.wall_ms);
         let (waiters, _) = std::mem::replace(&mut self.pipeline, pipeline).end_epoch();

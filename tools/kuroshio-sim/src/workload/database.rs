@@ -169,14 +169,22 @@ impl DatabaseClient {
         self.call_operation(gateway, operation, timeout).await
     }
 
+    /// Sends an `operation` on the database's head, which its shard answers, through a random gateway.
+    pub(super) async fn call_head_operation(
+        &self,
+        operation: Operation,
+        timeout: Duration,
+    ) -> OperationResult {
+        let route = Route { database: DatabaseId::TOKEN_FENCES, ..self.draw_route() };
+        let gateway = self.0.random.borrow_mut().choose_value(&self.0.gateways);
+        self.0.handle.call_operation(gateway, route, &operation, timeout).await
+    }
+
     /// Lists the database's head, as a backup does. The history has it as a request for the latest feed position.
     pub(super) async fn list_head(&self, timeout: Duration) {
-        let (Route { shard, database }, handle) = (self.draw_route(), &self.0.handle);
-        let (gateway, start_us) =
-            (self.0.random.borrow_mut().choose_value(&self.0.gateways), handle.get_time_us());
-        let route = Route { shard, database: DatabaseId::TOKEN_FENCES };
+        let (handle, start_us) = (&self.0.handle, self.0.handle.get_time_us());
         let result =
-            handle.call_operation(gateway, route, &Operation::ListHeads(vec![database]), timeout).await;
+            self.call_head_operation(Operation::ListHeads(vec![self.get_route().database]), timeout).await;
         if let Ok(Response::Heads(heads)) = result
             && let [Some(head)] = heads[..]
             && !head.is_deleted()

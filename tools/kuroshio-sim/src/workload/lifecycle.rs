@@ -3,6 +3,7 @@
 //! The history checker models neither deletion nor quotas. This workload checks that sequence numbers continue, that
 //! no key outlives a deletion, that no outcome outlives a creation, and that the outcome of a request
 //! changes only by an erasure, or if its id is permanent and a deletion lies in between. No value outlives its erasure.
+//! A deletion may proceed only once a following backup has stored every acknowledged commit.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +13,8 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use kuroshio_checker::{Generator, GeneratorOptions, are_equal_except_for_erasures, has_covered_value};
 use kuroshio_proto::{
-    Bundle, Consistency, DatabaseSettings, Operation, OperationResult, Outcome, RequestId, Response, Route,
+    BackupPass, Bundle, Consistency, DatabaseSettings, Operation, OperationResult, Outcome, RequestId,
+    Response, Route,
 };
 use rand::Rng;
 
@@ -21,6 +23,9 @@ use crate::{ClusterHandle, DatabaseClient, Simulation, TaskResult};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_SIZE_BYTES: u64 = 600;
+/// The time after the start of a listing for which every leader must wait for its backup.
+const LISTING_INTERVAL_US: u64 = 4_000_000;
+const MAX_LISTING_COUNT: u64 = 8;
 
 pub(crate) struct LifecycleWorkload {
     is_stopped: Rc<Cell<bool>>,
@@ -80,7 +85,40 @@ impl Lifecycle {
                 let delay_us = self.random.borrow_mut().draw_logarithmic(10_000..=1_000_000);
                 self.handle.sleep_for(Duration::from_micros(delay_us)).await;
             }
+            if revision % 4 == 1 {
+                self.close_followed_database(revision).await;
+            }
             join(self.send_burst(), self.change_state(Operation::Delete { revision: revision + 1 })).await;
+        }
+    }
+
+    /// Alternates between the listings of a backup, commits, and the `Close` of a deletion, until that succeeds.
+    async fn close_followed_database(&self, revision: u64) {
+        let database = self.client.get_route().database;
+        let mut pass = BackupPass { backup_id: revision, number: 0, stored_number: 0, partition: None };
+        let (mut stored_sequence, mut lease_end_us) = (0, 0);
+        for number in 1..=MAX_LISTING_COUNT {
+            pass.number = number;
+            let (listing, start_us) =
+                (Operation::FollowHeads { databases: vec![database], pass }, self.handle.get_time_us());
+            if let Ok(Response::FollowedHeads { heads, .. }) =
+                self.client.call_head_operation(listing, ATTEMPT_TIMEOUT).await
+                && let [Some(head)] = heads[..]
+            {
+                (pass.stored_number, stored_sequence) = (number, head.position.sequence);
+                lease_end_us = start_us + LISTING_INTERVAL_US;
+            }
+            self.send_burst().await;
+            let (closure, last_sequence) =
+                (Operation::Close { database, name: "game".into(), revision }, self.last_sequence.get());
+            if self.client.call_head_operation(closure, ATTEMPT_TIMEOUT).await
+                == Ok(Response::Closure { is_stored: true })
+            {
+                return assert!(
+                    stored_sequence >= last_sequence || self.handle.get_time_us() > lease_end_us,
+                    "lifecycle: a deletion proceeds at sequence {last_sequence}, but the backup ends at {stored_sequence}"
+                );
+            }
         }
     }
 

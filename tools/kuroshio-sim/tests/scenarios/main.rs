@@ -1,6 +1,7 @@
 //! Scripted faults, each modelled on a failure that was reported in another replicated store. Every scenario runs
 //! under the simulator's invariants, and ends with the history checker. `RUST_LOG=info` prints its trace.
 
+mod backups;
 mod catalog_tree;
 mod clocks;
 mod cut_links;
