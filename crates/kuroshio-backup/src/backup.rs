@@ -302,7 +302,7 @@ impl Backup {
     }
 
     /// Returns [`Batch::current_at`], unless a part of the batch has become void. If it `is_last` of an extension, even an idle
-    /// pass gets a feed object, because an overlapping run can overwrite every other file.
+    /// pass over all databases gets a feed object: its time is reported, and an overlapping run can overwrite every other file.
     async fn store_batch(&mut self, batch: Batch, is_last: bool) -> Result<Option<Instant>> {
         let current_at = self.store_records(batch, is_last).await?;
         current_at.inspect(|&time| self.queue.confirm_storage(time));
@@ -310,10 +310,11 @@ impl Backup {
     }
 
     async fn store_records(&mut self, mut batch: Batch, is_last: bool) -> Result<Option<Instant>> {
-        let needs_object = is_last && self.manifest.is_stored();
+        let has_all_databases = matches!(self.manifest.scope, Scope::All { .. });
+        let needs_object = is_last && has_all_databases;
         // Otherwise only a failed write shows the objects of another process. The reader may wait for that one's scan, and an idle
         // pass counts only if it follows all objects.
-        if matches!(self.manifest.scope, Scope::All { .. })
+        if has_all_databases
             && (!batch.records.iter().any(|record| self.requires_object(record))
                 || self.manifest.chains.values().any(|chain| chain.state == ChainState::Scanning))
         {
@@ -324,8 +325,8 @@ impl Backup {
             let mut records = self.select_new_records(std::mem::take(&mut batch.records))?;
             if !needs_object && !records.iter().any(|record| self.requires_object(record)) {
                 records.into_iter().try_for_each(|record| self.manifest.apply_record(record))?;
-                let Manifest { scope, feed, progress, .. } = &self.manifest;
-                if self.reports_passes && matches!(scope, Scope::All { .. }) {
+                let Manifest { feed, progress, .. } = &self.manifest;
+                if self.reports_passes && has_all_databases {
                     self.directory.write_idle_progress(feed.object_count, progress).await?;
                 }
                 return Ok(batch.current_at);

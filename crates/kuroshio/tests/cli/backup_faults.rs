@@ -174,7 +174,7 @@ async fn follower_ends_if_only_its_fetches_have_an_invalid_token() {
     };
     let connection = Connection::connect("", None, WAIT_TIMEOUT, list_configs).await.unwrap();
     let (location, partition) =
-        (Location::open(&build_path(&cluster, "backup")).unwrap(), Partition { number: 1, count: 1 });
+        (Location::create(&build_path(&cluster, "backup")).unwrap(), Partition { number: 1, count: 1 });
     let mut backup = Backup::create_or_extend_all(connection, location, partition, true).await.unwrap();
     let first_report = backup.follow_feed(None, pending(), |backup| {
         anyhow::ensure!(backup.get_manifest().get_end_time_ms().is_none(), "scanned");

@@ -143,19 +143,12 @@ async fn late_run_keeps_the_time_that_another_run_has_reported() {
 
 #[tokio::test]
 async fn late_manifest_keeps_the_time_that_an_idle_run_has_reported() {
-    let (cluster, all_location) = start_cluster_with_backup().await;
-    for (index, (scope, location)) in
-        [("--all", all_location), ("idle", build_path(&cluster, "sole"))].into_iter().enumerate()
-    {
-        let (backup, manifest_path) =
-            (format!("backup {scope} --to {location}"), format!("{location}/manifest.json"));
-        run_json_command(&cluster, &backup).await;
-        let manifest = fs::read(&manifest_path).unwrap();
-        let time_ms = run_json_command(&cluster, &backup).await["last_time_ms"].take();
-        fs::write(&manifest_path, manifest).unwrap();
-        let restore = format!("restore copy-{index} --source idle --from {location} --time {time_ms}");
-        run_json_command(&cluster, &restore).await;
-    }
+    let (cluster, location) = start_cluster_with_backup().await;
+    let manifest_path = format!("{location}/manifest.json");
+    let manifest = fs::read(&manifest_path).unwrap();
+    let report = run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    fs::write(&manifest_path, manifest).unwrap();
+    assert_eq!(restore_reported_time(&location, &report).await, 1);
 }
 
 /// Returns the first report of `follower` whose `last_time_ms` is after the call.
