@@ -91,8 +91,8 @@ IOStatus RetryOnFullDisk(const FileCallbacks& callbacks, Write write) {
   return status;
 }
 
-// After `NoSpace`, RocksDB refuses all writes. So the write of a flush or of a manifest waits for space, and a compaction
-// is abandoned, which frees its output.
+// After `NoSpace`, RocksDB refuses all writes. So the write of a flush or of a manifest waits for space, and a
+// compaction is abandoned, which frees its output.
 class RetryingFile final : public FSWritableFileOwnerWrapper {
  public:
   RetryingFile(std::unique_ptr<FSWritableFile> file, bool has_rows, FileCallbacks callbacks)
