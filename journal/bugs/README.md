@@ -30,7 +30,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
-- [Many overloaded region-survivable databases still get others of their shard refused](open/many-databases-delay-remote-log.md)
+- [Many overloaded region-survivable databases get others of their shard refused](open/many-databases-delay-remote-log.md)
 - [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
@@ -377,7 +377,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`force-recovery` lost commits without an error if the survivor ran on an old image of its whole machine](fixed/machine-image-passes-override.md)
 - [A malformed retry of a committed bundle was `not_committed`](fixed/malformed-read-gives-false-not-committed.md)
 - [An overlapping backup rolled the manifest back](fixed/manifest-regression.md)
-- [Many overloaded region-survivable databases got the shard's other databases refused](fixed/many-databases-fill-remote-log.md)
 - [One token's commits to many databases got other tenants refused](fixed/many-databases-fill-router.md)
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)

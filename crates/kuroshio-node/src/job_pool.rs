@@ -107,7 +107,7 @@ impl PoolState {
 
 impl Tier {
     fn pop_job(&mut self) -> Option<PoolJob> {
-        let is_ready = |flow, _: &_| self.thread_counts.get(&flow) < Some(&MAX_FLOW_THREAD_COUNT);
+        let is_ready = |flow| self.thread_counts.get(&flow) < Some(&MAX_FLOW_THREAD_COUNT);
         self.queue.pop_item(0, is_ready).map(|(job, _)| job)
     }
 

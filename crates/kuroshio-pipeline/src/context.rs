@@ -9,7 +9,7 @@ use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::backup_leases::BackupLeases;
 use crate::budget::BudgetShare;
-use crate::database::{LogMeter, ProgressClock, PurgeSchedule};
+use crate::database::{ProgressClock, PurgeSchedule};
 use crate::disk_share::DiskShare;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
@@ -36,7 +36,6 @@ pub(crate) struct Context {
     pub config: PipelineConfig,
     pub now: Now,
     pub progress_clock: ProgressClock,
-    pub log_meter: LogMeter,
     /// That of the running visit of a database.
     pub work: WorkMeter,
     /// It decreases when clocks are corrected.

@@ -25,7 +25,7 @@ use self::heads::HeadQuery;
 use self::turns::ReadyDatabases;
 use crate::budget::BudgetShare;
 use crate::context::Context;
-use crate::database::{Database, ProgressMeter};
+use crate::database::Database;
 use crate::disk_share::DiskShare;
 use crate::gate::{Gate, Query, QueryKind};
 use crate::job::Task;
@@ -103,7 +103,6 @@ impl Pipeline {
             released_overlays: Vec::new(),
             schedule: Schedule::default(),
             progress_clock: Default::default(),
-            log_meter: Default::default(),
             work: Default::default(),
             purge_schedule: Default::default(),
             early_trims: Default::default(),
@@ -193,19 +192,9 @@ impl Pipeline {
         database.handle_request(waiter, operation, context);
     }
 
-    /// Returns whether `database` would evaluate and commit a bundle of `bundle_bytes` soon. Otherwise the host should hold it back.
-    pub fn has_bundle_capacity(&self, database: DatabaseId, bundle_bytes: usize) -> bool {
-        // A bundle of a system database counts as empty, so that it does not wait for the tenants.
-        let bundle_bytes = if database.is_system() { 0 } else { bundle_bytes };
-        match self.databases.get(&database) {
-            Some(database) => database.has_bundle_capacity(&self.context, bundle_bytes),
-            None => ProgressMeter::default().has_log_capacity(&self.context, bundle_bytes),
-        }
-    }
-
-    /// Counts a bundle of `bundle_bytes` that the host passes on toward the log, until it is evaluated.
-    pub fn record_bundle_admission(&mut self, now: Now, bundle_bytes: usize) {
-        self.context.log_meter.record_admission(now.monotonic_us, bundle_bytes);
+    /// Returns whether `database` would evaluate another bundle soon. Otherwise the host should hold its bundles back.
+    pub fn has_bundle_capacity(&self, database: DatabaseId) -> bool {
+        self.databases.get(&database).is_none_or(|database| database.has_bundle_capacity(&self.context))
     }
 
     /// Sets the time. The host calls it before each [`advance_stages`](Self::advance_stages).

@@ -126,7 +126,7 @@ impl Model {
         let mut served_count = 0;
         while served_count < self.service_per_ms
             && let Some((address, decision)) = match &mut self.fair_queue {
-                Some(queue) => queue.pop_item(self.time_ms * 1000, |_, _| true),
+                Some(queue) => queue.pop_item(self.time_ms * 1000, |_| true),
                 None => self.queue.pop_front().map(|address| (address, DequeueDecision::Serve)),
             }
         {

@@ -35,10 +35,14 @@ fn submit_request(gateway: &mut Router<bool>, is_cancelled: bool, operation_byte
 }
 
 fn deliver_message(router: &mut Router<bool>, sender: NodeId, message: &Bytes) {
+    deliver_message_at(Now::default(), router, sender, message);
+}
+
+fn deliver_message_at(now: Now, router: &mut Router<bool>, sender: NodeId, message: &Bytes) {
     let Ok(Message::Router(message)) = decode_message(message.clone()) else {
         panic!("expected a router message")
     };
-    router.handle_message(Now::default(), sender, message);
+    router.handle_message(now, sender, message);
 }
 
 /// Executes `request`, and returns the messages for a result of `result_bytes`.
@@ -204,4 +208,47 @@ fn refusal_after_a_discarded_result_excludes_no_effect() {
     let refusal = Unknown::new(UnknownReason::Overloaded, "from the test");
     let results = repeat_discarded_commit(ShardReply::from_result(&Err(refusal.into())));
     assert_eq!(decode_result(&results[0]).unwrap_err().into_unknown().reason, UnknownReason::Unavailable);
+}
+
+#[test]
+fn growing_backlog_of_discarded_outcomes_ends_no_commit() {
+    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
+    ingress.set_result_budget(budget.clone());
+    let remote_node = NodeId::new(RegionId(1), 0);
+    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
+    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    let mut unsent_results = budget.create_reservation(Some(remote_node.0.into()));
+    unsent_results.force_bytes(unsent_results.get_free_bulk_bytes());
+    let (large_outcome, mut answer_count) = (Bytes::from(vec![0; 1 << 20]), 0);
+    for index in 0..300 {
+        let now = Now { monotonic_us: index * 10_000, ..Now::default() };
+        gateway.handle_timeout(now);
+        // The small outcomes of every third database show that the shard has not stalled.
+        let route = Route { shard: SHARD, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + index % 30) };
+        let commit = Operation::new_commit(index.to_string().parse().unwrap(), Bundle::default());
+        gateway.submit_request(now, false, ShardRequest::new(route, &commit), TIMEOUT_US);
+        take_messages(&mut gateway)
+            .iter()
+            .for_each(|message| deliver_message_at(now, &mut ingress, remote_node, message));
+        for output in ingress.take_outputs() {
+            if let RouterOutput::Request(address, request) = output {
+                let size_bytes = if request.route.database.0.is_multiple_of(3) { 1 } else { 1 << 20 };
+                ingress.handle_local_reply(
+                    now,
+                    address.token,
+                    ShardReply::Done(large_outcome.slice(..size_bytes)),
+                );
+            }
+        }
+        take_messages(&mut ingress)
+            .iter()
+            .for_each(|message| deliver_message_at(now, &mut gateway, LEADER, message));
+        for output in gateway.take_outputs() {
+            if let RouterOutput::Result(_, result, _) = output {
+                assert_eq!(result.len(), 1, "a commit ended at {now:?} with {:?}", decode_result(&result));
+                answer_count += 1;
+            }
+        }
+    }
+    assert_eq!(answer_count, 100);
 }

@@ -119,11 +119,6 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         self.turns.iter().copied()
     }
 
-    /// Returns the next item of each flow, in the order of their turns.
-    pub fn iter_heads(&self) -> impl Iterator<Item = &T> {
-        self.turns.iter().map(|key| &self.flows[key].entries.get_head(0).item)
-    }
-
     /// Returns the item at `index` in the flow whose turn it is.
     pub fn peek_item(&self, index: usize) -> Option<&T> {
         Some(&self.flows[self.turns.front()?].entries.peek_item(index)?.item)
@@ -177,11 +172,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         load.size_bytes += limits.size_bytes;
     }
 
-    /// Removes the next item of the flows whose key and next item satisfy `is_ready`.
+    /// Removes the next item of the flows that satisfy `is_ready`.
     pub fn pop_item(
         &mut self,
         now_us: u64,
-        mut is_ready: impl FnMut(K, &T) -> bool,
+        mut is_ready: impl FnMut(K) -> bool,
     ) -> Option<(T, DequeueDecision)> {
         loop {
             // The highest balance of a ready flow, if none was positive.
@@ -189,7 +184,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
             for _ in 0..self.turns.len() {
                 let key = self.turns[0];
                 let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
-                if is_ready(key, &flow.entries.get_head(0).item) {
+                if is_ready(key) {
                     if flow.balance_us > 0 {
                         return Some(self.remove_head(now_us, 0));
                     }

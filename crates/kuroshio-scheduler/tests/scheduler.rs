@@ -48,7 +48,7 @@ impl Server {
             self.submit_requests(LOW_LOAD_KEY, 1, ITEM_LIMITS);
             let (mut items, mut served_count) = (self.queue.sweep_items(time_ms * 1000), 0);
             while served_count < CAPACITY_PER_MS
-                && let Some(item) = self.queue.pop_item(time_ms * 1000, |_, _| !self.is_stalled)
+                && let Some(item) = self.queue.pop_item(time_ms * 1000, |_| !self.is_stalled)
             {
                 served_count += u64::from(item.1 == DequeueDecision::Serve);
                 items.push(item);
@@ -168,7 +168,7 @@ fn flows_get_equal_shares_of_expected_and_of_measured_cost() {
     }
     let mut served_counts = [0u32; 3];
     while served_counts[0] < 5000 {
-        let (key, _) = queue.pop_item(0, |_, _| true).unwrap();
+        let (key, _) = queue.pop_item(0, |_| true).unwrap();
         queue.charge_cost(key, if key == 2 { 490 } else { 0 });
         served_counts[key] += 1;
     }
@@ -277,7 +277,7 @@ fn sources_of_a_flow_take_turns_and_only_the_late_one_is_refused() {
     };
     push_items(&mut queue, 0, 1, 100);
     push_items(&mut queue, TARGET_DELAY_US, 2, 5);
-    let sources = [(); 5].map(|()| queue.pop_item(TARGET_DELAY_US, |_, _| true).unwrap().0);
+    let sources = [(); 5].map(|()| queue.pop_item(TARGET_DELAY_US, |_| true).unwrap().0);
     assert_eq!(sources, [1, 2, 1, 2, 1]);
     queue.record_overload(TARGET_DELAY_US);
     assert_eq!(queue.sweep_items(TARGET_DELAY_US + 1), [(1, DequeueDecision::Refuse); 97]);

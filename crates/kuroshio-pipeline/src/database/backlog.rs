@@ -21,15 +21,6 @@ const LOG_STALL_US: u64 = 200_000;
 /// last one to two of these periods, and at least the minimum.
 const REMOTE_PERIOD_US: u64 = 500_000;
 const MIN_REMOTE_UNCOMMITTED_BYTES: usize = 1 << 20;
-/// The same rule bounds the sum of a shard's databases, with the latency of its idle log as the period, and at least this one.
-/// At a longer delay, the windows of the gateways would limit the other databases.
-const MIN_SHARD_PERIOD_US: u64 = 150_000;
-/// Beyond that sum, a database may still have this fraction of an equal share, so that a light one does not wait in the queue.
-const SHARE_DIVISOR: usize = 2;
-/// The bound of that share, because the databases that have no batch yet do not count.
-const MAX_SHARE_BYTES: usize = 32 << 10;
-/// The longest time for which an admitted bundle counts without a batch. A retry never gets one.
-const MAX_EVALUATION_US: u64 = 200_000;
 /// A shorter time without a commit may be the transfer of one entry.
 const REMOTE_LOG_STALL_US: u64 = 4 * REMOTE_PERIOD_US;
 
@@ -80,95 +71,41 @@ impl RecentSum {
     }
 }
 
-/// The recent progress of a shard's log.
-#[derive(Default)]
-pub(crate) struct LogMeter {
-    committed_bytes: RecentSum,
-    uncommitted_bytes: usize,
-    /// The latency of the latest batch that found no uncommitted one, and whether the next commit measures another.
-    idle_latency_us: u64,
-    was_idle: bool,
-    /// The databases with uncommitted batches.
-    database_count: usize,
-    /// The time of the latest commit, or of a later evaluation that found no uncommitted batch.
-    progress_us: u64,
-    /// The size of the admitted bundles minus that of the later batches, and the time at which that estimate expires.
-    admitted_bytes: usize,
-    admission_end_us: u64,
-}
-
-impl LogMeter {
-    pub fn record_admission(&mut self, now_us: u64, bundle_bytes: usize) {
-        if self.admitted_bytes == 0 || now_us >= self.admission_end_us {
-            (self.admitted_bytes, self.admission_end_us) = (0, now_us + MAX_EVALUATION_US);
-        }
-        self.admitted_bytes += bundle_bytes;
-    }
-
-    fn get_period_number(&self, now_us: u64) -> u64 {
-        now_us / self.idle_latency_us.clamp(MIN_SHARD_PERIOD_US, REMOTE_PERIOD_US)
-    }
-
-    /// Returns the bytes that are uncommitted, or will be once their bundles are evaluated.
-    fn get_expected_bytes(&self, now_us: u64) -> usize {
-        self.uncommitted_bytes + if now_us < self.admission_end_us { self.admitted_bytes } else { 0 }
-    }
-}
-
 /// The recent progress of a database's bundles.
 #[derive(Default)]
-pub(crate) struct ProgressMeter {
+pub(super) struct ProgressMeter {
     evaluated_bundles: RecentSum,
     committed_bytes: RecentSum,
     uncommitted_bytes: usize,
+    /// The time of the latest commit, or of a later evaluation that found no uncommitted batch.
+    log_progress_us: u64,
     /// The bundles whose request id is being looked up in the store.
     pub lookup_count: usize,
 }
 
 impl ProgressMeter {
-    pub fn record_evaluation(&mut self, context: &mut Context, bundle_count: u64, size_bytes: usize) {
+    pub fn record_evaluation(&mut self, context: &Context, bundle_count: u64, size_bytes: usize) {
         self.evaluated_bundles.add_amount(context.progress_clock.get_period_number(), bundle_count);
-        let log = &mut context.log_meter;
-        if log.uncommitted_bytes == 0 {
-            (log.progress_us, log.was_idle) = (context.now.monotonic_us, true);
+        if self.uncommitted_bytes == 0 {
+            self.log_progress_us = context.now.monotonic_us;
         }
-        log.database_count += usize::from(self.uncommitted_bytes == 0 && size_bytes > 0);
-        log.uncommitted_bytes += size_bytes;
-        log.admitted_bytes = log.admitted_bytes.saturating_sub(size_bytes);
         self.uncommitted_bytes += size_bytes;
     }
 
-    pub fn record_commit(&mut self, context: &mut Context, size_bytes: usize) {
-        let (now_us, log) = (context.now.monotonic_us, &mut context.log_meter);
+    pub fn record_commit(&mut self, now_us: u64, size_bytes: usize) {
         self.uncommitted_bytes -= size_bytes;
         self.committed_bytes.add_amount(now_us / REMOTE_PERIOD_US, size_bytes as u64);
-        log.uncommitted_bytes -= size_bytes;
-        // The periods are numbered anew, so that a change of their length keeps the sums.
-        if std::mem::take(&mut log.was_idle) {
-            log.committed_bytes.add_amount(log.get_period_number(now_us), 0);
-            log.idle_latency_us = now_us.saturating_sub(log.progress_us);
-            log.committed_bytes.period_number = log.get_period_number(now_us);
-        }
-        log.committed_bytes.add_amount(log.get_period_number(now_us), size_bytes as u64);
-        log.database_count -= usize::from(self.uncommitted_bytes == 0 && size_bytes > 0);
-        log.progress_us = now_us;
+        self.log_progress_us = now_us;
     }
 
-    /// Returns whether the log takes a bundle of `bundle_bytes` from this database.
-    pub fn has_log_capacity(&self, context: &Context, bundle_bytes: usize) -> bool {
-        let (now_us, log) = (context.now.monotonic_us, &context.log_meter);
-        let uncommitted_bytes = self.uncommitted_bytes;
-        if !context.spans_regions {
-            return uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= log.progress_us + LOG_STALL_US;
-        }
-        let max_bytes = (self.committed_bytes.get_total(now_us / REMOTE_PERIOD_US) as usize)
-            .clamp(MIN_REMOTE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES);
-        let max_shard_bytes = (log.committed_bytes.get_total(log.get_period_number(now_us)) as usize)
-            .max(MIN_REMOTE_UNCOMMITTED_BYTES);
-        let share_bytes = (max_shard_bytes / (SHARE_DIVISOR * (log.database_count + 1))).min(MAX_SHARE_BYTES);
-        let fits_shard = log.get_expected_bytes(now_us) < max_shard_bytes
-            || uncommitted_bytes + bundle_bytes <= share_bytes;
-        (uncommitted_bytes < max_bytes && fits_shard) || now_us >= log.progress_us + REMOTE_LOG_STALL_US
+    fn has_log_capacity(&self, now_us: u64, spans_regions: bool) -> bool {
+        let (max_bytes, stall_us) = if spans_regions {
+            let committed_bytes = self.committed_bytes.get_total(now_us / REMOTE_PERIOD_US) as usize;
+            (committed_bytes.clamp(MIN_REMOTE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES), REMOTE_LOG_STALL_US)
+        } else {
+            (MAX_UNCOMMITTED_BYTES, LOG_STALL_US)
+        };
+        self.uncommitted_bytes < max_bytes || now_us >= self.log_progress_us + stall_us
     }
 }
 
@@ -179,7 +116,7 @@ impl Database {
     }
 
     /// See the module documentation.
-    pub fn has_bundle_capacity(&self, context: &Context, bundle_bytes: usize) -> bool {
+    pub fn has_bundle_capacity(&self, context: &Context) -> bool {
         let (now_us, progress) = (context.now.monotonic_us, &self.progress);
         let unstamped_count =
             self.arrivals.len() + progress.lookup_count + self.sequencer.count_queued_inputs();
@@ -189,6 +126,6 @@ impl Database {
             < SPARE_BUNDLE_COUNT
                 + progress.evaluated_bundles.get_total(context.progress_clock.get_period_number())
             && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
-            && progress.has_log_capacity(context, bundle_bytes)
+            && progress.has_log_capacity(now_us, context.spans_regions)
     }
 }

@@ -734,7 +734,7 @@ impl Database {
             );
         }
         self.committed_batch_count += 1;
-        self.progress.record_commit(context, batch.size_bytes);
+        self.progress.record_commit(context.now.monotonic_us, batch.size_bytes);
         self.committed = batch.descriptor.clone();
         context.metrics.speculated_bundle_count -= batch.bundle_count;
         context.metrics.durable_bundle_count += batch.bundle_count;

@@ -24,7 +24,8 @@ use kuroshio_budget::DiskPriority;
 use kuroshio_proto::{DatabaseId, FenceSet, Key};
 use kuroshio_storage::StorageError;
 
-pub(crate) use self::backlog::{LogMeter, ProgressClock, ProgressMeter};
+pub(crate) use self::backlog::ProgressClock;
+use self::backlog::ProgressMeter;
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::deferred_lookups::{DeferredLookup, DeferredLookups};
 use self::expansion::ExpansionState;

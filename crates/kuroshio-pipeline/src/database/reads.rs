@@ -121,7 +121,7 @@ impl Database {
         let (now_us, has_capacity) = (context.now.monotonic_us, self.has_read_capacity(context));
         loop {
             let (query, decision) =
-                self.waiting_reads.queued.as_mut()?.pop_item(now_us, |(), _| has_capacity)?;
+                self.waiting_reads.queued.as_mut()?.pop_item(now_us, |()| has_capacity)?;
             let reply = match decision {
                 DequeueDecision::Serve => return Some(query),
                 DequeueDecision::Refuse => encode_unknown(

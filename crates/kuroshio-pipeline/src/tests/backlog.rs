@@ -13,7 +13,7 @@ fn start_default_host() -> Host {
 /// Sends bundles while the database takes them, and returns their number.
 fn fill_database(host: &mut Host, mut build_mutation: impl FnMut() -> Mutation) -> usize {
     let mut bundle_count = 0;
-    while host.pipeline.has_bundle_capacity(DATABASE, 0) {
+    while host.pipeline.has_bundle_capacity(DATABASE) {
         host.send_mutations(DATABASE, vec![build_mutation()]);
         bundle_count += 1;
     }
@@ -56,10 +56,10 @@ fn database_takes_as_many_bundles_as_it_recently_evaluated() {
     let mut indexes = 0_u32..;
     assert_eq!(fill_database(&mut host, || build_set(key![indexes.next().unwrap()], 1)), 256);
     host.advance_pipeline();
-    assert!(!host.jobs.is_empty() && !host.pipeline.has_bundle_capacity(DATABASE, 0));
-    assert!(host.pipeline.has_bundle_capacity(DatabaseId(DATABASE.0 + 1), 0));
+    assert!(!host.jobs.is_empty() && !host.pipeline.has_bundle_capacity(DATABASE));
+    assert!(host.pipeline.has_bundle_capacity(DatabaseId(DATABASE.0 + 1)));
     host.run_evaluation();
-    assert!(host.pipeline.has_bundle_capacity(DATABASE, 0));
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
 }
 
 #[test]
@@ -81,10 +81,10 @@ fn database_takes_no_bundle_while_its_fetch_is_late() {
     for (duration_ms, expected) in [(0, true), (9, true), (1, false)] {
         host.advance_time(duration_ms);
         host.advance_pipeline();
-        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE, 0), expected);
+        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE), expected);
     }
     host.finish_jobs();
-    assert!(host.pipeline.has_bundle_capacity(DATABASE, 0));
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
 }
 
 #[test]
@@ -106,12 +106,12 @@ fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
     let mut host = start_default_host();
     (0..200_u32).for_each(|index| _ = host.send_mutations(DATABASE, vec![build_set(key![index], 50_000)]));
     host.run_evaluation();
-    assert!(!host.pipeline.has_bundle_capacity(DATABASE, 0));
+    assert!(!host.pipeline.has_bundle_capacity(DATABASE));
     host.advance_time(200);
     host.advance_pipeline();
-    assert!(host.pipeline.has_bundle_capacity(DATABASE, 0));
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
     host.run_until_idle();
-    assert!(host.pipeline.has_bundle_capacity(DATABASE, 0));
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn remote_log_takes_what_it_has_recently_committed() {
     host.pipeline = host.pipeline.with_remote_replicas(true);
     let fill_log = |host: &mut Host| {
         let mut bundle_count = 0;
-        while host.pipeline.has_bundle_capacity(DATABASE, 0) {
+        while host.pipeline.has_bundle_capacity(DATABASE) {
             host.send_mutations(DATABASE, vec![build_set(key!["save"], 200_000)]);
             host.run_evaluation();
             bundle_count += 1;
@@ -137,49 +137,7 @@ fn remote_log_takes_what_it_has_recently_committed() {
     for (duration_ms, expected) in [(1999, false), (1, true)] {
         host.advance_time(duration_ms);
         host.advance_pipeline();
-        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE, 0), expected);
-    }
-}
-
-#[test]
-fn many_databases_share_the_bound_of_a_remote_log_and_a_light_one_passes_it() {
-    const BUNDLE_BYTES: usize = 200_000;
-    let mut host = start_default_host();
-    let databases = Vec::from_iter((1..=40).map(|index| DatabaseId(DATABASE.0 + index)));
-    for &database in &databases {
-        host.send_request(database, Operation::Configure { revision: 1, settings: Default::default() });
-    }
-    host.run_until_idle();
-    host.pipeline = host.pipeline.with_remote_replicas(true);
-    let bundle_counts = [0, 0, 0, 1000].map(|idle_ms| {
-        host.run_until_idle();
-        host.advance_time(idle_ms);
-        host.advance_pipeline();
-        let mut bundle_count = 0;
-        for &database in &databases {
-            if host.pipeline.has_bundle_capacity(database, BUNDLE_BYTES) {
-                host.send_mutations(database, vec![build_set(key!["save"], BUNDLE_BYTES)]);
-                host.run_evaluation();
-                bundle_count += 1;
-            }
-        }
-        assert!(host.pipeline.has_bundle_capacity(DATABASE, 1000));
-        assert!(!host.pipeline.has_bundle_capacity(DatabaseId(DATABASE.0 + 100), BUNDLE_BYTES));
-        bundle_count
-    });
-    assert_eq!(bundle_counts, [6, 7, 14, 6]);
-}
-
-#[test]
-fn unevaluated_bundles_count_toward_a_remote_log_for_a_limited_time() {
-    let mut host = start_default_host();
-    host.pipeline = host.pipeline.with_remote_replicas(true);
-    host.pipeline.record_bundle_admission(host.now, 2 << 20);
-    for (duration_ms, expected) in [(199, false), (1, true)] {
-        host.advance_time(duration_ms);
-        host.advance_pipeline();
-        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE, 200_000), expected);
-        assert!(host.pipeline.has_bundle_capacity(DATABASE, 1000));
+        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE), expected);
     }
 }
 

@@ -33,13 +33,12 @@ fn estimate_cost_us(request: &ShardRequest) -> u32 {
     (measure_request_bytes(request) / BYTES_PER_US) as u32
 }
 
-/// Returns whether the pipeline takes `request`. A backlog of bundles stays in the queue, where it is unstamped
+/// Returns whether the pipeline takes a request of `flow`. A backlog of bundles stays in the queue, where it is unstamped
 /// and can still be refused.
-fn is_request_ready(leader: Option<&Leader>, request: &ShardRequest) -> bool {
-    let Flow { database, class } = request.get_flow();
+fn is_flow_ready(leader: Option<&Leader>, Flow { database, class }: Flow) -> bool {
     let pipeline = leader.and_then(|leader| leader.get_pipeline());
     !matches!(class, RequestClass::Commit | RequestClass::Cancel)
-        || pipeline.is_some_and(|pipeline| pipeline.has_bundle_capacity(database, request.operation.len()))
+        || pipeline.is_some_and(|pipeline| pipeline.has_bundle_capacity(database))
 }
 
 /// Returns whether `operation` stores an outcome or a change of a database that a client relies on.
@@ -75,7 +74,7 @@ impl Replica {
         self.context.update_time(now);
         // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
         let may_bypass_queue = self.requests.held.is_empty() && !self.requests.turn_budget.is_half_spent();
-        if may_bypass_queue && self.is_serving() && is_request_ready(self.role.as_leader(), &request) {
+        if may_bypass_queue && self.is_serving() && is_flow_ready(self.role.as_leader(), request.get_flow()) {
             self.serve_request(address, request);
         } else if self.should_hold_requests() {
             self.hold_request(address, request);
@@ -96,11 +95,7 @@ impl Replica {
     /// Returns whether the next call of `poll_outputs` would serve held requests.
     pub(super) fn has_request_backlog(&self) -> bool {
         self.is_serving()
-            && self
-                .requests
-                .held
-                .iter_heads()
-                .any(|(_, request)| is_request_ready(self.role.as_leader(), request))
+            && self.requests.held.iter_keys().any(|flow| is_flow_ready(self.role.as_leader(), flow))
     }
 
     fn should_hold_requests(&self) -> bool {
@@ -112,7 +107,6 @@ impl Replica {
         self.requests.turn_budget.charge_cost(estimate_cost_us(&request));
         let ShardRequest { route, timeout_ms, .. } = *request;
         let fenced_route = request.get_fenced_route();
-        let bundle_bytes = (request.class == RequestClass::Commit).then(|| request.operation.len());
         match request.into_operation() {
             // The addition of a second voter may need commits to the system databases.
             Ok(operation)
@@ -139,9 +133,6 @@ impl Replica {
             }
             Ok(operation) => {
                 let pipeline = leader.get_pipeline_mut().expect("a serving replica has a pipeline");
-                if let Some(bundle_bytes) = bundle_bytes {
-                    pipeline.record_bundle_admission(self.context.clock.now, bundle_bytes);
-                }
                 pipeline.handle_fenced_request(
                     self.context.clock.now,
                     address,
@@ -194,10 +185,10 @@ impl Replica {
         }
         while self.is_serving()
             && !self.requests.turn_budget.is_spent()
-            && let Some(((address, request), decision)) =
-                self.requests.held.pop_item(self.context.clock.time_us, |_, (_, request)| {
-                    is_request_ready(self.role.as_leader(), request)
-                })
+            && let Some(((address, request), decision)) = self
+                .requests
+                .held
+                .pop_item(self.context.clock.time_us, |flow| is_flow_ready(self.role.as_leader(), flow))
         {
             if let Some((_, later)) = self.requests.held.peek_item(IncomingRequest::PREFETCH_DISTANCE) {
                 later.prefetch_operation();

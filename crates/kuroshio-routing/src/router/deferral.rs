@@ -43,7 +43,7 @@ impl<C> Router<C> {
             self.shards.entry(shard).or_default().deferred_backlogs.entry(pending.request.class).or_default();
         if self.memory.silences.measure_silence_us(now_us, &pending.request) > STALL_TIMEOUT_US {
             backlog.detector = OverloadDetector::default();
-        } else if backlog.detector.is_overloaded(now_us) {
+        } else if backlog.detector.is_overloaded(now_us) && !pending.may_have_outcome() {
             backlog.detector.record_overload(now_us);
             return false;
         }

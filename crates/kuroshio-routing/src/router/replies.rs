@@ -23,10 +23,14 @@ fn decode_refusal(result: &[u8]) -> Option<Unknown> {
 }
 
 impl<C> Pending<C> {
+    /// Returns whether the request is a write of which a transmission may take effect.
+    pub(super) fn may_have_outcome(&self) -> bool {
+        self.attempts.may_take_effect() && self.request.class.can_have_effect()
+    }
+
     /// Returns `result` without a promise that an unsettled transmission could break.
     pub(super) fn qualify_refusal(&self, result: Bytes) -> Bytes {
-        if self.attempts.may_take_effect()
-            && self.request.class.can_have_effect()
+        if self.may_have_outcome()
             && let Some(refusal) = decode_refusal(&result)
         {
             let error =

@@ -341,7 +341,7 @@ impl<C> Router<C> {
                 .stages
                 .get_stage(key)
                 .prepare_queue()
-                .pop_item(now_us, |_, _| true)
+                .pop_item(now_us, |_| true)
                 .expect("an item was peeked");
             self.apply_decision(now_us, key, token, decision);
         }
@@ -459,6 +459,10 @@ impl<C> Router<C> {
             && self.has_large_share(request)
         {
             self.open_flow_stage(request.get_flow(), region);
+        }
+        // Such as a commit whose result a relay has discarded. Its refusal would shed no work, because the client must repeat it.
+        if is_queue_full && self.pending[&token].may_have_outcome() {
+            return self.defer_request(now_us, token);
         }
         let permits = self.pending[&token].permits;
         let Some((flow, _)) = permits.flow else { return is_queue_full && self.defer_request(now_us, token) };
