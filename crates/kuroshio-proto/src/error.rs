@@ -108,12 +108,22 @@ pub struct Unknown {
     pub incarnation: Option<u64>,
     /// For the router of the gateway. No client receives it.
     pub shortage: Option<Shortage>,
+    /// With `Unavailable`, the reason that [`Self::mark_possible_effect`] has replaced: `Overloaded` or `RateLimited`. No
+    /// message contains it.
+    #[serde(skip)]
+    pub refusal: Option<UnknownReason>,
 }
 
 impl Unknown {
     /// Combines a `reason` with its `message`.
     pub fn new(reason: UnknownReason, message: impl Into<String>) -> Self {
-        Self { reason, message: message.into(), oldest_sequence: None, incarnation: None, shortage: None }
+        let message = message.into();
+        Self { reason, message, oldest_sequence: None, incarnation: None, shortage: None, refusal: None }
+    }
+
+    /// Returns `refusal`, or else `reason`. It tells why the call has failed, but not whether it may have an effect.
+    pub fn get_original_reason(&self) -> UnknownReason {
+        self.refusal.unwrap_or(self.reason)
     }
 
     /// Attributes this refusal to `shortage`.
@@ -125,7 +135,12 @@ impl Unknown {
     /// [excludes one](UnknownReason::excludes_effect) becomes `Unavailable`.
     pub fn mark_possible_effect(self, cause: &str) -> Self {
         match self.reason.excludes_effect() {
-            true => Self { reason: UnknownReason::Unavailable, message: format!("{cause}: {self}"), ..self },
+            true => Self {
+                reason: UnknownReason::Unavailable,
+                message: format!("{cause}: {self}"),
+                refusal: Some(self.reason),
+                ..self
+            },
             false => self,
         }
     }

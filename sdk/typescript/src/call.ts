@@ -6,7 +6,7 @@
 
 import { addAbortHandler } from "./abort-listeners.js";
 import type { ResolvedConfig } from "./config.js";
-import { RequestError } from "./errors.js";
+import { RequestError, type RefusalReason } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
@@ -334,7 +334,7 @@ export class Call {
     const message = `one attempt or a proxy's copy may take effect, and another was refused: ${error.message}`;
     // The other attempt may have reached a gateway of a later version, which accepts more.
     if (error.status === "not_committed") return this.reject(new RequestError(error.reason, message));
-    this.reject(new RequestError("unavailable", message, { retryable: true }));
+    this.reject(new RequestError("unavailable", message, { retryable: true, refusal: error.reason as RefusalReason }));
   }
 
   #finishCall(): void {

@@ -23,6 +23,9 @@ export type ErrorReason =
   | "timeout"
   | "unexpected_response";
 
+/** The reasons with which a node refuses an attempt that then has no effect. */
+export type RefusalReason = "overloaded" | "rate_limited";
+
 /** Removes `token` from text that is not the SDK's own. A proxy's error page, for example, can echo the headers. */
 export function redactToken(text: string, token: string): string {
   return text.replaceAll(token, "[redacted]");
@@ -41,12 +44,14 @@ export class RequestError extends Error {
   readonly incarnation?: bigint;
   /** With `unavailable`, the nodes that have not confirmed a recorded revocation or rotation. */
   readonly unconfirmedNodes?: string[];
+  /** With `unavailable`, the refusal that has ended a call of which another attempt, or a proxy's copy, may take effect. */
+  readonly refusal?: RefusalReason;
 
   constructor(
     reason: ErrorReason,
     message: string,
     details: Partial<
-      Pick<RequestError, "retryable" | "status" | "oldestSequence" | "incarnation" | "unconfirmedNodes">
+      Pick<RequestError, "retryable" | "status" | "oldestSequence" | "incarnation" | "unconfirmedNodes" | "refusal">
     > = {},
   ) {
     super(message);
@@ -56,5 +61,6 @@ export class RequestError extends Error {
     this.oldestSequence = details.oldestSequence;
     this.incarnation = details.incarnation;
     this.unconfirmedNodes = details.unconfirmedNodes;
+    this.refusal = details.refusal;
   }
 }

@@ -15,7 +15,7 @@ export { Client } from "./client.js";
 export type { ClientConfig } from "./config.js";
 export type { ChangesOptions, Database, ListOptions } from "./database.js";
 export type { ClientMetrics } from "./dispatcher.js";
-export { RequestError, type ErrorReason } from "./errors.js";
+export { RequestError, type ErrorReason, type RefusalReason } from "./errors.js";
 export type { WatchOptions } from "./feed.js";
 export type { JsonValue } from "./json.js";
 export { compareKeys, type Key, type KeyPart, type KeyRange } from "./key.js";

@@ -1,6 +1,6 @@
 /** The three outcomes of a commit. */
 
-import type { ErrorReason, RequestError } from "./errors.js";
+import type { ErrorReason, RefusalReason, RequestError } from "./errors.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
 import type { ReadResult } from "./read.js";
 import { createEnumParser } from "./validation.js";
@@ -68,6 +68,8 @@ export interface Unknown {
   reason: ErrorReason;
   retryable: boolean;
   message: string;
+  /** See {@link RequestError.refusal}. */
+  refusal?: RefusalReason;
 }
 
 /** `not_committed` is final: no copy of the request can ever commit. */
@@ -125,8 +127,8 @@ function decodeRecordedFields(requestId: string, reply: WireOutcome): Committed 
   }
 }
 
-export function convertToUnknown(requestId: string, { reason, retryable, message }: RequestError): Unknown {
-  return { status: "unknown", requestId, reason, retryable, message };
+export function convertToUnknown(requestId: string, { reason, retryable, message, refusal }: RequestError): Unknown {
+  return { status: "unknown", requestId, reason, retryable, message, ...(refusal && { refusal }) };
 }
 
 const parseStatus = createEnumParser("committed", "not_committed", "unknown");

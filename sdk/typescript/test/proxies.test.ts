@@ -8,7 +8,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
 
-import { BundleBuilder, Client } from "@kuroshio/client";
+import { BundleBuilder, Client, type Transaction } from "@kuroshio/client";
 
 import { startDevCluster, waitUntil } from "./dev-cluster.js";
 
@@ -74,8 +74,8 @@ for (const callCount of [1, 20]) {
     for (const sender of [undefined, fetch]) {
       const minCount = requestIds.length + 3;
       await waitUntil("three commits were refused", async () => {
-        for (const { reason, requestId } of await listRefusedCommits(name, url, callCount, sender)) {
-          assert.equal(reason, "unavailable");
+        for (const { reason, refusal, requestId } of await listRefusedCommits(name, url, callCount, sender)) {
+          assert.deepEqual([reason, refusal], ["unavailable", "rate_limited"]);
           requestIds.push(requestId);
         }
         return requestIds.length >= minCount;
@@ -89,5 +89,25 @@ for (const callCount of [1, 20]) {
         return false;
       });
     }
+  });
+}
+
+for (const hasEffect of [false, true]) {
+  test(`a rate-limited commit of a stale run, whose copy ${hasEffect ? "applies" : "is delayed"}, is resolved`, async () => {
+    const name = `stale-${hasEffect}`;
+    await admin.createDatabase({ name, homeRegion: node.region });
+    const refuseCommits = async (url: string, init: RequestInit) => {
+      if (!url.endsWith("/commit")) return await fetch(url, init);
+      if (hasEffect) await (await fetch(url, init)).text();
+      const refusal = { status: "unknown", reason: "rate_limited", retryable: true, message: "" };
+      return Response.json(refusal, { status: 429, headers: { "kuroshio-client-address": "127.0.0.1:1" } });
+    };
+    const config = { gatewayUrls: [node.url], token: cluster.admin_token, fetch: refuseCommits };
+    const database = new Client({ ...config, totalTimeoutMs: 5000 }).getDatabase(name);
+    const claimReward = async (transaction: Transaction) =>
+      (await transaction.getValue(["reward"])) ? "already claimed" : (transaction.setValue(["reward"], 1n), "claimed");
+    await database.transact((transaction) => transaction.getValue(["reward"]));
+    if (!hasEffect) await admin.getDatabase(name).transact(claimReward);
+    assert.equal((await database.transact(claimReward)).value, hasEffect ? "claimed" : "already claimed");
   });
 }

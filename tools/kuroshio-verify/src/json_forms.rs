@@ -319,6 +319,7 @@ pub(crate) fn parse_error(reply: &Json) -> Result<RequestError> {
         oldest_sequence: parse_optional_field(reply, "oldest_sequence")?,
         incarnation: parse_optional_field(reply, "incarnation")?,
         shortage: None,
+        refusal: None,
     }
     .into())
 }

@@ -86,7 +86,7 @@ impl Dispatcher {
 
     /// Requests a readiness check of gateway `index` if `failure` can result from a fault of that node.
     pub(crate) fn request_check_after(&self, index: usize, failure: &Unknown) {
-        if matches!(failure.reason, UnknownReason::Unavailable | UnknownReason::Timeout) {
+        if matches!(failure.get_original_reason(), UnknownReason::Unavailable | UnknownReason::Timeout) {
             self.request_check(index);
         }
     }

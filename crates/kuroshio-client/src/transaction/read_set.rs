@@ -270,8 +270,10 @@ impl ReadSet {
     ) -> Option<Arc<CommitOutcome>> {
         use UnknownReason::{DiskFull, PermissionDenied, RateLimited, RequestIdQuotaExceeded};
         let CommitOutcome::Unknown { request_id, cause } = &*outcome else { return Some(outcome) };
-        let can_read =
-            matches!(cause.reason, RateLimited | PermissionDenied | DiskFull | RequestIdQuotaExceeded);
+        let can_read = matches!(
+            cause.get_original_reason(),
+            RateLimited | PermissionDenied | DiskFull | RequestIdQuotaExceeded
+        );
         let checks = self.build_checks();
         if !self.evict_unconfirmed_keys()
             || !can_read

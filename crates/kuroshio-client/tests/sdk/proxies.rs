@@ -70,7 +70,7 @@ async fn unary_refusal_excludes_an_effect_only_if_the_node_has_seen_the_address_
             access: Access::Read,
             description: String::new(),
         };
-        let error = client.create_token(definition).await.map(drop).unwrap_err();
-        assert_eq!(error.into_unknown().reason, expected_reason);
+        let error = client.create_token(definition).await.map(drop).unwrap_err().into_unknown();
+        assert_eq!((error.reason, error.get_original_reason()), (expected_reason, UnknownReason::Overloaded));
     }
 }

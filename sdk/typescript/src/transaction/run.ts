@@ -52,7 +52,7 @@ async function resolveUnknownOutcome(
   reads: ReadSet,
   outcome: Unknown,
 ): Promise<CommitOutcome | undefined> {
-  if (!reads.evictUnconfirmedKeys() || !WRITE_REFUSALS.includes(outcome.reason)) return outcome;
+  if (!reads.evictUnconfirmedKeys() || !WRITE_REFUSALS.includes(outcome.refusal ?? outcome.reason)) return outcome;
   if (await reads.refreshReads().catch(() => true)) return outcome;
   const recorded = await database.cancel(outcome.requestId);
   if (recorded.status !== "unknown") return recorded.status === "committed" ? recorded : undefined;
