@@ -101,6 +101,9 @@ pub struct Chain {
     /// The source database did not exist at this time: that before its creation, or of the last listing without it.
     #[serde(default)]
     pub(crate) absent_at_ms: u64,
+    /// The source's `DatabaseHead.unique_id` at the start. The log does not have it, and an earlier release removes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) unique_id: Option<u64>,
     /// The settings before the first of `settings_changes`.
     settings: SourceSettings,
     #[serde(default)]
@@ -168,13 +171,14 @@ pub(crate) fn validate_succession(events: &[FeedEvent], previous_sequence: u64) 
 
 impl Chain {
     pub(crate) fn new(id: ChainId, generation: u64, start: ChainStart) -> Self {
-        let ChainStart { name, settings, position, leading_time_ms, absent_at_ms } = start;
+        let ChainStart { name, settings, position, leading_time_ms, absent_at_ms, unique_id } = start;
         Self {
             id,
             generation,
             state: ChainState::Scanning,
             database: name,
             absent_at_ms,
+            unique_id,
             settings,
             settings_changes: Vec::new(),
             start_sequence: position.sequence,

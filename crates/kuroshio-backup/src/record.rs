@@ -54,6 +54,8 @@ pub(crate) struct ChainStart {
     /// The fields of [`crate::Chain`].
     pub leading_time_ms: Option<u64>,
     pub absent_at_ms: u64,
+    #[serde(skip)]
+    pub unique_id: Option<u64>,
 }
 
 /// The result of one pass over all databases. It extends the chains of idle databases without a record for each.

@@ -420,9 +420,12 @@ impl KeptTokens {
         }
         let request = &IdentifyDatabaseRequest { name: name.clone(), incarnation };
         let send = |client: Client| async move { client.identify_database(request.clone()).await };
-        let (identity, (source, _)) =
+        let (reply, (source, _)) =
             (connection.send_request(send).await?, self.merge_sources(chain, incarnation));
-        Ok(LocalDatabase::from_identity(identity, source.times_ms, chain.start_sequence))
+        if chain.unique_id == Some(reply.database_id) {
+            return Ok(LocalDatabase::Source);
+        }
+        Ok(LocalDatabase::from_identity(reply.identity, source.times_ms, chain.start_sequence))
     }
 
     /// Binds the tokens of the source of `chain` to its copy, which is the `incarnation` of the same name. It also imports the

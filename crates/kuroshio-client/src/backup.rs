@@ -39,16 +39,19 @@ impl Client {
     pub async fn identify_database(
         &self,
         request: v1::IdentifyDatabaseRequest,
-    ) -> Result<Option<v1::DatabaseIdentity>, RequestError> {
+    ) -> Result<v1::IdentifyDatabaseReply, RequestError> {
         let send = |mut stub: GatewayStub, request| async move {
             match stub.identify_database(request).await {
                 Err(status) if status.code() == Code::Unimplemented => {
-                    Ok(Response::new(v1::IdentifyDatabaseReply { identity: Some(Default::default()) }))
+                    Ok(Response::new(v1::IdentifyDatabaseReply {
+                        identity: Some(Default::default()),
+                        database_id: 0,
+                    }))
                 }
                 result => result,
             }
         };
-        Ok(self.call_unary(request, send).await?.identity)
+        self.call_unary(request, send).await
     }
 
     /// Calls `ImportTokens`.

@@ -46,6 +46,8 @@ pub(super) struct Cursor {
     pub settings: Option<SourceSettings>,
     /// See [`crate::Chain::absent_at_ms`].
     pub absent_at_ms: u64,
+    /// The [`crate::Chain::unique_id`] of the database of `head`.
+    pub unique_id: Option<u64>,
     /// The start of the last complete listing that lacked the database. For a cursor of another process's records, it is
     /// set only by an [`ExtensionListing`](super::overlap::ExtensionListing).
     pub absent_at: Option<Instant>,

@@ -225,6 +225,7 @@ impl Reader {
         });
         // The creation time is ahead if the shard's clocks have been set back since.
         let creation_time_ms = database.creation_time_ms.min(database.min_next_time_ms);
+        let unique_id = Some(database.unique_id).filter(|&id| id > 0);
         let (record, settings) = SourceSettings::from_head(database);
         let (name, is_sole) = (Arc::<str>::from(record.name), self.is_sole());
         let entry = (name.clone(), head.and(settings.get_incarnation()));
@@ -264,6 +265,7 @@ impl Reader {
             ..Cursor::default()
         });
         let had_head = cursor.head.is_some();
+        cursor.unique_id = unique_id;
         (cursor.listed_at, cursor.head) = (Some(listed_at), head.filter(|_| !is_incomplete));
         let Some(head) = cursor.head else {
             // A fetch from a shard without a leader would keep its permits.

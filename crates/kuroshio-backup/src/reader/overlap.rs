@@ -303,6 +303,7 @@ mod tests {
                 settings: SourceSettings::from_head(DatabaseHead::default()).1,
                 position: Default::default(),
                 absent_at_ms: 0,
+                unique_id: None,
                 leading_time_ms: None,
             };
             Record::Begin(ChainId::generate_id("game"), start.into())
@@ -342,6 +343,7 @@ mod tests {
                 settings: SourceSettings::from_head(head.clone()).1,
                 position: Default::default(),
                 absent_at_ms: 0,
+                unique_id: None,
                 leading_time_ms: None,
             };
             let begin = Record::Begin(ChainId::generate_id("game"), start.into());

@@ -126,6 +126,7 @@ impl Reader {
                 chain: None,
                 settings: Some(ref settings),
                 absent_at_ms,
+                unique_id,
                 foreign_scan,
                 starts_at_creation,
                 ref task,
@@ -152,6 +153,7 @@ impl Reader {
                 position,
                 leading_time_ms,
                 absent_at_ms,
+                unique_id,
             };
             self.queue.send_record(Record::Begin(id, start.into()), None);
             let connection = self.connection.with_name(name.clone());

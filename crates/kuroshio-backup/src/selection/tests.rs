@@ -205,6 +205,7 @@ impl Model {
                 position: build_event(head).get_position(),
                 leading_time_ms: None,
                 absent_at_ms: database.creation_time_ms - 1,
+                unique_id: None,
             };
             records.push(Record::Begin(id, start.into()));
             (id, head, false)

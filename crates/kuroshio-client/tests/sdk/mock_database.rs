@@ -11,6 +11,8 @@ pub struct MockDatabase {
     pub max_page_length: Option<usize>,
     /// Applies each commit and answers it with this reason.
     pub commit_refusal: Option<UnknownReason>,
+    /// Replaces `commit_refusal` for the next attempt.
+    pub next_commit_refusal: Option<UnknownReason>,
     pub erases_failed_checks: bool,
 }
 
@@ -21,6 +23,7 @@ impl Default for MockDatabase {
             last_outcome: None,
             max_page_length: None,
             commit_refusal: None,
+            next_commit_refusal: None,
             erases_failed_checks: false,
         }
     }
@@ -38,7 +41,9 @@ impl MockDatabase {
                         .for_each(|check| check.is_erased = check.entry.take().is_some());
                 }
                 let response = Response::Outcome(self.last_outcome.insert(outcome).clone());
-                self.commit_refusal
+                self.next_commit_refusal
+                    .take()
+                    .or(self.commit_refusal)
                     .map_or(Ok(response), |reason| Err(Unknown::new(reason, "from the mock").into()))
             }
             Operation::Cancel(_) => Ok(Response::Outcome(self.last_outcome.clone().unwrap())),

@@ -192,6 +192,17 @@ async fn refused_commit_of_a_stale_run_is_repeated_only_if_no_copy_can_commit() 
 }
 
 #[tokio::test]
+async fn rate_limited_commit_of_a_stale_run_is_repeated_after_an_unsettled_attempt() {
+    let fixture = Fixture::start(|config| config.total_timeout = std::time::Duration::from_secs(5)).await;
+    fixture.set_value(key!["gold"], 1000);
+    assert_eq!(fixture.count_trips(read_gold).await.0, Ok(1000));
+    fixture.set_value(key!["gold"], 0);
+    fixture.model.lock().next_commit_refusal = Some(UnknownReason::Unavailable);
+    fixture.model.lock().commit_refusal = Some(UnknownReason::RateLimited);
+    assert_eq!(fixture.count_trips(spend_gold).await.0, Err(TransactionError::Aborted("too little gold")));
+}
+
+#[tokio::test]
 async fn ignored_read_error_prevents_the_commit() {
     let fixture = Fixture::start(|_| {}).await;
     let (result, trip_count) = fixture

@@ -152,6 +152,7 @@ fn convert_head(
         min_next_time_ms: head.map_or(0, |head| head.min_next_time_ms),
         creation_time_ms: head.map_or(0, |head| head.creation_time_ms),
         is_closed: false,
+        unique_id: head.and_then(|head| record.find_unique_id(head.creation_time_ms)).map_or(0, |id| id.0),
     }
 }
 
@@ -286,12 +287,15 @@ pub async fn identify_database(
 ) -> Result<v1::IdentifyDatabaseReply, RequestError> {
     session.authorize_cluster_admin()?;
     validate_database_name(&name)?;
-    let fetch = service.catalog.fetch_identity(&name, Incarnation(incarnation));
-    let identity = service.perform_change(&session, fetch).await?;
+    let fetch = service.catalog.identify_database(&name, Incarnation(incarnation));
+    let (id, identity) = service.perform_change(&session, fetch).await?;
     let convert_identity = |DatabaseIdentity { creation_time_ms, initial_sequence, deletion_sequence }| {
         v1::DatabaseIdentity { creation_time_ms, initial_sequence, deletion_sequence }
     };
-    Ok(v1::IdentifyDatabaseReply { identity: identity.map(convert_identity) })
+    Ok(v1::IdentifyDatabaseReply {
+        identity: identity.map(convert_identity),
+        database_id: id.map_or(0, |id| id.0),
+    })
 }
 
 pub async fn import_tokens(

@@ -44,7 +44,7 @@ async fn inject_clock_offset(cluster: &TestCluster, clock_offset_ms: u64, resets
 }
 
 /// Gives the node the time of a start with `clock_offset_ms`.
-async fn set_clock_offset(cluster: &TestCluster, clock_offset_ms: u64) {
+pub async fn set_clock_offset(cluster: &TestCluster, clock_offset_ms: u64) {
     inject_clock_offset(cluster, clock_offset_ms, true).await;
 }
 

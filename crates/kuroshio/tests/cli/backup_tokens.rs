@@ -6,10 +6,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures::future::{OptionFuture, join_all};
 use kuroshio_client::{Access, DatabaseDefinition, IssuedToken, SettingsUpdate};
 use kuroshio_node::files::{read_json_file, write_json_file};
+use kuroshio_verify::reset_directory;
 use serde_json::json;
 
 use crate::backup_all::{can_read, issue_token};
-use crate::backup_locations::{convert_to_format_version_1, push_value};
+use crate::backup_clocks::set_clock_offset;
+use crate::backup_locations::{convert_to_format_version_1, push_value, read_manifest, write_manifest};
 use crate::common::{TestCluster, assert_failure, wait_until};
 use crate::program::*;
 
@@ -436,6 +438,95 @@ async fn token_issued_after_the_backup_is_kept_after_a_restore_that_has_bound_no
         assert!(!restore_game(&cluster, &location).await.contains(&issued.record.id));
         assert!(can_read(&cluster, &issued, "game").await);
     }
+}
+
+/// Deletes and restores `game`.
+async fn assert_token_is_kept(cluster: &TestCluster, location: &str, issued: &IssuedToken) {
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    let stderr = restore_game(cluster, location).await;
+    assert!(!stderr.contains(&issued.record.id), "the token of the source is not kept: {stderr}");
+    assert!(can_read(cluster, issued, "game").await);
+}
+
+/// Loses the shard of `game`, but not the catalog, and repeats the creation, which gives the database another creation time.
+async fn verify_token_after_shard_loss(has_predecessor: bool) {
+    let mut cluster = TestCluster::start(&["--regions=2", "--rtt-ms=20"]).await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    let definition = DatabaseDefinition::new("game", "us-west");
+    if has_predecessor {
+        client.create_database(definition.clone()).await.unwrap();
+        client.delete_database("game").await.unwrap();
+    }
+    push_value(&cluster.create_database("game", "us-west").await).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    let issued = issue_token(&client, &["game"], Access::Read).await;
+
+    let lost_names = &cluster.list_node_names()[3..];
+    join_all(lost_names.iter().map(|name| cluster.kill_node(name))).await;
+    for name in lost_names {
+        reset_directory(cluster.get_data_directory(name)).unwrap();
+        cluster.restart_node(name);
+    }
+    for name in lost_names {
+        wait_until(&format!("{name} has opened its replicas"), async || {
+            cluster.read_status(name).await.replicas.iter().any(|replica| replica.shard == "1.1")
+        })
+        .await;
+    }
+    expect_exit_code(&run_command(&cluster, "force-recovery --accept-data-loss").await, 0);
+    cluster.wait_until_ready().await;
+    wait_until("the shard has the database again", async || {
+        client.create_database(definition.clone()).await.is_ok() && can_read(&cluster, &issued, "game").await
+    })
+    .await;
+    assert_token_is_kept(&cluster, &location, &issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn token_is_kept_after_a_lost_shard_has_created_its_database_again() {
+    verify_token_after_shard_loss(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the token of the source is not kept")]
+async fn token_of_a_later_incarnation_is_kept_after_a_lost_shard_has_created_its_database_again() {
+    verify_token_after_shard_loss(true).await;
+}
+
+#[tokio::test]
+async fn token_of_a_database_that_was_created_under_a_fast_clock_is_kept() {
+    for is_corrected_before_backup in [true, false] {
+        let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+        let location = build_path(&cluster, "backup");
+        let issued = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+        set_clock_offset(&cluster, 15_000).await;
+        cluster.create_database("game", REGION).await;
+        if is_corrected_before_backup {
+            set_clock_offset(&cluster, 0).await;
+        }
+        run_json_command(&cluster, &format!("backup game --to {location}")).await;
+        set_clock_offset(&cluster, 0).await;
+        // The deletion lowers the creation time on the shard.
+        assert_token_is_kept(&cluster, &location, &issued).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token of the source is not kept")]
+async fn token_is_kept_if_an_earlier_release_has_listed_the_databases_during_the_creation() {
+    let cluster = start_cluster().await;
+    let location = build_path(&cluster, "backup");
+    push_value(&cluster.create_database("game", REGION).await).await;
+    run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+    // `3fea47d4` stores no id, and the time of the last listing without the database.
+    let mut manifest = read_manifest(&location);
+    for chain in manifest["chains"].as_object_mut().unwrap().values_mut() {
+        chain.as_object_mut().unwrap().remove("unique_id");
+        chain["absent_at_ms"] = json!(chain["absent_at_ms"].as_u64().unwrap() + 1);
+    }
+    write_manifest(&location, 4, manifest);
+    let issued = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
+    assert_token_is_kept(&cluster, &location, &issued).await;
 }
 
 #[tokio::test]
