@@ -7,7 +7,7 @@
 **Cause.** A refusal speaks only for the copy that gets it. The SDKs counted their own attempts, and could not see a proxy's.
 
 **Fix.** A node without `no_http_proxy` names the address of the connection in each refusal and in the response to a batch. An SDK counts an attempt as having no effect only if that is its own socket's address.
-Otherwise the call ends as `unavailable`, with the refusal in its message. Retries, credits and `overload_timeout` are unchanged.
+Otherwise the call ends as `unavailable`, with the refusal in [a field of its own](stale-cache-fails-rate-limited-transaction.md). Retries, credits and `overload_timeout` are unchanged.
 The Rust SDK's commits were never affected: it sends none before the head of its stream's response, after which a proxy cannot repeat the request. Its unary calls compare the address.
 
 | Rejected | Reason |
