@@ -170,13 +170,13 @@ pub fn convert_to_format_version_1(location: &str) {
     backup["settings"].as_object_mut().unwrap().retain(|name, _| name != "instance_id" && name != "version");
     backup["current_at_ms"] = backup["last_point"]["time_ms"].clone();
     write_manifest(location, 1, backup);
+    _ = fs::remove_file(format!("{location}/origin.json"));
 }
 
 pub fn write_manifest(location: &str, format_version: u32, backup: Json) {
     let checksum = format!("{:032x}", xxh3_128(backup.to_string().as_bytes()));
     let envelope = json!({"format_version": format_version, "checksum": checksum, "backup": backup});
     fs::write(format!("{location}/manifest.json"), envelope.to_string()).unwrap();
-    _ = fs::remove_file(format!("{location}/origin.json"));
 }
 
 #[tokio::test]

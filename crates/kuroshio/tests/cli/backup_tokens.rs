@@ -461,15 +461,18 @@ async fn verify_token_after_shard_loss(has_predecessor: bool) {
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     let issued = issue_token(&client, &["game"], Access::Read).await;
 
-    let lost_names = &cluster.list_node_names()[3..];
+    let lost_names = &Vec::from_iter(cluster.file.nodes[3..].iter().map(|node| node.name.clone()));
     join_all(lost_names.iter().map(|name| cluster.kill_node(name))).await;
     for name in lost_names {
         reset_directory(cluster.get_data_directory(name)).unwrap();
         cluster.restart_node(name);
     }
-    for name in lost_names {
-        wait_until(&format!("{name} has opened its replicas"), async || {
-            cluster.read_status(name).await.replicas.iter().any(|replica| replica.shard == "1.1")
+    for node in &cluster.file.nodes[3..] {
+        wait_until(&format!("{} has opened its replicas", node.name), async || {
+            let request = cluster.http.get(format!("{}/v1/node/status", node.url));
+            let response = request.bearer_auth(&cluster.file.admin_token).send().await.ok()?;
+            let status: serde_json::Value = response.json().await.ok()?;
+            status["replicas"].as_array()?.iter().any(|replica| replica["shard"] == "1.1").then_some(())
         })
         .await;
     }
