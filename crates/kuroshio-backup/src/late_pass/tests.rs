@@ -15,7 +15,14 @@ use crate::tokens::replace_token_listing;
 fn build_chain(name: &str) -> Vec<Record> {
     let (chain, position) = (ChainId::generate_id(name), FeedPosition::default());
     let settings = SourceSettings::from_head(DatabaseHead::default()).1;
-    let start = ChainStart { name: name.into(), settings, position, absent_at_ms: 0, leading_time_ms: None };
+    let start = ChainStart {
+        name: name.into(),
+        settings,
+        position,
+        absent_at_ms: 0,
+        leading_time_ms: None,
+        unique_id: None,
+    };
     let complete =
         Record::Complete { chain, snapshot: Default::default(), first_point: position.into(), horizon_ms: 0 };
     vec![Record::Begin(chain, start.into()), complete]
