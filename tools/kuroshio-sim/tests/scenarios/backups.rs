@@ -13,26 +13,30 @@ use crate::scenario::*;
 const NAME: &str = "game";
 const REMOTE: RegionId = RegionId(1);
 
+fn check_listing(rtt_ms: f64) {
+    let mut config = SimulationConfig::new(&[3, 3, 3], rtt_ms);
+    config.add_placement(build_fast_placement());
+    let mut simulation = Simulation::new(config, 0);
+    simulation.create_database(NAME, REMOTE, Survive::Region);
+    simulation.run_for(60 * SECOND);
+    let catalog = simulation.get_catalog(NodeId::new(RegionId(2), 0)).unwrap();
+    let answers = simulation.block_on(async move {
+        let has_catalog = catalog.synchronize_copy().await.is_some();
+        let (heads, _) = catalog.fetch_heads(&[catalog.get_cached_database(NAME).unwrap()], None).await;
+        [has_catalog, heads[0].is_some(), catalog.describe_database(NAME).await.unwrap().sequence.is_some()]
+    });
+    assert_eq!(answers, [true; 3], "rtt_ms is {rtt_ms}");
+}
+
 #[test]
 fn remote_database_is_listed_and_described_at_a_high_rtt() {
-    for rtt_ms in [700.0, 1500.0] {
-        let mut config = SimulationConfig::new(&[3, 3, 3], rtt_ms);
-        config.add_placement(build_fast_placement());
-        let mut simulation = Simulation::new(config, 0);
-        simulation.create_database(NAME, REMOTE, Survive::Region);
-        simulation.run_for(60 * SECOND);
-        let catalog = simulation.get_catalog(NodeId::new(RegionId(2), 0)).unwrap();
-        let answers = simulation.block_on(async move {
-            let has_catalog = catalog.synchronize_copy().await.is_some();
-            let (heads, _) = catalog.fetch_heads(&[catalog.get_cached_database(NAME).unwrap()], None).await;
-            [
-                has_catalog,
-                heads[0].is_some(),
-                catalog.describe_database(NAME).await.unwrap().sequence.is_some(),
-            ]
-        });
-        assert_eq!(answers, [true; 3], "rtt_ms is {rtt_ms}");
-    }
+    [700.0, 1500.0, 2500.0].into_iter().for_each(check_listing);
+}
+
+#[test]
+#[should_panic(expected = "the catalog is unavailable")]
+fn remote_database_is_created_and_listed_at_the_highest_rtt() {
+    check_listing(5000.0);
 }
 
 /// Starts a backup of the database through node `A`. Returns the last sequence number that it has stored.
