@@ -30,3 +30,29 @@ fn seed_replays_exactly_on_another_thread() {
         assert_ne!(std::mem::replace(&mut previous_digest, report.digest), report.digest);
     }
 }
+
+/// Runs `seed_count` seeds of the same kind of run as `first_seed`, which repeats every `seed_interval`, up to the first failure.
+/// Each count is over ten times the mean distance between the failures of a fixed bug, so that no single seed guards it.
+fn assert_runs_pass(first_seed: u64, seed_interval: u64, seed_count: u64) {
+    let seeds = (0..seed_count).map(|index| first_seed + index * seed_interval);
+    let report = run_campaign(seeds, MAX_THREAD_COUNT, 1, |_, _| {});
+    assert!(report.failures.is_empty(), "{:?}", report.failures);
+}
+
+#[test]
+#[ignore = "the 8,000 runs take over 15 CPU minutes"]
+fn leader_that_its_own_load_saturates_keeps_its_shards() {
+    assert_runs_pass(1_049_111, 160, 8_000);
+}
+
+#[test]
+#[ignore = "the 8,000 runs take over 15 CPU minutes"]
+fn leader_in_a_slow_region_keeps_its_shards() {
+    assert_runs_pass(1_089_367, 160, 8_000);
+}
+
+#[test]
+#[ignore = "each of the 60,000 runs takes a second"]
+fn placement_settles_with_loads_near_the_hot_threshold() {
+    assert_runs_pass(1_109_791, 32, 60_000);
+}

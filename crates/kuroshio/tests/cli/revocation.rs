@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 
+use futures::future::join_all;
 use kuroshio_testing::wait_until;
 use rustix::process::Signal;
 use serde_json::{Value as Json, json};
@@ -57,6 +58,45 @@ async fn revocation_is_confirmed_beside_a_dead_node_and_its_id_is_never_issued_a
     }
     let delayed_creation = json!({"id": issued["id"], "databases": ["*"], "access": "write"});
     assert_eq!(cluster.send_request(gateway, "POST", "/v1/tokens", Some(delayed_creation)).await.0, 409);
+}
+
+#[tokio::test]
+async fn region_on_images_learns_a_revocation_from_a_region_without_the_catalog() {
+    let mut cluster = TestCluster::start(&["--regions", "3", "--rtt-ms", "10"]).await;
+    let nodes = cluster.file.nodes.clone();
+    let (catalog_nodes, imaged_nodes) = (&nodes[..3], &nodes[3..6]);
+    cluster.create_database("game", &imaged_nodes[0].region).await;
+    let (revoked, valid) = (create_token(&cluster).await, create_token(&cluster).await);
+    let confirmation = cluster.send_request(&nodes[0].name, "POST", "/v1/cluster/confirm", None).await;
+    assert_eq!(confirmation.0, 200, "{confirmation:?}");
+    let directories = Vec::from_iter(imaged_nodes.iter().map(|node| {
+        let directory = cluster.get_data_directory(&node.name).parent().unwrap().to_owned();
+        (directory, cluster.directory.path().join(format!("image-{}", node.name)))
+    }));
+    join_all(imaged_nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
+    for (node, (directory, image)) in imaged_nodes.iter().zip(&directories) {
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([directory, image]).status().unwrap().success()
+        );
+        cluster.restart_node(&node.name);
+    }
+    cluster.wait_until_ready().await;
+    assert_eq!(revoke_token(&cluster, &nodes[0].name, &revoked).await, 200);
+    join_all(catalog_nodes.iter().chain(imaged_nodes).map(|node| cluster.kill_node(&node.name))).await;
+    for (node, (directory, image)) in imaged_nodes.iter().zip(&directories) {
+        fs::remove_dir_all(directory).unwrap();
+        fs::rename(image, directory).unwrap();
+        cluster.restart_node(&node.name);
+    }
+
+    for node in imaged_nodes {
+        wait_until("the node serves the valid token and refuses the revoked one", async || {
+            cluster.http.get(format!("{}/healthz", node.url)).send().await.is_ok()
+                && fetch_commit_status(&cluster, &node.url, &valid).await == 200
+                && fetch_commit_status(&cluster, &node.url, &revoked).await == 401
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

@@ -519,6 +519,7 @@ async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
     scenario.create_database("original", 0);
     copy_database(&scenario, "original", "game");
     copy_database(&scenario, "game", "earlier");
+    let initial_sequence: u64 = scenario.fetch_feed_starts("game").await[0].parse().unwrap();
     scenario.save_images().await;
     scenario.write_value("game", "lost").await;
     scenario.accept_loss_since_images().await;
@@ -529,6 +530,11 @@ async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
     for name in ["earlier", "game", "later"] {
         sequences.push(scenario.fetch_feed_starts(name).await[0].parse::<u64>().unwrap());
     }
+    assert!(
+        sequences[1] >= initial_sequence + (1 << 32),
+        "the sequence number of game is {}, expected a skip of 2^32 from {initial_sequence}",
+        sequences[1]
+    );
     // `earlier` skips numbers too if it is on the shard of `game`, so those two have no fixed order.
     assert!(sequences[2] > sequences[0].max(sequences[1]), "the sequence numbers are {sequences:?}");
     for after in scenario.fetch_feed_starts("game").await {

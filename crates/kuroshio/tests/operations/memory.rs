@@ -123,8 +123,7 @@ async fn node_holds_one_largest_result_as_a_gateway_and_a_replica() {
 
 /// Each database has its own value size, and many threads of the job pool read them, so that an allocator with pages per
 /// thread and size retains far more than the node uses.
-#[tokio::test(flavor = "multi_thread")]
-async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
+async fn run_bulk_load_and_cold_reads(has_overload_timeout: bool) {
     const DATABASE_COUNT: usize = 64;
     const BUNDLE_COUNT: usize = 4 * DATABASE_COUNT;
     const BUNDLE_BYTES: usize = 768 << 10;
@@ -133,7 +132,10 @@ async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
     let nodes = &cluster.file.nodes;
     let names: &Vec<_> = &(0..DATABASE_COUNT).map(|index| format!("rows-{index}")).collect();
     let databases = &join_all(names.iter().map(async |name| {
-        cluster.create_database(name, &nodes[0].region).await;
+        let database = cluster.create_database(name, &nodes[0].region).await;
+        if has_overload_timeout {
+            return database;
+        }
         cluster.connect_bulk_client(&nodes[0].region).await.get_database(name)
     }))
     .await;
@@ -171,6 +173,17 @@ async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
     };
     stream::iter(0..READ_COUNT).for_each_concurrent(128, read_rows).await;
     assert_peak_memory(cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
+    run_bulk_load_and_cold_reads(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs an idle machine, because busy nodes may refuse calls for longer than overload_timeout"]
+async fn bulk_load_and_cold_reads_of_default_clients_are_not_refused() {
+    run_bulk_load_and_cold_reads(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -221,10 +221,21 @@ fn gateways_with_equal_callers_get_similar_shares_of_commits() {
 
 #[test]
 fn slow_leader_keeps_committing_and_recovers() {
-    (0..8).for_each(slow_down_leader_under_load);
+    (0..8).for_each(|seed| _ = slow_down_leader_under_load(seed));
 }
 
-fn slow_down_leader_under_load(seed: u64) {
+/// A known issue: see `journal/bugs/open/successor-refuses-backlog-of-slow-leader.md`. About one seed in four fails.
+#[test]
+#[should_panic(expected = "calls have an unknown effect")]
+fn slow_leader_causes_no_error_other_than_a_refusal() {
+    for seed in 0..64 {
+        let error_count = slow_down_leader_under_load(seed).error_count;
+        assert_eq!(error_count, 0, "calls have an unknown effect with seed {seed}");
+    }
+}
+
+/// Returns the results of the calls that started while the leader was slow.
+fn slow_down_leader_under_load(seed: u64) -> LoadStatistics {
     let mut scenario = start_seeded_scenario(seed);
     let (start_us, simulation) = (scenario.simulation.get_time_us(), &mut scenario.simulation);
     let options = build_options(OperationKind::Commit, 2_000, 9);
@@ -245,6 +256,7 @@ fn slow_down_leader_under_load(seed: u64) {
     );
     assert_recovery(&before, &after);
     scenario.finish();
+    during
 }
 
 #[test]
