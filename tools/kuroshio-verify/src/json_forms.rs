@@ -66,6 +66,11 @@ pub(crate) fn format_range(range: &KeyRange) -> Json {
     if KeyRange::from_prefix(&prefix) == *range {
         return json!({"prefix": convert_to_json(&prefix)});
     }
+    // The end of a prefix is no tuple, so only `prefix` can express it.
+    let prefix = Key(range.end.0.slice(..range.end.len().saturating_sub(1)));
+    if range.end.decode_parts().is_err() && KeyRange::from_prefix(&prefix).end == range.end {
+        return json!({"prefix": convert_to_json(&prefix), "start": convert_to_json(&range.start)});
+    }
     json!({"start": convert_to_json(&range.start), "end": convert_to_json(&range.end)})
 }
 
@@ -322,4 +327,23 @@ pub(crate) fn parse_error(reply: &Json) -> Result<RequestError> {
         refusal: None,
     }
     .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::key;
+
+    use super::*;
+
+    #[test]
+    fn each_form_of_a_range_is_parsed_as_that_range() {
+        let prefix_range = KeyRange::from_prefix(&key!["queue"]);
+        for range in [
+            KeyRange { start: key!["queue", "0"], ..prefix_range.clone() },
+            KeyRange { start: key!["queue", 0], end: key!["queue", 255] },
+            prefix_range,
+        ] {
+            assert_eq!(parse_json::<KeyRange>(format_range(&range).to_string().as_bytes()).unwrap(), range);
+        }
+    }
 }
