@@ -143,7 +143,7 @@ impl FeedHub {
         max_bytes: usize,
     ) -> Result<(EventPage, bool), RequestError> {
         if self.is_distant(feed) && self.backlog.lock().is_continuation(feed, after) {
-            self.read_ahead(feed, after);
+            self.read_ahead(feed, after, limit);
         }
         let page = self.wait_for_backlog_page(feed, after, limit.min(PAGE_EVENT_COUNT)).await?;
         page.reservation.lock().resize_to_bulk(page.memory_bytes)?;
@@ -158,9 +158,9 @@ impl FeedHub {
         feed.route.shard.get_region() != self.node.get_region()
     }
 
-    /// Fetches the pages that follow `after` in a feed of another region, as far as the budget permits. Returns whether
-    /// [`Self::read_backlog`] will find the first.
-    pub fn read_ahead(self: &Arc<Self>, feed: FeedId, after: FeedPosition) -> bool {
+    /// Fetches the pages of up to `limit` events that follow `after` in a feed of another region, as far as the budget
+    /// permits. Returns whether [`Self::read_backlog`] will find the first.
+    pub fn read_ahead(self: &Arc<Self>, feed: FeedId, after: FeedPosition, limit: u32) -> bool {
         if !self.is_distant(feed) {
             return false;
         }
@@ -182,8 +182,11 @@ impl FeedHub {
                 None if free_count == 0 || (index > 0 && stride == 0) => return index > 0,
                 None => {
                     free_count -= 1;
-                    let (start, limit) =
-                        if index == 0 { (after, PAGE_EVENT_COUNT) } else { ((end - 1).into(), stride + 1) };
+                    let (start, limit) = if index == 0 {
+                        (after, limit.min(PAGE_EVENT_COUNT))
+                    } else {
+                        ((end - 1).into(), limit.min(stride) + 1)
+                    };
                     self.start_fetch(&mut backlog, feed, start, limit, true)
                 }
             };

@@ -463,7 +463,7 @@ impl Subscription {
         is_catching_up: bool,
     ) -> Result<Option<(FeedPage, bool)>, RequestError> {
         let feeds = &self.service.feeds;
-        let has_read_ahead = is_catching_up && feeds.read_ahead(feed, self.after);
+        let has_read_ahead = is_catching_up && feeds.read_ahead(feed, self.after, self.limit);
         // A slow stream would use little of each shared page.
         if self.pager.is_some()
             && !has_read_ahead

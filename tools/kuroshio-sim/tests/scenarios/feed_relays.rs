@@ -278,3 +278,30 @@ fn distant_backlog_has_several_pages_in_flight() {
     assert!(trip_count <= PAGE_COUNT * 3 / 5, "{PAGE_COUNT} pages took {trip_count} round trips");
     scenario.finish();
 }
+
+#[test]
+fn distant_poller_with_a_small_limit_waits_for_no_large_page() {
+    let mut scenario = Scenario::start(|setup| {
+        setup.config =
+            SimulationConfig { feed_page_bytes: 58 << 20, ..SimulationConfig::new(&[5, 3], RTT_MS as f64) };
+    });
+    for _ in 0..400 {
+        let value = Value::Bytes(vec![7; 10_000].into());
+        scenario.commit_mutations(vec![Mutation::Set { key: key!["save"], value, expiry: None }]);
+    }
+    let Scenario { simulation, client, .. } = &mut scenario;
+    for node in simulation.list_nodes() {
+        simulation.set_link_rate(node, Some(2 << 20));
+    }
+    let hub = simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+    let (feed, mut after) = (FeedId { route: client.get_route(), revision: 1 }, FeedPosition::from(0));
+    for _ in 0..20 {
+        let (hub, start_us) = (hub.clone(), simulation.get_time_us());
+        let read = async move { hub.read_backlog(feed, after, &FeedFilter::default(), 2, usize::MAX).await };
+        after = simulation.block_on(read).unwrap().0.position;
+        let duration_ms = (simulation.get_time_us() - start_us) / 1000;
+        assert!(duration_ms < RTT_MS + 200, "the poll up to {after:?} took {duration_ms} ms");
+        simulation.run_for(SECOND / 2);
+    }
+    scenario.finish();
+}
