@@ -208,9 +208,13 @@ impl Generator {
         bundle.mutations.insert(index, Mutation::PurgeRange { range: range.clone() });
         if self.request_count.is_multiple_of(2) {
             // The second range divides the queue between its pushed entries and that of the recurring name.
-            let start = range.start.strip_suffix(&[0x00]).filter(|_| self.request_count.is_multiple_of(4));
-            let start = start
-                .map_or(range.start.clone(), |prefix| Key::copy_from_slice(prefix).append_bytes(&key!["0"]));
+            // The start of a range that is no prefix can end with the terminator of a string.
+            let prefix = range.start.strip_suffix(&[0x00]).map(Key::copy_from_slice);
+            let start = prefix
+                .filter(|prefix| {
+                    self.request_count.is_multiple_of(4) && KeyRange::from_prefix(prefix) == range
+                })
+                .map_or(range.start.clone(), |prefix| prefix.append_bytes(&key!["0"]));
             let range = Some(KeyRange { start, ..range }).filter(|range| !range.is_empty());
             bundle.mutations.splice(..0, range.map(|range| Mutation::Erase { range, before_sequence: None }));
         }
