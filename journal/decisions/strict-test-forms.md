@@ -165,3 +165,32 @@ The two new tests with real processes or sockets, of the restore between two pas
 | The [promise check](../measurements/promise-check.md#findings) accepts a lease that ends up to 100 ms late | Weaker than its first form, which required more than the manual's *at least* `lease_ms`. It still refuses an early end and a short lease, and compares the whole outcome. The repository's checker has the same rule, with a bound from the injected clock errors. Accepted |
 | The checker matches a known deadline by its key | As strict. Only the order of the permitted evaluations changed |
 | `bulk_load_and_cold_reads_stay_inside_memory_mib` has no `overload_timeout` | As strict about memory: the load, its concurrency and the bound are the same, and every SDK call must still succeed within `total_timeout`. It no longer fails on 700 ms of refusals, which the [manual](../../docs/internals/overload.md) permits for a bulk load. Accepted |
+
+## Review of the tests that changed after `3fea47d4`
+
+This model-run review read the changes to tests, simulator and checker rules, planted bugs and scripts from `88392dbb` to `5000e6af`, and five earlier ones. The reviewing model wrote none of them. It ran no planted bug and no script.
+
+| Test | What it had lost | Restored form |
+|---|---|---|
+| `slow_leader_keeps_committing_and_recovers` | It permits any number of calls that end as `unavailable` after a refusal, and its former seed now has 522 | An [expected failure](../bugs/open/successor-refuses-backlog-of-slow-leader.md). The strict form also fails 3 of 24 seeds without the change of the slowness rules |
+| The three expected failures of `seeds.rs` | Unit tests replaced them, and the fixed seeds run each slow-leader condition only about 12 times | Ignored tests, because each takes over 30 CPU minutes. At `cf8cdc85`, the 8,000 seeds of `HotShard` passed, and those of `SlowRegion` were stopped after 45 CPU minutes without a failure. The 60,000 seeds of the placement were not run |
+| `region_on_images_learns_a_revocation_from_a_region_without_the_catalog` | Its simulated successor has no gateway, starts the renewal itself, and checks no valid token | Both tests. It passes |
+| `restore_refuses_the_positions_of_a_source_that_has_skipped_numbers` | Without the full order, nothing showed that the source had skipped numbers | It asserts the skip of 2^32, and passes |
+| `bulk_load_and_cold_reads_stay_inside_memory_mib` | The default `overload_timeout` | A second case, which passed 4 of 4 runs. It is ignored, because a busy machine may refuse it |
+
+| Still weaker | Reason |
+|---|---|
+| The four ignored tests above | CI does not run them |
+| `CappedLink` has its queue of 3 s half as often, and half of the generated purges have an erasure | New cases take the other half. The former rates need twice the fixed seeds |
+| `large_scans_and_unread_responses_stay_inside_memory_mib` | A page of the SDK now has 3 MiB, not 4. `scan_rows` checks every page, and the HTTP responses keep their size |
+| `flush_waits_while_a_foreign_file_has_taken_its_space` | The pause excludes a file that grows during a flush. `node_whose_disk_fills_during_a_flush_waits_and_loses_nothing` covers that, and permits the failed write |
+| `page_whose_position_is_not_in_the_feed_is_refused`, erasures under a reused id (`bd907bde`), and listed heads under a wrong majority (`b8aa4151`) | Unchanged, for the reasons in the earlier reviews |
+| The scripts of the distant subscriber, the gateway without remote links, and the restore's memory | Their successors are simulations, gateway tests or unit tests, without separate processes |
+
+| Verdict | Tests |
+|---|---|
+| As strict | `status_names_a_database_before_it_outgrows_the_disk_of_a_follower` needs its notice after 150 bundles, not 190. That hides no loss of capacity: release builds from before and after `ab9f516f` each passed 10 of 10 runs with 190 to 210, and refused 220 in 2 of 2 |
+| As strict | The mock of `batching.test.ts` still refuses every call of the overloaded database. The benchmark's `--max-clock-skew-ms` is still 0 by default (`499b879a`), and a refused bundle with an expired id must have no effect (`4da86b94`) |
+| Changed with the behavior | `relayed_reads_stay_within_the_share_of_their_gateway`: a relay discards an outcome beyond the share, and three new tests check the repetition. `new_nodes_replace_every_founding_node` has the same names, in the order of their random ids. An idle backup run stores one object with its times |
+| Changed with the behavior | The audit of moves permits two more transitions, only after the loss of the other shard. The activation must have a state that the source committed |
+| Stricter | The lossy path's 3 s, which its author measured in only 45 of 48 runs with other seeds; six large deletions; the fixed rate of the distant stream; `skipped-fsync.patch`; the decoder of the rank rows; the cause of each simulated confirmation |
