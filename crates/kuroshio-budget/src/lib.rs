@@ -94,7 +94,7 @@ impl ByteBudget {
 
     /// Returns an empty reservation of `holder`. With `None`, only the limit of the whole budget applies.
     pub fn create_reservation(self: &Arc<Self>, holder: Option<u64>) -> Reservation {
-        Reservation { budget: self.clone(), holder, size_bytes: 0, excess: None }
+        Reservation { budget: self.clone(), holder, size_bytes: 0 }
     }
 
     /// Returns the sum of all reservations.
@@ -182,8 +182,6 @@ pub struct Reservation {
     budget: Arc<ByteBudget>,
     holder: Option<u64>,
     size_bytes: usize,
-    /// See [`Self::find_missing_excess`].
-    excess: Option<Box<Reservation>>,
 }
 
 impl Reservation {
@@ -204,7 +202,7 @@ impl Reservation {
 
     /// Returns an empty reservation of the same budget and holder.
     pub fn create_sibling(&self) -> Self {
-        self.budget.create_reservation(self.holder)
+        Self { budget: self.budget.clone(), holder: self.holder, size_bytes: 0 }
     }
 
     /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
@@ -264,32 +262,12 @@ impl Reservation {
     /// Moves `size_bytes`, which the reservation must hold, to a new reservation.
     pub fn split_off(&mut self, size_bytes: usize) -> Self {
         self.subtract_bytes(size_bytes);
-        Self { budget: self.budget.clone(), holder: self.holder, size_bytes, excess: None }
+        Self { budget: self.budget.clone(), holder: self.holder, size_bytes }
     }
 
     /// Moves all bytes to a new reservation.
     pub fn take_all(&mut self) -> Self {
-        std::mem::replace(self, self.create_sibling())
-    }
-
-    /// Returns the reservation in `excess_budget` for the part of a buffer that [`ByteBudget::measure_buffer`] omits, and the
-    /// size by which that must grow, unless it is 0. It is released once this reservation, which must already count the buffer,
-    /// shrinks below that size.
-    pub fn find_missing_excess(
-        &mut self,
-        excess_budget: &Arc<ByteBudget>,
-        buffer_bytes: usize,
-    ) -> Option<(&mut Self, usize)> {
-        let excess_bytes =
-            (buffer_bytes - self.budget.measure_buffer(buffer_bytes)).min(excess_budget.max_bytes);
-        let missing_bytes =
-            excess_bytes.saturating_sub(self.excess.as_ref().map_or(0, |excess| excess.size_bytes));
-        (missing_bytes > 0).then(|| {
-            (
-                &mut **self.excess.get_or_insert_with(|| excess_budget.create_reservation(None).into()),
-                missing_bytes,
-            )
-        })
+        self.split_off(self.size_bytes)
     }
 
     /// Takes over the bytes of `other`, which has the same budget and holder.
@@ -347,7 +325,6 @@ impl Reservation {
             self.size_bytes
         );
         self.size_bytes -= size_bytes;
-        self.excess.take_if(|_| self.size_bytes < self.budget.measure_buffer(usize::MAX));
     }
 }
 

@@ -15,17 +15,12 @@ const MIN_FEED_TAIL_BUDGET_BYTES: usize = 16 << 20;
 /// Holds 2,000 feeds, whose polls leave most of the smallest router to other requests.
 const MIN_FEED_TASK_BUDGET_BYTES: usize = 8 << 20;
 const ANONYMOUS_BUDGET_BYTES: usize = 4 << 20;
-/// What the largest read result has beyond the 16 MiB with which it counts at a replica of the smallest node.
-const RESULT_EXCESS_BYTES: usize = kuroshio_proto::limits::MAX_READ_RESULT_BYTES - (16 << 20);
 
 /// The memory budgets of one gateway.
 #[derive(Debug, Clone)]
 pub struct GatewayMemory {
     /// Requests in flight, and results that are expected or unsent. Further requests are refused with `overloaded`.
     pub in_flight: Arc<ByteBudget>,
-    /// The parts of read results beyond half of their budget. The node's replicas share it, so that a node holds only one
-    /// result of the largest size.
-    pub result_excess: Arc<ByteBudget>,
     /// The pages of event streams and watches that are expected or unsent. Pages shrink as it fills, and then wait.
     pub stream_pages: Arc<ByteBudget>,
     /// The feed events that subscribers share. Further subscribers read from the shards.
@@ -50,7 +45,6 @@ impl GatewayMemory {
         let open_request_bytes = (max_in_flight_bytes / 2).max(MIN_OPEN_REQUEST_BUDGET_BYTES);
         Self {
             in_flight: ByteBudget::new("the gateway's requests and results", max_in_flight_bytes),
-            result_excess: ByteBudget::new("the largest read results of the node", RESULT_EXCESS_BYTES),
             stream_pages: ByteBudget::new("the gateway's unsent stream pages", stream_page_bytes),
             feed_tails: ByteBudget::new(
                 "the gateway's feed tails",

@@ -143,8 +143,6 @@ impl Node {
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);
         let budget = NodeBudget::new(memory.pipeline_bytes);
-        let gateway_memory = GatewayMemory::new(memory.gateway_in_flight_bytes);
-        budget.share_result_excess(id, gateway_memory.result_excess.clone());
         let core_config = build_core_config(id, directory.get_disk(), &config, &memory, disk_budget.clone());
         let core =
             NodeCore::new(core_config, store.segmented.clone(), log_writer.get_reader(), budget.clone());
@@ -171,7 +169,7 @@ impl Node {
             demoted_pool,
             job_pool,
             budget,
-            gateway_memory,
+            gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),
             memory,
             core,
             router_timer: Notify::new(),

@@ -7,7 +7,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use kuroshio_budget::{ByteBudget, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
 use kuroshio_proto::{Authentication, Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
@@ -31,7 +31,6 @@ pub struct NodeBudget {
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
     results: Arc<ByteBudget>,
-    result_excess: OnceLock<(NodeId, Arc<ByteBudget>)>,
     copies: Arc<ByteBudget>,
     /// By whether a shard spans regions.
     expansions: [Arc<ByteBudget>; 2],
@@ -59,7 +58,6 @@ impl NodeBudget {
             pipeline_count: AtomicUsize::new(0),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
-            result_excess: OnceLock::new(),
             copies: ByteBudget::new("the read replicas", max_cache_bytes / 8 * 7),
             expansions: std::array::from_fn(|_| {
                 ByteBudget::new("the expanded bundles of the leader's node", max_in_flight_bytes / 2)
@@ -74,12 +72,6 @@ impl NodeBudget {
     /// Returns the budget of the read results that the node is collecting or has not sent yet.
     pub fn get_result_budget(&self) -> &Arc<ByteBudget> {
         &self.results
-    }
-
-    /// Counts what results have beyond half of that budget in `excess_budget`. The gateway of `local_node` does so itself for
-    /// its own results, whose buffers it takes over. The excess takes its memory from the caches. Only the first call has an effect.
-    pub fn share_result_excess(&self, local_node: NodeId, excess_budget: Arc<ByteBudget>) {
-        self.result_excess.get_or_init(|| (local_node, excess_budget));
     }
 
     /// Returns the budget of the rows of read replicas. They take their memory from the caches.
@@ -113,13 +105,6 @@ impl NodeBudget {
     pub fn build_result_limit(&self, requester: NodeId, max_result_bytes: Option<usize>) -> ResultLimit {
         ResultLimit {
             budget: self.results.clone(),
-            excess_budget: (self.result_excess.get())
-                .filter(|(local_node, _)| {
-                    *local_node != requester
-                        && max_result_bytes
-                            .is_none_or(|size_bytes| self.results.measure_buffer(size_bytes) < size_bytes)
-                })
-                .map(|(_, budget)| budget.clone()),
             requester,
             max_result_bytes: max_result_bytes.unwrap_or(usize::MAX),
         }
@@ -220,9 +205,7 @@ impl BudgetShare {
 
     /// Returns whether the node's caches are full and this pipeline holds more than an equal part.
     pub fn must_shrink_cache(&self) -> bool {
-        let excess_bytes = self.node.result_excess.get().map_or(0, |(_, budget)| budget.get_reserved_bytes());
-        let max_bytes =
-            self.node.max_cache_bytes.saturating_sub(self.node.copies.get_reserved_bytes() + excess_bytes);
+        let max_bytes = self.node.max_cache_bytes.saturating_sub(self.node.copies.get_reserved_bytes());
         self.cache.get_node_bytes(&self.node.cache_bytes) > max_bytes
             && self.cache.own_bytes > max_bytes / self.node.pipeline_count.load(Relaxed)
     }

@@ -24,8 +24,6 @@ const HEADROOM_DIVISOR: usize = 8;
 pub struct ResultLimit {
     /// The node's budget for read results.
     pub budget: Arc<ByteBudget>,
-    /// The budget for the part of the result that `budget` does not count, if it needs one.
-    pub excess_budget: Option<Arc<ByteBudget>>,
     /// The node that waits for the result, whose share of `budget` it uses.
     pub requester: NodeId,
     /// The size above which the result is replaced by `Response::ResultTooLarge`.
@@ -99,7 +97,7 @@ impl ResultMeter {
 
     /// Returns the refusal if the reservation cannot take its next step.
     fn grow_reservation(&mut self) -> Option<OperationResult> {
-        let ResultLimit { budget, excess_budget, requester, max_result_bytes } = &self.limit;
+        let ResultLimit { budget, requester, max_result_bytes } = &self.limit;
         if self.size_bytes > MAX_READ_RESULT_BYTES {
             let message = format!("the result has more than {MAX_READ_RESULT_BYTES} bytes; divide the read");
             return Some(Err(InvalidRequest::new_too_large(message).into()));
@@ -117,13 +115,7 @@ impl ResultMeter {
             self.size_bytes + self.size_bytes / HEADROOM_DIVISOR
         };
         self.step_bytes = step_bytes.min(*max_result_bytes).min(MAX_READ_RESULT_BYTES);
-        let buffer_bytes = self.upper_bound_bytes.min(self.step_bytes);
-        let result = reservation.resize_by_size_class(buffer_bytes).and_then(|()| {
-            let excess = excess_budget
-                .as_ref()
-                .and_then(|budget| reservation.find_missing_excess(budget, buffer_bytes));
-            excess.map_or(Ok(()), |(excess, missing_bytes)| excess.add_bytes(missing_bytes))
-        });
+        let result = reservation.resize_by_size_class(self.upper_bound_bytes.min(self.step_bytes));
         result.err().map(|refusal| Err(refusal.into()))
     }
 
@@ -251,26 +243,6 @@ mod tests {
         assert!(budget.get_reserved_bytes() > 200 * VALUE_BYTES);
         drop(reservation);
         assert_eq!(budget.get_reserved_bytes(), 0);
-    }
-
-    #[test]
-    fn result_beyond_its_budget_shares_the_excess_with_the_local_gateway() {
-        let mut host = start_loaded_host();
-        let excess_budget = ByteBudget::new("the excess", 64 << 20);
-        host.budget.share_result_excess(NodeId(1), excess_budget.clone());
-        let keys = vec![key!["row", 1]; 1000];
-        let read = Operation::Read(ReadRequest { keys, ranges: Vec::new(), ..build_scan(1) });
-        let reply = fetch_shard_reply(&mut host, 2, read.clone());
-        let counted_bytes = host.budget.get_result_budget().get_reserved_bytes();
-        assert!(counted_bytes + excess_budget.get_reserved_bytes() > 1000 * VALUE_BYTES);
-        drop(reply);
-        assert_eq!(excess_budget.get_reserved_bytes(), 0);
-
-        let mut gateway_result = excess_budget.create_reservation(None);
-        gateway_result.add_bytes(64 << 20).unwrap();
-        assert!(is_overloaded(&fetch_reply(&mut host, 2, read.clone())));
-        assert!(fetch_reply(&mut host, 2, Operation::Read(build_scan(50))).len() > 50 * VALUE_BYTES);
-        assert!(matches!(fetch_shard_reply(&mut host, 1, read), ShardReply::DoneInPlace { .. }));
     }
 
     #[test]

@@ -19,12 +19,11 @@ both roles at once. Also, the minimums of all shares of such a node add up to ov
 **Attempt.** With an allocator that returns freed memory at once (`dirty_decay_ms:0`), the peak still reached 512 MiB within 70 s, so the excess is live memory. A limit on the replicas of a node would not
 remove it, and counting a result in full would refuse valid reads for good.
 
-**Second attempt, which was kept.** jemalloc's heap profile of the writes alone showed about 300 MiB of live memory: 85 of overlays, 85 of received entries, 35 of own entries, 40 of memtables and 25 of the history's tail.
+**Second attempt, which was undone.** jemalloc's heap profile of the writes alone showed about 300 MiB of live memory: 85 of overlays, 85 of received entries, 35 of own entries, 40 of memtables and 25 of the history's tail.
 The program adds 55. That leaves room for one result of 80 MB, and not for two.
 
-- The gateway and the replicas of a node now share 64 MiB for the uncounted parts of results, and the leaders' caches shrink by that part.
-- **Cost.** While a node's gateway holds such a result, its replicas answer the largest reads of other gateways with `overloaded`. A continuous local load of them can exclude those.
-- **Tests.** `node_holds_one_largest_result_as_a_gateway_and_a_replica` and `result_beyond_its_budget_shares_the_excess_with_the_local_gateway`.
+- The gateway and the replicas of a node shared 64 MiB for the uncounted parts of results, and the leaders' caches shrank by that part.
+- **Cost.** One tenant's result at a gateway [excluded other tenants' reads](../fixed/gateway-result-excludes-leader-reads.md) from the node's replicas.
 - **Result.** On a saturated machine, where the gateways refuse most of these reads, four runs peaked at 429, 493, 499 and 520 MiB. Three without the change peaked at 448, 467 and 508, so no gain is proven.
 
 **What remains.** At 520 MiB, a node held 255 MiB of received messages, which fits its entries and two results. The transport allocates a message before any budget sees it. The second is probably

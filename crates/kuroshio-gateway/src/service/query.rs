@@ -241,20 +241,11 @@ impl Service {
     ) -> Result<(), Unknown> {
         let missing_bytes =
             reservation.get_budget().measure_buffer(size_bytes).saturating_sub(reservation.get_size_bytes());
-        if size_bytes <= SMALL_RESULT_BYTES {
+        if size_bytes <= SMALL_RESULT_BYTES || missing_bytes == 0 {
             return reservation.resize_to(size_bytes);
         }
         let deadline = Instant::now() + RESERVATION_TIMEOUT;
-        match missing_bytes {
-            0 => reservation.resize_to(size_bytes)?,
-            _ => wait_for_memory(reservation, missing_bytes, MemoryPriority::Bulk, 0, deadline).await?,
-        }
-        match reservation.find_missing_excess(&self.memory.result_excess, size_bytes) {
-            Some((excess, size_bytes)) => {
-                wait_for_memory(excess, size_bytes, MemoryPriority::Small, 0, deadline).await
-            }
-            None => Ok(()),
-        }
+        wait_for_memory(reservation, missing_bytes, MemoryPriority::Bulk, 0, deadline).await
     }
 
     /// Performs `operation`, whose upper bound is in `reservation`.

@@ -96,7 +96,7 @@ async fn large_scans_and_unread_responses_stay_inside_memory_mib() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn node_holds_one_largest_result_as_a_gateway_and_a_replica() {
+async fn largest_result_at_a_gateway_excludes_no_read_from_its_replicas() {
     let cluster = start_cluster().await;
     let nodes = &cluster.file.nodes;
     let database = cluster.create_database("rows", &nodes[0].region).await;
@@ -106,19 +106,13 @@ async fn node_holds_one_largest_result_as_a_gateway_and_a_replica() {
         let request = cluster.http.post(url).bearer_auth(&cluster.file.admin_token);
         request.json(&json!({"keys": vec![[0]; 315]})).send().await.unwrap()
     };
-    let leader_index = wait_until("the leader refuses a second result", async || {
+    wait_until("the leader answers while its gateway holds a result", async || {
         let (_, description) = cluster.send_request(&nodes[0].name, "GET", "/v1/databases/rows", None).await;
         let leader_index = nodes.iter().position(|node| description["leader"] == node.name)?;
         let (unread_response, response) = (send_read(leader_index).await, send_read(leader_index + 1).await);
-        let is_refused = unread_response.status() == 200
-            && response.status() == 429
-            && response.text().await.unwrap().contains("the largest read results of the node");
-        is_refused.then_some(leader_index)
+        (unread_response.status() == 200 && response.status() == 200).then_some(())
     })
     .await;
-    for index in [leader_index + 1, leader_index] {
-        wait_until("the result is released", async || send_read(index).await.status() == 200).await;
-    }
 }
 
 /// Each database has its own value size, and many threads of the job pool read them, so that an allocator with pages per
