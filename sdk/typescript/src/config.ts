@@ -11,6 +11,7 @@ import {
   parseString,
   type Parser,
 } from "./validation.js";
+import { rejectProxiedLoopback } from "./runtime.js";
 
 export interface ClientConfig {
   /** The `https` or loopback `http` URLs of nodes, normally those of the client's own region. */
@@ -100,12 +101,14 @@ export function resolveConfig(config: ClientConfig) {
   const fields = parseFields("config", config, REQUIRED_FIELDS, OPTIONAL_FIELDS);
   if (fields.gatewayUrls.length === 0) throw new TypeError("config.gatewayUrls is empty, expected at least one URL");
   const gatewayUrls = fields.gatewayUrls.map((url, index) => {
-    if (url.protocol === "http:" && !LOOPBACK_HOST.test(url.hostname) && !fields.allowPlaintext) {
+    const requiresLoopback = url.protocol === "http:" && !fields.allowPlaintext;
+    if (requiresLoopback && !LOOPBACK_HOST.test(url.hostname)) {
       throw new TypeError(
         `config.gatewayUrls[${index}] is ${url.origin}, which would send the token unencrypted, ` +
           "expected https, a loopback address or allowPlaintext: true",
       );
     }
+    if (requiresLoopback && !fields.fetch) rejectProxiedLoopback(`config.gatewayUrls[${index}]`, url);
     return url.origin + url.pathname.replace(/\/$/, "");
   });
   return {

@@ -1,7 +1,7 @@
 /**
  * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` saves about 1 ms per request
  * (journal/decisions/typescript-sdk.md), and on Bun, where it has no limit of concurrent requests.
- * Deno uses it for a loopback `http` URL, because its `fetch` would send the token to `HTTP_PROXY`.
+ * Deno 2.7.14 and later use it for a loopback `http` URL, because their `fetch` would send the token to `HTTP_PROXY`.
  */
 
 import { LOOPBACK_HOST, type ResolvedConfig } from "./config.js";

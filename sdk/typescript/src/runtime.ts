@@ -3,12 +3,17 @@
 interface Runtime {
   process?: { versions?: { node?: string; bun?: string }; getBuiltinModule?: (name: string) => unknown };
   navigator?: { userAgent?: string };
-  Deno?: { createHttpClient?: (options: object) => object };
+  Deno?: {
+    createHttpClient?: (options: object) => object;
+    env?: { get(name: string): string | undefined };
+    permissions?: { querySync?(permission: { name: "env"; variable: string }): { state: string } };
+  };
 }
 
 const { process, navigator, Deno } = globalThis as Runtime;
 // Other runtimes emulate `process`, but name themselves in `navigator`, which Node.js 20 lacks.
-const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.node ? "Node.js" : "");
+const [runtimeName = process?.versions?.node ? "Node.js" : "", runtimeVersion = ""] =
+  navigator?.userAgent?.split("/") ?? [];
 
 /**
  * Whether timers and connections belong to the process. In an edge runtime they belong to the incoming request that
@@ -19,6 +24,38 @@ export const HAS_SHARED_IO = ["Node.js", "Deno", "Bun"].includes(runtimeName);
 /** Bun's `fetch` queues the requests of a process beyond 256. Before version 1.4, its `node:http` wraps that `fetch`. */
 const hasNodeHttp =
   runtimeName === "Node.js" || (runtimeName === "Bun" && !/^1\.[0-3]\./.test(process?.versions?.bun ?? ""));
+
+/** In earlier versions, `node:http` wraps `fetch`, reuses no connection, and ends the process if a response is truncated. */
+const MIN_DENO_VERSION_WITH_NODE_HTTP = "2.7.14";
+const hasDenoNodeHttp =
+  runtimeName === "Deno" && runtimeVersion.localeCompare(MIN_DENO_VERSION_WITH_NODE_HTTP, "en", { numeric: true }) >= 0;
+
+/** Returns the variable `name` in upper or else lower case, or `undefined` if Deno lacks the permission to read it. */
+function readDenoVariable(name: string): string | undefined {
+  const values = [name, name.toLowerCase()].map((variable) =>
+    Deno?.permissions?.querySync?.({ name: "env", variable }).state === "granted"
+      ? (Deno.env?.get(variable) ?? "")
+      : undefined,
+  );
+  return values[0] || values[1];
+}
+
+/** Throws if the environment shows that Deno would send a request for the loopback `http` URL to a proxy. */
+export function rejectProxiedLoopback(parameter: string, { origin, hostname }: URL): void {
+  if (runtimeName !== "Deno" || hasDenoNodeHttp) return;
+  const proxyVariable = ["HTTP_PROXY", "ALL_PROXY"].find(readDenoVariable);
+  const host = hostname.replace(/[[\]]/g, "");
+  // The wildcard matches no IP address.
+  const exemptNames = host === "localhost" ? [host, "*"] : [host];
+  const isExempt = (entry: string) =>
+    exemptNames.includes(entry) || (entry.includes("/") && entry.split(/[./]/)[0] === host.split(".")[0]);
+  const exemptions = readDenoVariable("NO_PROXY")?.split(",");
+  if (!proxyVariable || !exemptions || exemptions.some((entry) => isExempt(entry.trim()))) return;
+  throw new TypeError(
+    `${parameter} is ${origin}, whose token Deno ${runtimeVersion} would send unencrypted to ${proxyVariable}, ` +
+      `expected ${host} in NO_PROXY, Deno ${MIN_DENO_VERSION_WITH_NODE_HTTP} or later, or allowPlaintext: true`,
+  );
+}
 
 function createFetchOptions(poolOptions: object): object | undefined {
   return Deno?.createHttpClient ? { client: Deno.createHttpClient({ ...poolOptions, http2: false }) } : undefined;
@@ -43,9 +80,9 @@ export function protectBody(body: string): string | Blob {
 
 /**
  * Returns a module of Node.js 20.16 or Bun 1.4 and later, without an import that a bundler would have to resolve.
- * With `allowsDeno`, it also returns that of Deno.
+ * With `allowsDeno`, it also returns that of Deno 2.7.14 and later.
  */
 export function loadNodeModule<Module>(name: string, allowsDeno = false): Module | undefined {
-  const isAvailable = hasNodeHttp || (allowsDeno && runtimeName === "Deno");
+  const isAvailable = hasNodeHttp || (allowsDeno && hasDenoNodeHttp);
   return isAvailable ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;
 }

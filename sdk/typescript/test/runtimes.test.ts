@@ -25,11 +25,16 @@ const COMMIT = JSON.stringify({
 });
 const REFUSAL = JSON.stringify({ status: "unknown", retryable: true, reason: "rate_limited", message: "" });
 const POOL_CALL_COUNT = 30;
+/** Names a version whose `node:http` is faulty, and fails if the SDK loads that module. */
+const EARLIER_DENO_PRELOAD = `Object.defineProperty(navigator, "userAgent", { value: "Deno/2.7.9" });
+  process.getBuiltinModule = (name) => { if (name === "node:http") throw new Error("node:http is loaded"); };`;
+const PROXY_VARIABLES = ["HTTP_PROXY", "ALL_PROXY", "NO_PROXY"];
 const COMMANDS = {
   node: [process.execPath, "main.js"],
   deno: ["deno", "run", "--allow-net=127.0.0.1", "main.js"],
   // For a host that is no loopback address, Deno uses `fetch`.
   "deno with fetch": ["deno", "run", "--allow-net=0.0.0.0", "main.js"],
+  "earlier deno": ["deno", "run", "--allow-net=127.0.0.1", "--allow-env", "--preload=./earlier-deno.js", "main.js"],
   bun: [resolve("node_modules/.bin/bun"), "main.js"],
   workerd: [(createRequire(import.meta.url)("workerd") as { default: string }).default, "test", "config.capnp"],
 };
@@ -65,7 +70,7 @@ async function runScenario(
   name: string,
   timeouts: Partial<ClientConfig>,
   hasCustomFetch = false,
-  variables: Record<string, string> = {},
+  variables: NodeJS.ProcessEnv = {},
 ): Promise<void> {
   const directory = mkdtempSync(join(tmpdir(), "kuroshio-runtime-"));
   context.after(() => rmSync(directory, { recursive: true }));
@@ -78,6 +83,7 @@ async function runScenario(
   const call = `runScenario(${JSON.stringify({ name, config, hasCustomFetch })})`;
   const main = runtime === "workerd" ? `export default { test: () => ${call} };` : `await ${call}; process.exit(0);`;
   writeFileSync(join(directory, "main.js"), `import { runScenario } from "./worker.js"; ${main}`);
+  writeFileSync(join(directory, "earlier-deno.js"), EARLIER_DENO_PRELOAD);
   writeFileSync(join(directory, "package.json"), '{"type": "module"}');
   const modules = ["main.js", ...paths].map((path) => `(name = "${path}", esModule = embed "${path}")`);
   writeFileSync(
@@ -120,6 +126,28 @@ for (const runtime of ["node", "deno", "bun"] as const) {
     assert.equal(proxyRequestCount, 0);
   });
 }
+
+test("on an earlier Deno, a loopback URL uses fetch, and is refused if that would use a proxy", async (context) => {
+  const proxyUrl = await startGateway(context);
+  const commitWith = (variables: Record<string, string>, allowPlaintext = false) =>
+    runScenario(context, "earlier deno", "commitOnce", { totalTimeoutMs: WAIT_TIMEOUT_MS, allowPlaintext }, false, {
+      ...Object.fromEntries(
+        PROXY_VARIABLES.flatMap((name) => [name, name.toLowerCase()]).map((name) => [name, undefined]),
+      ),
+      ...variables,
+    });
+  await commitWith({});
+  for (const name of ["HTTP_PROXY", "http_proxy", "ALL_PROXY"]) {
+    await assert.rejects(
+      commitWith({ [name]: proxyUrl, NO_PROXY: "*,localhost,10.0.0.0/8" }),
+      /127\.0\.0\.1 in NO_PROXY/,
+    );
+  }
+  for (const exemptions of ["localhost, 127.0.0.1", "127.0.0.0/8"]) {
+    await commitWith({ HTTP_PROXY: proxyUrl, no_proxy: exemptions });
+  }
+  await commitWith({ HTTP_PROXY: proxyUrl }, true);
+});
 
 test("on workerd, calls return to a failed gateway although no probe ends", (context) =>
   runScenario(context, "workerd", "returnToGateway", {}));
