@@ -162,6 +162,36 @@ fn relayed_reads_stay_within_the_share_of_their_gateway() {
     assert_eq!(budget.get_reserved_bytes(), 0);
 }
 
+#[test]
+fn result_of_the_ingress_own_replica_counts_once() {
+    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
+    ingress.set_result_budget(budget.clone());
+    let remote_node = NodeId::new(RegionId(1), 0);
+    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
+    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    for is_in_place in [false, true] {
+        let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
+        let request = ShardRequest::new(route, &Operation::Read(ReadRequest::default()));
+        gateway.submit_request(Now::default(), false, request, TIMEOUT_US);
+        for message in take_messages(&mut gateway) {
+            deliver_message(&mut ingress, remote_node, &message);
+        }
+        let [RouterOutput::Request(address, _)] = ingress.take_outputs()[..] else {
+            panic!("expected an execution")
+        };
+        let (result, mut reservation) = (vec![0; 6 << 20], budget.create_reservation(Some(LEADER.0.into())));
+        reservation.resize_by_size_class(result.len()).unwrap();
+        let reply = match is_in_place {
+            true => ShardReply::DoneInPlace { result: result.into(), reservation: reservation.attach_to([]) },
+            false => ShardReply::Done(reservation.attach_to(result)),
+        };
+        ingress.handle_local_reply(Now::default(), address.token, reply);
+        let message = take_messages(&mut ingress).pop().unwrap();
+        assert!(message.len() > 6 << 20, "the result is refused with is_in_place {is_in_place}");
+        assert_eq!(budget.get_reserved_bytes(), 5 << 20);
+    }
+}
+
 /// Relays a commit whose first result exceeds the gateway's share, and returns the results for its `second_reply`.
 fn repeat_discarded_commit(second_reply: ShardReply) -> Vec<Bytes> {
     let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));

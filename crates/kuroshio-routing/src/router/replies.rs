@@ -46,7 +46,10 @@ impl<C> Router<C> {
     pub fn handle_local_reply(&mut self, now: Now, token: u64, reply: ShardReply) {
         let (now_us, node) = (now.monotonic_us, self.node);
         match reply {
-            ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. } => {
+            ShardReply::Done(result) => self.handle_result(now_us, node, token, None, result),
+            ShardReply::DoneInPlace { result, reservation } => {
+                // A relayed result is reserved again in the same budget, and must not count twice.
+                drop(reservation);
                 self.handle_result(now_us, node, token, None, result)
             }
             ShardReply::NotLeader(leader) => self.handle_not_leader(now_us, node, token, leader),
