@@ -5,11 +5,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use kuroshio_catalog::{AuthorizedDatabase, Survive};
 use kuroshio_proto::limits::ROW_OVERHEAD_BYTES;
 use kuroshio_proto::{
-    Check, Consistency, DatabaseId, Entry, InvalidRequest, Key, Mutation, Operation, ReadRequest, Response,
-    Value,
+    Check, Consistency, DatabaseId, Entry, InvalidRequest, Key, Mutation, Operation, ReadRequest,
+    ReadResponse, Response, Value,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -71,7 +72,7 @@ pub async fn find_rejection(
     let has_ample_space = matches!(hint, Some(Hint::AmpleSpace(time, revision))
         if time.elapsed() < QUOTA_CHECK_INTERVAL && revision == database.min_revision);
     let free_bytes = match has_rejection || !(spans_regions || has_ample_space) {
-        true => fetch_free_bytes(service, database).await,
+        true => fetch_free_bytes(service, database).await.map(|(free_bytes, _)| free_bytes),
         false => None,
     };
     // With replicas in several regions, a strong read also crosses the WAN, so it only confirms an error.
@@ -85,8 +86,9 @@ pub async fn find_rejection(
     error
 }
 
-/// Returns the size by which `database` may grow. It is unknown during a purge, whose rows count although no read shows them.
-async fn fetch_free_bytes(service: &Service, database: &AuthorizedDatabase) -> Option<u64> {
+/// Returns the size by which `database` may grow, and the sequence number of that state. It is unknown during a purge, whose
+/// rows count although no read shows them.
+async fn fetch_free_bytes(service: &Service, database: &AuthorizedDatabase) -> Option<(u64, u64)> {
     let result =
         service.cluster.call_operation(database.route, &Operation::Describe, service.request_timeout).await;
     let Ok(Response::Database(status)) = result else { return None };
@@ -94,7 +96,7 @@ async fn fetch_free_bytes(service: &Service, database: &AuthorizedDatabase) -> O
     if free_bytes > AMPLE_FREE_BYTES {
         service.rejection_hints.set_hint(database, Hint::AmpleSpace(Instant::now(), database.min_revision));
     }
-    (status.purge_count == 0).then_some(free_bytes)
+    (status.purge_count == 0).then_some((free_bytes, status.sequence))
 }
 
 async fn evaluate_write(
@@ -117,21 +119,30 @@ async fn evaluate_write(
     if keys.is_empty() && free_bytes.is_none() {
         return None;
     }
-    let read_entries = |keys, consistency| async move {
+    let read_keys = |keys, consistency| async move {
         let (read, mut reservation) = (
             ReadRequest { keys, consistency, ..ReadRequest::default() },
             service.create_reservation(session),
         );
-        Some(service.read_entries(session, database, read, &mut reservation).await.ok()?.entries)
+        service.read_entries(session, database, read, &mut reservation).await.ok()
     };
     // The checked keys, whose values can be large, are read only after an error.
-    check_entries(write, &read_entries(keys.clone(), consistency).await?, free_bytes).err()?;
+    check_entries(write, &read_keys(keys.clone(), consistency).await?.entries, free_bytes).err()?;
     let checks = write.bundle.checks.iter().map(|check| match check {
         Check::Versionstamp { key, expected } => Some((key.clone(), *expected)),
         _ => None,
     });
     let (checked_keys, expected_versionstamps): (Vec<_>, Vec<_>) = checks.collect::<Option<_>>()?;
-    let entries = read_entries([&keys[..], &checked_keys].concat(), Consistency::Strong).await?;
+    // The free space counts only if it is that of the state that the read saw. Concurrent requests most often see one state.
+    let (read, free_space) = tokio::join!(
+        read_keys([&keys[..], &checked_keys].concat(), Consistency::Strong),
+        OptionFuture::from(free_bytes.map(|_| fetch_free_bytes(service, database)))
+    );
+    let ReadResponse { entries, sequence, .. } = read?;
+    let free_bytes = free_space
+        .flatten()
+        .filter(|&(_, size_sequence)| size_sequence == sequence)
+        .map(|(free_bytes, _)| free_bytes);
     let versionstamps = entries[keys.len()..].iter().map(|entry| Some(entry.as_ref()?.versionstamp));
     check_entries(write, &entries, free_bytes).err().filter(|_| versionstamps.eq(expected_versionstamps))
 }

@@ -333,6 +333,39 @@ async fn quota_check_refuses_only_the_writes_that_the_shard_would_reject() {
     assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwCheckFailure));
 }
 
+#[tokio::test]
+async fn quota_check_accepts_a_write_whose_key_is_deleted_during_it() {
+    let gateway = start_with_quota("home", 119).await;
+    let send_mutation = async |mutation_type| {
+        send_to_full_database(&gateway, build_bytes_write(&[(mutation_type, "a", 100)])).await
+    };
+    assert_eq!(send_mutation(MutationType::MSet).await, Ok(AtomicWriteStatus::AwSuccess));
+    gateway.cluster.set_paused(true);
+    let delete_key = async {
+        wait_until("the size is known", async || gateway.cluster.count_held_results() > 0).await;
+        let deliver_results = gateway.cluster.detach_held_results();
+        assert_eq!(send_mutation(MutationType::MDelete).await, Ok(AtomicWriteStatus::AwSuccess));
+        deliver_results();
+    };
+    assert_eq!(
+        tokio::join!(send_mutation(MutationType::MSet), delete_key).0,
+        Ok(AtomicWriteStatus::AwSuccess)
+    );
+}
+
+/// A known issue: see `journal/bugs/open/kv-quota-check-counts-expired-row.md`.
+#[tokio::test]
+#[should_panic(expected = "quota_exceeded")]
+async fn quota_check_accepts_the_replacement_of_an_expired_row() {
+    let gateway = start_with_quota("home", 119).await;
+    gateway.cluster.set_clock_frozen(true);
+    let write = build_bytes_write(&[(MutationType::MSet, "a", 100)]);
+    let mut expired_write = write.clone();
+    expired_write.mutations[0].expire_at_ms = 1;
+    assert!(send_to_full_database(&gateway, expired_write).await.is_ok(), "the first write is refused");
+    assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwSuccess));
+}
+
 /// Returns the results of three writes through another region, which each exceed the quota.
 async fn send_remote_writes_beyond_quota() -> Vec<Result<AtomicWriteStatus, String>> {
     let (gateway, mut results) = (start_with_quota("east", 1).await, Vec::new());
