@@ -156,6 +156,19 @@ test("transfer from a copy of the source under another name", async () => {
   assert.deepEqual(balances, [10n, 10n, 20n]);
 });
 
+test("transfer that a recipe without origin started", async () => {
+  const { game } = await createGame();
+  const transfer = { id: "first", sender: "ann", targetDatabase: "target", recipient: "bob", amount: 10 };
+  await game.commit(new BundleBuilder().setValue(["gold", "ann"], 100n));
+  const bundle = new BundleBuilder()
+    .addToCounter(["gold", "ann"], -10, { min: 0 })
+    .pushValue(["outbox"], { json: transfer });
+  requireCommitted(await game.commit(bundle, "withdrawal/first"));
+  assert.equal(await startTransfer(game, transfer), true);
+  await assert.rejects(startTransfer(game, { ...transfer, amount: 20 }), /request_id_conflict/);
+  assert.equal((await game.getEntry(["gold", "ann"]))?.value, 90n);
+});
+
 test("rate limiter", async () => {
   const { game, expectTrips, connectLossy } = await createGame();
   assert.equal(await expectTrips(1, () => takePermit(game, "ann", 1, HOUR_MS)), 0);

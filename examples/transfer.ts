@@ -15,10 +15,16 @@ export type Transfer = { id: string; sender: string; targetDatabase: string; rec
  */
 export async function startTransfer(source: Database, transfer: Transfer, origin = source.name): Promise<boolean> {
   if (!(transfer.amount > 0)) throw new RangeError(`amount is ${transfer.amount}, expected more than 0`);
-  const bundle = new BundleBuilder()
-    .addToCounter(["gold", transfer.sender], -transfer.amount, { min: 0 })
-    .pushValue(["outbox"], { json: { ...transfer, origin } });
-  const outcome = await source.commit(bundle, `withdrawal/${transfer.id}`);
+  const commitWithdrawal = (json: Transfer & { origin?: string }) => {
+    const bundle = new BundleBuilder()
+      .addToCounter(["gold", transfer.sender], -transfer.amount, { min: 0 })
+      .pushValue(["outbox"], { json });
+    return source.commit(bundle, `withdrawal/${transfer.id}`);
+  };
+  let outcome = await commitWithdrawal({ ...transfer, origin });
+  // An earlier version of this recipe started transfers without `origin`.
+  if (outcome.status === "unknown" && outcome.reason === "request_id_conflict")
+    outcome = await commitWithdrawal(transfer);
   if (outcome.status === "not_committed" && outcome.reason === "out_of_bounds") return false;
   requireCommitted(outcome);
   return true;
