@@ -361,8 +361,12 @@ async fn quota_check_accepts_the_replacement_of_an_expired_row() {
     gateway.cluster.set_clock_frozen(true);
     let write = build_bytes_write(&[(MutationType::MSet, "a", 100)]);
     let mut expired_write = write.clone();
-    expired_write.mutations[0].expire_at_ms = 1;
+    expired_write.mutations[0].expire_at_ms = gateway.cluster.advance_frozen_clock(0) as i64 + 2000;
     assert!(send_to_full_database(&gateway, expired_write).await.is_ok(), "the first write is refused");
+    gateway.cluster.advance_frozen_clock(2001);
+    // This commit passes the deadline, so that a read need not remove the row.
+    let deletion = build_bytes_write(&[(MutationType::MDelete, "b", 0)]);
+    assert!(send_to_full_database(&gateway, deletion).await.is_ok(), "the deletion is refused");
     assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwSuccess));
 }
 

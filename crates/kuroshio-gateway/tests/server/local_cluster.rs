@@ -98,6 +98,15 @@ impl LocalCluster {
         *self.frozen_time.lock() = is_frozen.then_some(now);
     }
 
+    /// Advances both frozen clocks by `duration_ms`, and returns the new wall time.
+    pub fn advance_frozen_clock(&self, duration_ms: u64) -> u64 {
+        let mut frozen_time = self.frozen_time.lock();
+        let now = frozen_time.as_mut().expect("the clock is frozen");
+        now.monotonic_us += duration_ms * 1000;
+        now.wall_ms += duration_ms;
+        now.wall_ms
+    }
+
     pub fn count_held_results(&self) -> usize {
         self.state.lock().held_results.as_ref().map_or(0, Vec::len)
     }
