@@ -101,8 +101,6 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
         Mutation::DeleteRange { range } => {
             (json!({"op": "delete_range", "range": format_range(range)}), None)
         }
-        // The erasure before a purge can begin at bytes that are no tuple.
-        Mutation::Erase { range, .. } if format_range(range)["start"].is_object() => return None,
         Mutation::Erase { range, .. } => (json!({"op": "erase", "range": format_range(range)}), None),
         Mutation::PurgeRange { range } => (json!({"op": "purge_range", "range": format_range(range)}), None),
         Mutation::Counter { key, operation, expiry } => {
@@ -347,13 +345,5 @@ mod tests {
         ] {
             assert_eq!(parse_json::<KeyRange>(format_range(&range).to_string().as_bytes()).unwrap(), range);
         }
-    }
-
-    #[test]
-    fn erasure_from_a_bound_that_is_no_tuple_has_no_json_form() {
-        let number = key!["value", 0];
-        let start = Key(number.0.slice(..number.len() - 1)).append_bytes(&key!["0"]);
-        let range = KeyRange { start, end: key!["value", 9] };
-        assert_eq!(format_mutation(&Mutation::Erase { range, before_sequence: None }), None);
     }
 }

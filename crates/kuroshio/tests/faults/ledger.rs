@@ -25,7 +25,7 @@ pub struct Ledger {
     pub database: RecordedDatabase,
     /// A client of the home region.
     pub client: Client,
-    /// Whether a call that ends as `Overloaded` is repeated under its request id. It must still commit within `WAIT_TIMEOUT`.
+    /// Whether a call that ends as `Overloaded`, or as `Unavailable` after a refused retry, is repeated under its request id. It must still commit within `WAIT_TIMEOUT`.
     pub repeats_refusals: AtomicBool,
     expected_total: AtomicI64,
     committed_call_count: AtomicI64,
@@ -82,7 +82,7 @@ impl Ledger {
         let result = loop {
             match self.database.run_operation(client, operation.clone()).await {
                 Err(RequestError::Unknown(cause))
-                    if cause.reason == UnknownReason::Overloaded
+                    if matches!(cause.reason, UnknownReason::Overloaded | UnknownReason::Unavailable)
                         && self.repeats_refusals.load(Ordering::Relaxed) =>
                 {
                     assert!(start_time.elapsed() < WAIT_TIMEOUT, "a call has stalled: {cause}");
