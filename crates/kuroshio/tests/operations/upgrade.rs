@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use kuroshio_client::{Value, key};
 use serde_json::{Value as Json, json};
 
-use crate::common::{PROGRAM, assert_failure, run_program};
+use crate::common::{PROGRAM, assert_failure, run_program, wait_until};
 use crate::deployment::{Deployment, assert_success};
 use crate::load::Load;
 
@@ -52,12 +52,18 @@ impl Upgrade {
 
     async fn assert_no_malformed_message(&self, index: usize) {
         let cluster = self.deployment.load_cluster_file();
-        let request =
-            self.http.get(format!("{}/metrics", cluster.nodes[index].url)).bearer_auth(&cluster.admin_token);
-        let metrics = request.send().await.unwrap().text().await.unwrap();
-        let sample =
-            metrics.lines().find(|line| line.starts_with("kuroshio_router_malformed_messages_total"));
-        assert_eq!(sample, Some("kuroshio_router_malformed_messages_total 0.0"), "node {index}");
+        // While its token lease has lapsed, a node serves only the health gauges.
+        let sample = wait_until("the node serves all metrics", async || {
+            let request = self.http.get(format!("{}/metrics", cluster.nodes[index].url));
+            let response = request.bearer_auth(&cluster.admin_token).send().await.unwrap();
+            let metrics = response.text().await.unwrap();
+            metrics
+                .lines()
+                .find(|line| line.starts_with("kuroshio_router_malformed_messages_total"))
+                .map(str::to_owned)
+        })
+        .await;
+        assert_eq!(sample, "kuroshio_router_malformed_messages_total 0.0", "node {index}");
     }
 
     fn run_finalize(&self) -> Output {
