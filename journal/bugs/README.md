@@ -8,10 +8,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
 - [A claim never delivers a key above 2,022 bytes](open/claim-passes-long-keys.md)
 - [A paused database that was idle during an outage can wait behind 200 later stalls](open/cold-database-waits-behind-later-stalls.md)
+- [`restore --keep-tokens` drops a database's own tokens if the backup has another creation time and no id](open/creation-time-without-id-drops-own-token.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
 - [A shard loses its leader if a second disk fills during the handover from a full one](open/disk-fills-during-handover.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
+- [Deno before 2.7.14 can send the token of a loopback URL to `HTTP_PROXY`](open/earlier-deno-proxies-loopback-token.md)
 - [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](open/earlier-gateway-rebinds-imported-token.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
 - [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
@@ -19,18 +21,22 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
+- [At the highest permitted round-trip time, no database can be created](open/highest-rtt-stops-catalog.md)
 - [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)
 - [Voters on machine images resume while the region of their watermark is silent](open/images-resume-beside-silent-watermark.md)
 - [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
+- [At the quota, a Deno write cannot replace an expired row](open/kv-quota-check-counts-expired-row.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](open/kv-write-follows-recreation-until-finalize.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
+- [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [Many overloaded region-survivable databases get others of their shard refused](open/many-databases-delay-remote-log.md)
+- [A member that is cut off from the other voters, but not from their regions, takes no detour](open/member-cut-from-voters-takes-no-detour.md)
 - [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
@@ -51,6 +57,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
+- [The successor of a slow leader refuses calls that the former leader has received](open/successor-refuses-backlog-of-slow-leader.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
@@ -97,6 +104,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Cancelled HTTP/2 replies exhausted their token's share](fixed/cancelled-replies-exhaust-share.md)
 - [The catalog resumed from an image of a whole machine from when that was its only voter](fixed/catalog-resumes-from-sole-voter-image.md)
 - [Changes that preceded the reconciliation of a resumed catalog gave wrong results](fixed/change-precedes-reconciliation.md)
+- [`restore --keep-tokens` dropped the tokens of a database whose creation time had changed](fixed/changed-creation-time-drops-own-token.md)
 - [The checker reported the early expiry of a key that was never written](fixed/checker-assumes-unseen-deadline.md)
 - [The checker gave one counter's deadline to another](fixed/checker-confuses-kept-deadline.md)
 - [The checker expected `key_exists` for a rejection by a new leader](fixed/checker-guesses-term-of-rejection.md)
@@ -223,6 +231,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`backup NAME --follow` stayed in the cut-off home region of a region-survivable database](fixed/follow-stays-in-cut-off-home-region.md)
 - [A followed backup of a moving database stopped during an outage of the catalog](fixed/follow-stops-without-catalog.md)
 - [`backup --all` did not end while a follower added new, active databases to its location](fixed/follower-keeps-backup-running.md)
+- [After a rotation of the admin token, `backup --all --follow` ran on and stored no commit](fixed/follower-keeps-retired-token.md)
 - [Below cluster version 8, a false step of both followers lengthened a lock](fixed/followers-step-lengthens-lock-before-finalization.md)
 - [`force-recovery` reported success, but the survivor of two voters waited for an absent learner](fixed/force-recovery-ignores-absent-learner.md)
 - [The snapshot that replaced a withheld backlog erased an intact voter and filled its disk](fixed/forced-snapshot-fills-low-disk.md)
@@ -237,6 +246,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A full leader handed over although no quorum could store a vote](fixed/full-quorum-loses-leader.md)
 - [A full node kept another region's replica if the nodes with space were farther away](fixed/full-region-blocks-remote-writes.md)
 - [A gateway answered retries with `unavailable` behind unread large outcomes](fixed/gateway-refuses-large-retries.md)
+- [One tenant's largest result at a gateway excluded other tenants' reads from that node's replicas](fixed/gateway-result-excludes-leader-reads.md)
 - [A member that reached no other region refused a region-survivable database that its neighbors served](fixed/gateway-without-wan-refuses-home-shard.md)
 - [One gateway's callers timed out while others saturated the database](fixed/gateways-get-unequal-shares.md)
 - [The generation of an override's sole voter retired histories with commits](fixed/generation-of-a-sole-voter-retires-commits.md)
@@ -245,6 +255,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [gRPC's `CreateDatabases` refused more than 16,384 definitions](fixed/grpc-bulk-creation-limit.md)
 - [A half-closed HTTP/1.1 client got no reply, although its commit took effect](fixed/half-closed-client-gets-no-reply.md)
 - [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
+- [`backup --all` failed for region-survivable databases at a round-trip time of 700 ms](fixed/high-rtt-stops-backup-all.md)
 - [Of two histories that exchanged memberships, one was retired](fixed/histories-that-meet-retire-one-side.md)
 - [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
 - [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](fixed/http2-reply-lacks-date.md)
@@ -345,6 +356,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After one large `delete_range`, a snapshot over a slow link started again and again](fixed/large-record-restarts-snapshot.md)
 - [gRPC and KV Connect decoded up to 8 MiB on an event loop](fixed/large-requests-block-event-loops.md)
 - [Reads of 64 MB beside a bulk load took a small node beyond `memory_mib`](fixed/largest-reads-exceed-memory.md)
+- [A late, overlapping `backup --all` revived a deleted database](fixed/late-backup-revives-deleted-database.md)
+- [A late, overlapping backup took back times that another run had reported](fixed/late-backup-voids-reported-time.md)
 - [A gateway that missed a deletion refuses a UUIDv7 from after it](fixed/late-gateway-refuses-later-uuid.md)
 - [A retry under a string id that reaches the cluster only after its database was deleted and created again executes in the new one](fixed/late-string-id-reaches-successor.md)
 - [A damaged file from after the time prevented `restore --time`](fixed/later-damage-prevents-time-restore.md)
@@ -394,9 +407,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A name that was created again had the deleted rows, after its shard resumed from old disks](fixed/new-database-has-deleted-rows.md)
 - [A database that was created during a first `backup --all` left no time that `restore --all --time` accepted](fixed/new-database-voids-first-backup.md)
 - [`backup --all` never ended while new, active databases kept appearing](fixed/new-databases-keep-backup-running.md)
+- [A deletion just after a leader change or a move lost a follower's last commits](fixed/new-leader-lacks-backup-leases.md)
 - [A new machine beside an old image of a whole machine lost commits](fixed/new-machine-beside-machine-image.md)
 - [A new region is stuck for ever if its first node never runs on its original `data/`](fixed/new-region-stuck-without-first-node.md)
 - [Transfers did not wait for a cluster that was down at their start](fixed/no-retry-at-start.md)
+- [On Deno 2.1 to 2.5, the failure of a loopback gateway ended the client process](fixed/node-failure-ends-earlier-deno-client.md)
 - [A `null` or `undefined` expiry issued a token that never expired](fixed/null-expiry-issues-permanent-token.md)
 - [A voter on an old disk ignored a later shard](fixed/old-disk-ignores-later-shard.md)
 - [A node on an old disk was ready without a later shard](fixed/old-disk-ready-without-later-shard.md)
@@ -455,6 +470,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
 - [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
 - [A gateway missed the quick restart of its ingress, and most of the requests that it held timed out](fixed/quick-restart-hides-lost-requests.md)
+- [The quota check refused a Deno KV write that fitted in every state](fixed/quota-check-refuses-fitting-kv-write.md)
 - [Raft states filled the last of a disk](fixed/raft-states-fill-disk.md)
 - [Brief pauses before a leader's death delayed its removal, so a later restart stopped the shard](fixed/raised-timeout-delays-voter-removal.md)
 - [A few concurrent `delete_range` bundles over long keys take nodes beyond `memory_mib`](fixed/range-deletes-exceed-memory.md)
@@ -488,6 +504,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Results that an ingress relayed got local reads of other databases refused](fixed/relayed-results-refuse-local-reads.md)
 - [A node under load aborted when its disk crossed the reserve](fixed/relocation-race-aborts-node.md)
 - [A saturation delayed the failover of a region-survivable database](fixed/remote-failover-is-slow-after-saturation.md)
+- [A large read through another region was refused on an idle cluster](fixed/remote-large-read-refuses-itself.md)
 - [A watch of an unreachable database hung a write to a healthy one on Node.js 26](fixed/remote-watch-blocks-local-calls.md)
 - [A leader removed a live voter beside a dead one, and the shard stopped](fixed/removal-leaves-silent-second-voter.md)
 - [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
@@ -621,6 +638,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A snapshot or a truncation hid a loss of commits from `status`](fixed/snapshot-drops-term-gaps.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
 - [A sole voter waited without end while its node's router was full](fixed/sole-voter-waits-for-remote-watermark.md)
+- [With `fetch` or behind a proxy, a stale cache failed a transaction on a rate-limited database](fixed/stale-cache-fails-rate-limited-transaction.md)
 - [A resumed leader used a past commit time](fixed/stale-commit-time.md)
 - [An earlier copy of the cluster directory was accepted if half of the nodes had missed the rotation](fixed/stale-directory-passes-on-a-tie.md)
 - [A cluster directory from before a rotation of the authority made the retired secrets valid again](fixed/stale-directory-revives-retired-secrets.md)
@@ -692,10 +710,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The first start after the upgrade adopted another cluster's replicas if their catalog was gone](fixed/upgrade-adopts-foreign-replicas.md)
 - [A future UUIDv7 executed again after a restore by the first release](fixed/upgrade-future-id-executes-again.md)
 - [After an upgrade, nodes reported that the catalog had lost changes](fixed/upgrade-reports-lost-changes.md)
+- [The transfer recipe could not repeat a transfer of its earlier version](fixed/upgraded-recipe-refuses-repeated-transfer.md)
 - [Behind a balancer, large TypeScript commits waited up to 20 s for a silent node](fixed/upload-probes-delay-failover.md)
 - [An import from a URL succeeded beside a writer that only deletes](fixed/url-import-accepts-deleting-writer.md)
 - [An import from a URL never finished while keys of the source expired](fixed/url-import-never-verifies-expiring-keys.md)
 - [A variable commit latency shrank a gateway's window to a small part of the capacity](fixed/variable-latency-collapses-window.md)
+- [`kuroshio verify` reported a violation for a range that it could not express in JSON](fixed/verify-formats-raw-range-bound.md)
 - [`--keep-tokens` silently did nothing with a backup of format version 1](fixed/version-1-backup-ignores-keep-tokens.md)
 - [A voter's snapshot fills its disk](fixed/voter-snapshot-fills-disk.md)
 - [One waiting call retained its whole `Exchange` message](fixed/waiting-call-retains-message.md)

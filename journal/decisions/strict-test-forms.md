@@ -194,3 +194,35 @@ This model-run review read the changes to tests, simulator and checker rules, pl
 | Changed with the behavior | `relayed_reads_stay_within_the_share_of_their_gateway`: a relay discards an outcome beyond the share, and three new tests check the repetition. `new_nodes_replace_every_founding_node` has the same names, in the order of their random ids. An idle backup run stores one object with its times |
 | Changed with the behavior | The audit of moves permits two more transitions, only after the loss of the other shard. The activation must have a state that the source committed |
 | Stricter | The lossy path's 3 s, which its author measured in only 45 of 48 runs with other seeds; six large deletions; the fixed rate of the distant stream; `skipped-fsync.patch`; the decoder of the rank rows; the cause of each simulated confirmation |
+
+## Tests restored after an audit of `08ba9a9b..3fea47d4`
+
+| Test or rule | Present form |
+|---|---|
+| `large_deletion_on_an_eighth_of_a_core_causes_no_election` | Six deletions. Only a transfer of the same shard excuses an election |
+| `distant_stream_keeps_up_with_large_events` | A fixed 3.6 MB/s |
+| The hot counter's failovers | A second test puts the nodes on two cores. It repeats refused calls, and fails if one has not committed after 120 s |
+| Requests to silent shards | Also on real processes, with large commits. A burst at the start is an [expected failure](../bugs/open/outage-burst-refuses-large-requests.md) |
+| The two backups under fast clocks | Expected failures again, with `resets_time` |
+| `strong_reads_of_expiring_keys_share_few_bundles_on_an_exhausted_disk` | Restored with its bound, and passes after a fix |
+| A failed write of a running node | `node_whose_disk_fills_during_a_flush_waits_and_loses_nothing` |
+| The margin of `paused_snapshots.rs` | Kept. By reading, every floor of the budget is proportional to it |
+| The simulated operator's confirmation | Each random run asserts that it follows a lost disk. That assertion was not seen to fail |
+| An image of an earlier release's sole voter | The script `sole-voter-image-leads-alone.py` |
+| The `"$rank"` rows | An independent decoder in the checker and the benchmark |
+| The detection of a busy feed | `node_reads_from_a_follower_only_while_it_measures_a_busy_feed` |
+| The lossy path | 3 s, after a fix of the router |
+| `skipped-fsync.patch` | It also disables the log's own check, so the auditor must catch it |
+| `own-load-counts-as-slowness.patch` | Planted again. 13 of 200 runs of `HotShard` caught it |
+| `stale-read-after-pause.patch` | `suspended_leader.rs` is a directed fault. 12 of 12 such runs caught it |
+
+Three earlier reproductions had set-ups that failed. Repaired copies ran on a release build of `88392dbb`:
+
+| Reproduction | Why its set-up failed | Result |
+|---|---|---|
+| A former sole voter of an added region starts on its old disk | A region of one node no longer takes a database | With the database created after the growth, both variants pass |
+| `force-recovery` on an old disk | The command now refuses that disk | No read is answered until the current disk returns, and then all commits are there. If the absent node returns beside an empty disk, the shard [waits for an operator](../bugs/open/restart-beside-empty-disk-stops-shard.md), as in the control, and gives no stale read |
+| A node on a clone of a sole voter | A cluster of one node cannot grow | With three nodes, the clone does not start, and no commit is lost |
+
+Two tests failed in one run at a load of 230 on 32 cores. `snapshot_does_not_fill_the_disk_of_a_voter` paused its follower for so long that an idle shard removed it, and a learner gets no space of the reserve; it is unchanged.
+The upgrade test got no full metrics from a node, probably because it lacked a token lease for 2 s; it now waits for them.
