@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_proto::{
-    BackupPass, DatabaseId, Operation, ProtocolVersion, RequestError, Response, Route, ShardId,
+    BackupPass, DatabaseId, Operation, ProtocolVersion, RequestError, Response, Route, ShardId, Unknown,
+    UnknownReason,
 };
 
 use crate::{Catalog, DatabaseRecord, Grant, ShardPurpose};
@@ -18,42 +19,62 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Catalog {
     /// Stops the commits of the database `name` if backups follow it, and waits until they have stored the last one. It does
     /// nothing unless `grant` reaches the database, and that has `revision`.
-    pub async fn wait_for_backups(&self, grant: &Grant, name: &str, revision: u64) {
+    ///
+    /// It fails if the catalog or the shard does not answer. The deletion must not begin then: the shard would perform it
+    /// later, with the commits that it has taken meanwhile.
+    pub async fn wait_for_backups(
+        &self,
+        grant: &Grant,
+        name: &str,
+        revision: u64,
+    ) -> Result<(), RequestError> {
         if self.get_cluster_version() < ProtocolVersion::V8 {
-            return;
+            return Ok(());
         }
-        let query_timeout = self.compute_query_timeout();
-        let close_database = async {
-            if self.get_cached_record(name).is_none_or(|record| record.revision < revision) {
-                self.synchronize_copy().await;
-            }
-            let is_deletable = |record: &Arc<DatabaseRecord>| {
-                record.revision == revision
-                    && record.settings.load_id.is_none()
-                    && grant.authorize_incarnation(name, record.get_incarnation()).is_ok()
-                    && !self.get_topology().is_shard_lost(record.route.shard)
-            };
-            // The database may move or get a new leader meanwhile.
-            while let Some(record) = self.get_cached_database(name).filter(is_deletable) {
-                let route = Route { shard: record.route.shard, database: DatabaseId::TOKEN_FENCES };
-                let operation =
-                    Operation::Close { database: record.route.database, name: name.into(), revision };
-                match self.client.cluster.call_operation(route, &operation, query_timeout).await {
-                    Ok(Response::Closure { is_stored: false }) => {}
-                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {}
-                    _ => return,
-                }
-                self.client.cluster.sleep_for(POLL_INTERVAL).await;
-            }
+        // Without the catalog, each attempt would stop the commits for a deletion that cannot follow.
+        self.lifecycle.read_compared_database(name, Some(revision)).await?;
+        let is_deletable = |record: &Arc<DatabaseRecord>| {
+            record.revision == revision
+                && record.settings.load_id.is_none()
+                && grant.authorize_incarnation(name, record.get_incarnation()).is_ok()
+                && !self.get_topology().is_shard_lost(record.route.shard)
         };
+        let query_timeout = self.compute_query_timeout();
         // At least 7 s, which exceeds the 4 s between two listings. A confirmation takes three listings and a fetch.
         let timeout = MAX_BACKUP_TIMEOUT.min(query_timeout * 7 / 2);
-        if self.client.run_with_timeout(timeout, close_database).await.is_none() {
-            tracing::warn!(
-                database = name,
-                "deleting a database whose last commits a backup has not confirmed"
-            );
+        let read_time = || Duration::from_micros(self.client.cluster.read_clock().monotonic_us);
+        let start_time = read_time();
+        // The ends of the latest request that the shard has answered, and of the latest that it has not.
+        let (mut answer_time, mut failure_time) = (start_time, start_time);
+        // The database may move or get a new leader meanwhile.
+        while let Some(record) = self.get_cached_database(name).filter(is_deletable) {
+            let route = Route { shard: record.route.shard, database: DatabaseId::TOKEN_FENCES };
+            let operation = Operation::Close { database: record.route.database, name: name.into(), revision };
+            match self.client.cluster.call_operation(route, &operation, query_timeout).await {
+                Ok(Response::Closure { is_stored: false }) => answer_time = read_time(),
+                Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+                    failure_time = read_time()
+                }
+                _ => break,
+            }
+            if answer_time >= failure_time + timeout {
+                tracing::warn!(
+                    database = name,
+                    "deleting a database whose last commits a backup has not confirmed"
+                );
+                break;
+            }
+            if failure_time >= answer_time + timeout || read_time() >= start_time + MAX_BACKUP_TIMEOUT {
+                let message = format!(
+                    "shard {} has not confirmed that backups have the last commit of database {name:?}, so the deletion \
+                     has not begun",
+                    route.shard
+                );
+                return Err(Unknown::new(UnknownReason::Unavailable, message).into());
+            }
+            self.client.cluster.sleep_for(POLL_INTERVAL).await;
         }
+        Ok(())
     }
 
     /// Renews the lease of `pass` on its partition at the shards that none of `groups` has, and that may get a new database.

@@ -436,11 +436,11 @@ impl Catalog {
                     indexes.push(index);
                 }
             }
-            let require_placement = |position: usize| {
-                let index = kept_indexes[position];
-                definitions[index].require_same_placement(home_regions[index], kept_records[position])
+            let authorize_repair = |position: usize| {
+                let (index, record) = (kept_indexes[position], kept_records[position]);
+                self.authorize_repair(grant, &definitions[index], home_regions[index], record)
             };
-            let corrections = self.lifecycle.correct_kept_records(&kept_records, require_placement).await?;
+            let corrections = self.lifecycle.correct_kept_records(&kept_records, authorize_repair).await?;
             let mut new_repairs = Vec::new();
             for ((index, record), correction) in kept_indexes.into_iter().zip(kept_records).zip(corrections) {
                 let (definition, incarnation) =

@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join, try_join, try_join_all};
 use kuroshio_proto::{
     Bounds, Bundle, CounterOperation, DatabaseId, DatabaseStatus, Mutation, RegionId, RequestError, Response,
-    Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardRequest, Unknown, UnknownReason, is_first_revision,
+    Route, ShardRequest, Unknown, UnknownReason, is_first_revision,
 };
 
 use crate::cache::CatalogCache;
@@ -450,9 +450,10 @@ impl Lifecycle {
         let (lost, pending): (Vec<_>, Vec<_>) =
             pending.into_iter().partition(|(_, record)| topology.is_shard_lost(record.route.shard));
         let (mut confirmed, mut identities) = (Vec::new(), Vec::new());
-        let mut confirm_record = |index, record: DatabaseRecord, status: Option<&DatabaseStatus>| {
+        let mut confirm_record = |index, mut record: DatabaseRecord, status: Option<&DatabaseStatus>| {
             if record.state == DatabaseState::Deleting {
                 identities.push(build_identity_mutation(&record, DatabaseIdentity::new(&record, status)));
+                record.skip_lost_sequences(status);
             }
             confirmed.push((index, DatabaseRecord { state: record.state.get_confirmed_state(), ..record }));
         };
@@ -479,21 +480,15 @@ impl Lifecycle {
             {
                 record.settings.load_id = status.settings.load_id;
             }
-            if let Ok(Response::Database(status)) = &result
-                && status.is_deleted
-                && status.sequence < record.settings.initial_sequence
-            {
-                // The shard has lost the database, so the next creation must skip the numbers that it had issued.
-                record.settings.initial_sequence += SEQUENCES_PER_ACCEPTED_LOSS;
-            }
             let is_absent = matches!(
                 &result,
                 Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound
             );
             let status = if let Ok(Response::Database(status)) = &result { Some(status) } else { None };
             if let Some(status) = status
-                && let Some(record) = record.correct_pending_record(status)
+                && let Some(mut record) = record.correct_pending_record(status)
             {
+                record.skip_lost_sequences(Some(status));
                 corrected.push((index, record));
             } else if result.is_ok() || (is_absent && record.state == DatabaseState::Deleting) {
                 confirm_record(index, record, status);

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_proto::{
-    DatabaseSettings, DatabaseStatus, Operation, OperationResult, ProtocolVersion, RequestError, Response,
-    Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    DatabaseSettings, DatabaseStatus, Operation, OperationResult, ProtocolVersion, RegionId, RequestError,
+    Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown,
+    UnknownReason,
 };
 use parking_lot::Mutex;
 
@@ -20,7 +21,8 @@ use crate::database::PlannedChange;
 use crate::history::SEQUENCE_GAP;
 use crate::lifecycle::Lifecycle;
 use crate::lost_changes::build_silent_shard_error;
-use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
+use crate::membership::build_conflict;
+use crate::{Catalog, DatabaseDefinition, DatabaseRecord, DatabaseState, Grant, Incarnation};
 
 /// Covers a failover.
 const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,8 +52,10 @@ pub(crate) enum Correction {
 }
 
 /// What a node has left to compare.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct ComparisonProgress {
+    /// The led shards whose databases were queued.
+    queued_shards: BTreeSet<ShardId>,
     /// The latest sequence number of the copy at which the databases of all led shards were queued, or 0.
     queued_sequence: u64,
     queued_name_count: usize,
@@ -109,6 +113,14 @@ impl DatabaseRecord {
     pub(crate) fn adopt_status(&self, status: &DatabaseStatus) -> Self {
         let (revision, settings) = (status.revision, (*status.settings).clone());
         Self { revision, settings, state: DatabaseState::Active, ..self.clone() }
+    }
+
+    /// Makes the next creation skip the numbers of this database, if `status` is a tombstone whose shard has lost them.
+    pub(crate) fn skip_lost_sequences(&mut self, status: Option<&DatabaseStatus>) {
+        if status.is_some_and(|status| status.is_deleted && status.sequence < self.settings.initial_sequence)
+        {
+            self.settings.initial_sequence += SEQUENCES_PER_ACCEPTED_LOSS;
+        }
     }
 
     /// Returns this creation for the incarnation after that of `revision`.
@@ -200,12 +212,12 @@ impl Lifecycle {
     }
 
     /// Corrects those visible `records` whose shards contradict them. A shard that lacks the database gets its settings
-    /// again, unless `require_placement` refuses the index of its record. That creates a database whose creation the shard
+    /// again, unless `authorize_repair` refuses the index of its record. That creates a database whose creation the shard
     /// has lost. Before cluster version 8, it also records a deletion that the catalog has lost.
     pub(crate) async fn correct_kept_records(
         &self,
         records: &[&DatabaseRecord],
-        require_placement: impl Fn(usize) -> Result<(), Unknown>,
+        authorize_repair: impl Fn(usize) -> Result<(), RequestError>,
     ) -> Result<Vec<Correction>, RequestError> {
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
         let (mut replacements, mut corrections) = (Vec::new(), Vec::new());
@@ -220,9 +232,7 @@ impl Lifecycle {
                     (Correction::Record, None)
                 }
                 Presence::Missing => {
-                    if self.get_cluster_version() >= ProtocolVersion::V8 {
-                        require_placement(index)?;
-                    }
+                    authorize_repair(index)?;
                     let corrected =
                         record.build_next_revision(DatabaseState::Updating, record.settings.clone());
                     (Correction::Creation, Some(corrected))
@@ -299,6 +309,34 @@ impl Lifecycle {
 }
 
 impl Catalog {
+    /// Refuses unless `definition` asks for the database of `record`, which its shard lacks, as an empty one. `home_region` is
+    /// the id of the definition's region.
+    pub(crate) fn authorize_repair(
+        &self,
+        grant: &Grant,
+        definition: &DatabaseDefinition,
+        home_region: RegionId,
+        record: &DatabaseRecord,
+    ) -> Result<(), RequestError> {
+        let (name, incarnation) = (&record.name, record.get_incarnation());
+        if definition.settings.load_id.is_some() && record.settings.load_id.is_none() {
+            return Err(build_conflict(format!(
+                "database {name:?} exists in the catalog, but its shard lacks it; choose another name or delete it"
+            )));
+        }
+        // No description names a later incarnation than this one.
+        let successor =
+            self.authorize_database(&Grant::ClusterAdmin, record)?.get_incarnation().get_successor();
+        if definition.presumes_deletion(record) && definition.incarnation > Some(successor.0) {
+            definition.get_creation_binding(incarnation).require_match(grant, name, incarnation)?;
+        }
+        // Before that version, the shard may have a tombstone, whose successor can have any placement.
+        if self.get_cluster_version() >= ProtocolVersion::V8 {
+            definition.require_same_placement(home_region, record)?;
+        }
+        Ok(())
+    }
+
     /// Returns the names of the databases that the catalog lists, and that the shards which this node leads lack.
     pub fn list_missing_databases(&self) -> Vec<String> {
         let (now_us, databases) =
@@ -307,13 +345,17 @@ impl Catalog {
         due_databases.map(|(name, _)| name.clone()).collect()
     }
 
-    /// Returns the databases that this node has yet to compare, if the catalog has ever lost commits. It is at least 1 until
-    /// they are queued.
-    pub fn count_uncompared_databases(&self) -> usize {
-        let (progress, sequence) =
-            (*self.comparison_progress.lock(), self.get_replicated_sequence().unwrap_or(0));
-        let is_queued = sequence < progress.queued_sequence + SEQUENCE_GAP / 2;
-        if sequence < SEQUENCE_GAP { 0 } else { progress.queued_name_count.max(usize::from(!is_queued)) }
+    /// Returns the databases that this node has yet to compare, if the catalog or a shard that it leads has ever lost commits.
+    /// It is at least 1 until they are queued. `leader_terms` has each led shard with its term.
+    pub fn count_uncompared_databases(&self, leader_terms: &[(ShardId, u64)]) -> usize {
+        let sequence = self.get_replicated_sequence().unwrap_or(0);
+        if sequence < SEQUENCE_GAP && leader_terms.iter().all(|&(_, term)| term < TERMS_PER_ACCEPTED_LOSS) {
+            return 0;
+        }
+        let progress = self.comparison_progress.lock();
+        let is_queued = sequence < progress.queued_sequence + SEQUENCE_GAP / 2
+            && (leader_terms.iter()).all(|(shard, _)| progress.queued_shards.contains(shard));
+        progress.queued_name_count.max(usize::from(!is_queued))
     }
 
     /// Compares the databases of a shard whenever this node has become its leader, or the catalog has skipped its lost
@@ -370,8 +412,9 @@ impl Catalog {
             });
             names.extend(open_names);
             let queued_sequence = if shards.is_empty() { sequence } else { 0 };
+            let queued_shards = queued_sequences.keys().copied().collect();
             *self.comparison_progress.lock() =
-                ComparisonProgress { queued_sequence, queued_name_count: names.len() };
+                ComparisonProgress { queued_shards, queued_sequence, queued_name_count: names.len() };
             let report_us = self.client.cluster.read_clock().monotonic_us + MISSING_REPORT_DELAY_US;
             let entries =
                 missing_records.into_iter().map(|record| (record.name.clone(), (record, report_us)));

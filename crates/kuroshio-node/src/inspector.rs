@@ -148,7 +148,7 @@ impl Node {
             is_serving: self.is_serving(&replicas, &problems),
             problems,
             warnings,
-            uncompared_database_count: self.get_catalog().count_uncompared_databases(),
+            uncompared_database_count: self.count_uncompared_databases(&topology),
             time_ms: now.wall_ms,
             used_cores: window.compute_used_cores(),
             is_slow: self.is_slow(),
@@ -167,6 +167,15 @@ impl Node {
             databases: self.list_database_reports(),
             largest_databases: self.list_largest_databases(),
         }
+    }
+
+    fn count_uncompared_databases(&self, topology: &Topology) -> usize {
+        let get_leader_term = |&shard| {
+            let report = self.core.get_shard_report(shard)?;
+            (report.status.role == Role::Leader).then_some((shard, report.status.term))
+        };
+        self.get_catalog()
+            .count_uncompared_databases(&Vec::from_iter(topology.shards.keys().filter_map(get_leader_term)))
     }
 
     pub(crate) fn list_detour_reports(&self, topology: &Topology) -> Vec<DetourReport> {

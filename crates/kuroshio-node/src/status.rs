@@ -44,7 +44,7 @@ pub struct NodeStatus {
     pub problems: Vec<String>,
     /// The conditions that need an operator although the node is ready.
     pub warnings: Vec<String>,
-    /// The databases that it has yet to compare with their shards, if the catalog has ever lost commits.
+    /// The databases that it has yet to compare with their shards, if the catalog or a shard that it leads has ever lost commits.
     pub uncompared_database_count: usize,
     /// The node's Unix time.
     pub time_ms: u64,

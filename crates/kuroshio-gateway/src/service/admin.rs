@@ -94,7 +94,7 @@ impl Service {
             )
         })?;
         let deletion = async {
-            self.catalog.wait_for_backups(&session.grant, name, revision).await;
+            self.catalog.wait_for_backups(&session.grant, name, revision).await?;
             self.catalog.delete_database_as(&session.grant, name, revision).await
         };
         self.change_databases(session, deletion).await

@@ -160,7 +160,7 @@ impl Session {
         self.require_confirmation("/v1/cluster/confirm", problem, "cluster confirm").await
     }
 
-    /// Waits until the records have the changes that the catalog has lost. Each node's copy must already show the loss.
+    /// Waits until the records and the shards have the changes that either has lost. Each node's copy must already show the loss.
     pub async fn wait_for_comparison(&self) -> Result<()> {
         let (client, mut min_count, mut progress_time) =
             (AdminClient::new(&self.cluster, &self.directory)?, usize::MAX, Instant::now());

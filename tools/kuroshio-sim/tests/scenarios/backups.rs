@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kuroshio_catalog::{Grant, Survive};
 use kuroshio_proto::*;
-use kuroshio_sim::{RarePath, Simulation, SimulationConfig, build_fast_placement};
+use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig, build_fast_placement};
 
 use crate::repairs::{HOME, start_placed_cluster};
 use crate::scenario::*;
@@ -46,10 +46,9 @@ fn start_follower(simulation: &mut Simulation) -> Rc<Cell<Option<u64>>> {
     let result = stored_sequence.clone();
     simulation.spawn_task(Some(A), async move {
         let mut pass = BackupPass { backup_id: 1, number: 0, stored_number: 0, partition: None };
-        loop {
+        while let Some(record) = catalog.get_cached_database(NAME) {
             pass.number += 1;
-            let records = [catalog.get_cached_database(NAME).unwrap()];
-            let (heads, closed_databases) = catalog.fetch_heads(&records, Some(pass)).await;
+            let (heads, closed_databases) = catalog.fetch_heads(&[record], Some(pass)).await;
             if let [Some(head)] = heads[..] {
                 pass.stored_number = pass.number;
                 stored_sequence.set(Some(head.position.sequence));
@@ -67,17 +66,12 @@ fn check_deletion(inject_change: impl FnOnce(&mut Simulation, ShardId)) {
     simulation.create_database(NAME, REMOTE, Survive::Zone);
     simulation.run_for(30 * SECOND);
     let stored_sequence = start_follower(&mut simulation);
-    let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
-    let record = catalog.get_cached_database(NAME).unwrap();
-    let (route, revision) = (record.route, record.revision);
-    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], 1)] };
-    let operation = Operation::new_commit(RequestId::Permanent("last".into()), bundle);
-    let commit =
-        simulation.block_on(async move { handle.call_operation(A, route, &operation, SECOND).await });
-    let sequence = expect_commit(commit).versionstamp.sequence;
-    inject_change(&mut simulation, route.shard);
+    let shard = simulation.get_catalog(A).unwrap().get_cached_database(NAME).unwrap().route.shard;
+    let sequence = expect_commit(commit_addition(&mut simulation, A)).versionstamp.sequence;
+    let deletion = wait_for_backups(&simulation, A);
+    inject_change(&mut simulation, shard);
     assert!(stored_sequence.get() < Some(sequence));
-    simulation.block_on(async move { catalog.wait_for_backups(&Grant::ClusterAdmin, NAME, revision).await });
+    simulation.block_on(deletion).unwrap();
     assert!(stored_sequence.get() >= Some(sequence), "the backup ends at {:?}", stored_sequence.get());
 }
 
@@ -97,4 +91,70 @@ fn deletion_waits_for_a_backup_at_the_end_of_a_move() {
             });
         });
     }
+}
+
+/// Returns a cluster with a followed database, and the nodes of its home region, which has no voter of the catalog.
+fn start_followed_cluster() -> (Simulation, Vec<NodeId>) {
+    let mut simulation = start_placed_cluster(&[3, 3], 600_000);
+    simulation.create_database(NAME, REMOTE, Survive::Zone);
+    simulation.run_for(30 * SECOND);
+    start_follower(&mut simulation);
+    let mut nodes = simulation.list_nodes();
+    nodes.retain(|node| node.get_region() == REMOTE);
+    (simulation, nodes)
+}
+
+fn wait_for_backups(
+    simulation: &Simulation,
+    node: NodeId,
+) -> impl Future<Output = Result<(), RequestError>> + use<> {
+    let catalog = simulation.get_catalog(node).unwrap();
+    let revision = catalog.get_cached_database(NAME).unwrap().revision;
+    async move { catalog.wait_for_backups(&Grant::ClusterAdmin, NAME, revision).await }
+}
+
+fn commit_addition(simulation: &mut Simulation, node: NodeId) -> OperationResult {
+    let route = simulation.get_catalog(node).unwrap().get_cached_database(NAME).unwrap().route;
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], 1)] };
+    let (handle, operation) =
+        (simulation.get_handle(), Operation::new_commit(RequestId::Permanent("last".into()), bundle));
+    simulation.block_on(async move { handle.call_operation(node, route, &operation, SECOND).await })
+}
+
+#[test]
+fn deletion_does_not_begin_while_its_shard_is_cut_off() {
+    let (mut simulation, home_nodes) = start_followed_cluster();
+    simulation.partition_nodes(&home_nodes, LinkFault::Drop);
+    let result = simulation.block_on(wait_for_backups(&simulation, A));
+    assert!(
+        matches!(&result, Err(RequestError::Unknown(cause)) if cause.message.contains("has not begun")),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn deletion_without_the_catalog_stops_no_commit() {
+    let (mut simulation, home_nodes) = start_followed_cluster();
+    simulation.partition_nodes(&home_nodes, LinkFault::Drop);
+    let deletion = simulation.spawn_task(Some(home_nodes[0]), wait_for_backups(&simulation, home_nodes[0]));
+    simulation.run_for(SECOND);
+    expect_commit(commit_addition(&mut simulation, home_nodes[0]));
+    assert!(simulation.wait_for_task(deletion).is_err());
+}
+
+/// An open bug: see `journal/bugs/open/delayed-deletion-outlasts-closure.md`.
+#[test]
+#[should_panic(expected = "the pending deletion discards a commit")]
+fn shard_that_is_cut_off_after_the_wait_takes_no_commit() {
+    let (mut simulation, home_nodes) = start_followed_cluster();
+    simulation.block_on(wait_for_backups(&simulation, A)).unwrap();
+    simulation.partition_nodes(&home_nodes, LinkFault::Drop);
+    let catalog = simulation.get_catalog(A).unwrap();
+    simulation.spawn_task(Some(A), async move { catalog.delete_database(NAME, None).await });
+    simulation.run_for(8 * SECOND);
+    assert!(simulation.get_catalog(A).unwrap().get_cached_database(NAME).is_none());
+    assert!(
+        commit_addition(&mut simulation, home_nodes[0]).is_err(),
+        "the pending deletion discards a commit"
+    );
 }

@@ -1,6 +1,6 @@
 //! Requests for a name whose deletions, creations and moves the catalog or its shard has lost.
 
-use kuroshio_catalog::{DatabaseDefinition, Grant, SettingsUpdate};
+use kuroshio_catalog::{DatabaseDefinition, Grant, Incarnation, SettingsUpdate, get_control_shard};
 use kuroshio_proto::*;
 use kuroshio_sim::RollbackScope;
 
@@ -132,8 +132,29 @@ fn creation_in_another_region_does_not_move_a_lost_recreation() {
 fn node_counts_uncompared_databases_until_the_records_are_corrected() {
     let mut disaster = lose_recreation();
     let catalog = disaster.connect_gateway(SOURCE).catalog;
-    disaster.simulation.wait_until("the comparison ends", |_| catalog.count_uncompared_databases() == 0);
+    disaster.simulation.wait_until("the comparison ends", |_| catalog.count_uncompared_databases(&[]) == 0);
     assert!(catalog.get_cached_database(NAME).is_some());
+}
+
+#[test]
+fn node_counts_uncompared_databases_until_its_shard_has_a_lost_recreation() {
+    let mut disaster = start_disaster(TARGET_LOSS, RollbackScope::DataDisk, None);
+    disaster.call_gateway(CATALOG[0], async |gateway| {
+        let build_earlier =
+            |index| DatabaseDefinition { name: format!("a{index}"), ..build_definition(TARGET) };
+        gateway.catalog.create_databases((0..EARLIER_NAME_COUNT).map(build_earlier).collect()).await.unwrap();
+        gateway.create_database(TARGET).await;
+    });
+    lose_all_operations(&mut disaster, async |gateway| {
+        gateway.delete_database().await;
+        gateway.create_database(TARGET).await;
+    });
+    let (catalog, shard) = (disaster.connect_gateway(TARGET).catalog, get_control_shard(TARGET.get_region()));
+    let leader_terms = [(shard, disaster.simulation.get_status(shard, TARGET).unwrap().term)];
+    disaster
+        .simulation
+        .wait_until("the comparison ends", |_| catalog.count_uncompared_databases(&leader_terms) == 0);
+    assert_eq!(disaster.call_gateway(CATALOG[0], async |gateway| gateway.try_commit().await), Some(0));
 }
 
 #[test]
@@ -227,5 +248,43 @@ fn successor_of_a_database_that_its_shard_has_lost_starts_above_its_numbers() {
         gateway.delete_database().await;
         gateway.create_database(TARGET).await;
         assert!(gateway.fetch_sequence().await >= last_sequence);
+    });
+}
+
+/// Requires that `create` gets a `Conflict` for a database that its shard has lost, and leaves it missing.
+fn check_refused_repair(create: impl AsyncFnOnce(&Gateway) -> Result<Vec<bool>, RequestError> + 'static) {
+    lose_database_on_target().0.call_gateway(CATALOG[0], async move |gateway| {
+        let result = create(&gateway).await;
+        assert!(
+            matches!(&result, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict),
+            "{result:?}"
+        );
+        assert_eq!(gateway.try_commit().await, None);
+    });
+}
+
+#[test]
+fn load_does_not_create_a_database_that_its_shard_has_lost() {
+    check_refused_repair(async |gateway| {
+        let settings = SettingsUpdate { load_id: Some(7), ..SettingsUpdate::default() };
+        gateway.create_absent_database(DatabaseDefinition { settings, ..build_definition(TARGET) }).await
+    });
+}
+
+#[test]
+fn creation_of_another_incarnation_does_not_create_a_database_that_its_shard_has_lost() {
+    check_refused_repair(async |gateway| {
+        let definition =
+            DatabaseDefinition { revision: Some(0), incarnation: Some(77), ..build_definition(TARGET) };
+        gateway.catalog.create_databases(vec![definition]).await
+    });
+}
+
+#[test]
+fn identity_of_a_database_that_its_shard_has_lost_has_its_initial_sequence() {
+    lose_database_on_target().0.call_gateway(CATALOG[0], async |gateway| {
+        gateway.delete_database().await;
+        let identity = gateway.catalog.identify_database(NAME, Incarnation(1)).await.unwrap().1.unwrap();
+        assert_eq!(identity.initial_sequence, INITIAL_SEQUENCE);
     });
 }
