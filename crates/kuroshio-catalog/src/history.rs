@@ -76,13 +76,10 @@ fn is_history_lost(
         || !undelivered_sequences.iter().all(|sequence| later_sequences.contains(sequence))
 }
 
-/// Returns whether the `copied` record describes a node, shard, region or cluster version that the catalog's `current` one lacks.
+/// Returns whether the `copied` record describes a node, shard or cluster version that the catalog's `current` one lacks.
 fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
     match (copied, current) {
         (_, None) => true,
-        (Record::Region(_, copied), Some(Record::Region(_, current))) => {
-            copied.rtt_ms.len() > current.rtt_ms.len()
-        }
         (Record::Shard(copied), Some(Record::Shard(current))) if copied.id != ShardId::CATALOG => {
             let [copied_version, current_version] =
                 [copied, current].map(|shard| (shard.revision, shard.state != ShardState::Founding));
@@ -198,7 +195,13 @@ impl Catalog {
 
     /// Writes back the nodes, shards and regions that only the copy has. They still run, so their ids are not free.
     async fn restore_topology(&self) -> Result<(), Unknown> {
-        let records = self.cache.list_topology_records();
+        let (regions, records): (Vec<_>, Vec<_>) = self
+            .cache
+            .list_topology_records()
+            .into_iter()
+            .partition(|record| matches!(record, Record::Region(..)));
+        // A record follows those that it refers to, because a large write takes several bundles.
+        self.restore_regions(regions).await?;
         let keys: Vec<_> = records.iter().map(Record::build_key).collect();
         let (mut fence_writes, mut writes) = (Vec::new(), Vec::new());
         for (copied, stored) in records.into_iter().zip(self.client.read_records(&keys).await?) {
@@ -211,8 +214,6 @@ impl Catalog {
                 writes.push((expected, copied));
             }
         }
-        // A record follows those that it refers to, because a large write takes several bundles.
-        writes.sort_by_key(|(_, record)| !matches!(record, Record::Region(..)));
         writes.append(&mut fence_writes);
         for chunk in writes.chunks(MAX_CHECK_COUNT) {
             self.client.swap_records(chunk).await.remove(0)?.ok_or_else(build_contention_error)?;

@@ -35,6 +35,7 @@ mod lifecycle;
 mod location;
 mod lost_changes;
 mod lost_moves;
+mod lost_regions;
 mod membership;
 mod moves;
 mod notifier;
